@@ -1,0 +1,14 @@
+//! A transaction, its ID, and the rules about both that every node judges alike.
+//!
+//! An ID begins with the time at which its transaction was created. So all nodes agree, without talking, on how to cut
+//! a pool into [`Slice`]s of time, and announcing, reconciling, indexing and expiry all work slice by slice.
+
+mod id;
+mod lifetime;
+mod slice;
+mod transaction;
+
+pub use id::{MalformedId, TransactionId};
+pub use lifetime::Lifetime;
+pub use slice::{Entry, Slice, Summary};
+pub use transaction::{Invalid, Transaction};
