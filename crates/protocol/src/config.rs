@@ -1,0 +1,43 @@
+//! What an operator, or an experiment, may choose.
+
+use std::time::Duration;
+use tidewire_transaction::Lifetime;
+
+/// The settings of one node.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Config {
+    /// How long transactions live. Peers that differ in this are turned away.
+    pub lifetime: Lifetime,
+    /// Whether other nodes can dial this one.
+    pub listens: bool,
+    /// The links that it dials and keeps.
+    pub outbound: usize,
+    /// The most links that it accepts.
+    pub max_inbound: usize,
+    /// How many peers it asks to announce everything to it. With none, it learns by reconciliation alone.
+    pub feeds: usize,
+    /// How many peers may have this node as a feed. Each costs about half the network's traffic in upload.
+    pub max_subscribers: usize,
+    /// How many peers, beside its subscribers, hear of a transaction that this node accepted from a client.
+    pub first_announcements: usize,
+    /// How long announcements are collected when traffic is heavy. When it is light they wait three times as long.
+    pub batch_interval: Duration,
+    /// The width of the short IDs that this node asks for, from 8 to 32. Narrow ones make collisions easy to test.
+    pub short_id_bits: u8,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            lifetime: Lifetime::default(),
+            listens: false,
+            outbound: 32,
+            max_inbound: 120,
+            feeds: 2,
+            max_subscribers: 16,
+            first_announcements: 4,
+            batch_interval: Duration::from_millis(40),
+            short_id_bits: 32,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Everything that goes into a [`Relay`](crate::Relay), and everything that comes out.
+
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_transaction::{Entry, Invalid, Slice, Transaction, TransactionId};
+
+use crate::wire::{Lane, Message};
+
+/// Something that happened.
+#[derive(Debug, Clone)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Input {
+    /// A client sent a transaction. Exactly one [`Output::Answer`] follows, at once or within seconds.
+    Submitted { ticket: Ticket, transaction: Transaction },
+    /// A listener's address became known.
+    Seed(Address),
+    /// A link finished its handshake.
+    Connected(Connection),
+    /// An [`Output::Dial`] came to nothing.
+    DialFailed(Address),
+    /// A message arrived.
+    Received { link: LinkId, message: Message },
+    /// The oldest unreported [`Output::Serve`] on this link has been handed to the network.
+    Served(LinkId),
+    /// A link broke, or the driver closed it. Harmless after [`Output::Close`].
+    Closed(LinkId),
+    /// The pool found damage, and no longer holds all that it did in this slice.
+    Damaged(Slice),
+    /// The [deadline](crate::Relay::deadline) passed.
+    Tick,
+}
+
+/// Something for the driver to do. What goes out on one link must keep its order.
+#[derive(Debug, Clone)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Output {
+    /// Answer a client.
+    Answer { ticket: Ticket, verdict: Verdict },
+    /// Dial a listener, and report [`Input::Connected`] or [`Input::DialFailed`]. Give up if it has not answered after
+    /// [`DIAL_TIMEOUT`], rather than let TCP back off: the protocol dials again.
+    Dial(Address),
+    /// Send a message.
+    Send { link: LinkId, message: Message },
+    /// Read the parcel's transactions from the pool, send them, and report [`Input::Served`].
+    Serve { link: LinkId, parcel: Parcel },
+    /// Close a link, after a brief try at sending what is queued for it. The protocol has forgotten it already.
+    Close { link: LinkId, reason: CloseReason },
+}
+
+/// How long a dial may go unanswered. It bounds the time from a partition's heal to the first link across it.
+pub const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// The driver's name for a link. It is never used for another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// The driver's name for a submission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Where a listener can be dialled, as `HOST:PORT`. Only the driver looks inside.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Address(pub Arc<str>);
+
+/// The public key that a node proves in its handshakes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeKey(pub [u8; 32]);
+
+/// What a handshake established.
+#[derive(Debug, Clone)]
+pub struct Connection {
+    /// The new link.
+    pub link: LinkId,
+    /// The address from [`Output::Dial`], or `None` if the peer dialled.
+    pub dialled: Option<Address>,
+    /// Who is at the other end. It may be this very node.
+    pub key: NodeKey,
+    /// How long one message of the handshake took to be answered.
+    pub round_trip: Duration,
+}
+
+/// Transactions to send together, parents first.
+#[derive(Debug, Clone)]
+pub struct Parcel {
+    /// What to read. Any that can no longer be read are left out.
+    pub entries: Vec<Entry>,
+    pub(crate) lane: Lane,
+    pub(crate) ends_request: bool,
+}
+
+impl Parcel {
+    /// The message that carries what was read.
+    pub fn into_message(self, transactions: Vec<Transaction>) -> Message {
+        Message::Bodies { lane: self.lane, ends_request: self.ends_request, transactions }
+    }
+}
+
+/// The outcome of a submission.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is in the pool, after its ancestors. **The client may be told so only once the pool has synced everything
+    /// inserted before this answer**, even for a repeat: the first copy may have come from a peer, unsynced.
+    Held,
+    /// It breaks a rule.
+    Invalid(Invalid),
+    /// Its stamp is too far from this node's clock, which showed this time.
+    Clock(u64),
+    /// The node cannot take it now.
+    Busy(Busy),
+    /// These parents did not come in time.
+    MissingParents(Vec<TransactionId>),
+}
+
+/// Why a node turns clients away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Busy {
+    #[error("the pool is full, or its disk is falling behind")]
+    NoRoom,
+    #[error("too many submissions are waiting for their parents")]
+    TooManyWaiting,
+    #[error("earlier submissions are still waiting to leave this node")]
+    Uplink,
+}
+
+/// Why the protocol ended a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum CloseReason {
+    #[error("it leads back to this node")]
+    SelfDial,
+    #[error("there is already a link to that peer")]
+    Duplicate,
+    #[error("the peer has another {0}")]
+    Incompatible(&'static str),
+    #[error("there is no room for it")]
+    NoRoom,
+    #[error("the peer fell silent")]
+    Silent,
+    #[error("the peer broke the protocol: {0}")]
+    Violation(&'static str),
+}

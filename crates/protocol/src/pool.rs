@@ -1,0 +1,42 @@
+//! What the protocol needs of the place where transactions are kept.
+
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+
+/// The transactions that a node holds, indexed by slice.
+///
+/// The protocol asks only about IDs, and expects an answer from memory for recent slices. It never reads a body: it
+/// names the ones to send, and the driver fetches them at its own pace. Questions take `&mut self` so that a pool may
+/// cache.
+pub trait Pool {
+    /// Whether the transaction is held.
+    fn contains(&mut self, id: &TransactionId) -> bool;
+
+    /// Admits a transaction that is not yet held, without waiting for a disk. Called only while there is some room.
+    fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry;
+
+    /// Appends everything held in one slice to `entries`, in any order.
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>);
+
+    /// The first slice, from this one on, that holds anything.
+    fn first_slice_from(&mut self, slice: Slice) -> Option<Slice>;
+
+    /// [`Summary::of_slice`] of everything held in one slice.
+    fn summary(&mut self, slice: Slice) -> Summary;
+
+    /// Forgets everything stamped before this slice. Called several times a second, and never with an earlier slice.
+    fn expire_before(&mut self, slice: Slice);
+
+    /// Whom the pool can take more from.
+    fn room(&self) -> Room;
+}
+
+/// A pool that is filling up, or whose disk is falling behind, turns clients away first and peers last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    /// Anyone.
+    Plenty,
+    /// Only peers.
+    PeersOnly,
+    /// Nobody.
+    Full,
+}

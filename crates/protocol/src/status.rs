@@ -1,0 +1,186 @@
+//! What a node can say about itself.
+
+use std::time::Duration;
+
+use crate::{Address, Busy, LinkId};
+
+/// The state of a node at one moment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    /// Every link whose greetings are done.
+    pub peers: Vec<PeerStatus>,
+    /// About how many settled transactions the node lacks, going by its peers' probes. `None` before the first probe.
+    pub backlog: Option<u64>,
+    /// Whether it has heard from a peer, and lacks no more than the usual stragglers.
+    pub caught_up: bool,
+    /// Why a new submission would be refused.
+    pub busy: Option<Busy>,
+    /// The bytes of transactions that wait for a parent.
+    pub parked_bytes: usize,
+    /// The transactions that have been requested and have not come yet.
+    pub downloads: usize,
+    /// How long the flood is given before a slice is reconciled.
+    pub settling_delay: Duration,
+}
+
+/// The state of one link.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PeerStatus {
+    /// The driver's name for it.
+    pub link: LinkId,
+    /// The address that was dialled, if the link is outbound.
+    pub dialled: Option<Address>,
+    /// As measured when the link was made.
+    pub round_trip: Duration,
+    /// The peer announces everything to this node.
+    pub is_feed: bool,
+    /// This node announces everything to the peer.
+    pub is_subscriber: bool,
+}
+
+/// What received bytes were for. All but [`Traffic::Transactions`] is overhead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Traffic {
+    /// The first copy of each transaction.
+    Transactions,
+    /// Transactions that were held already, or could not be kept.
+    Duplicates,
+    /// The lengths and headers around transactions.
+    Framing,
+    /// The flood's short IDs.
+    Announcements,
+    /// Requests for transactions.
+    Requests,
+    /// The periodic counts and digests.
+    Probes,
+    /// Narrowing down where two pools differ.
+    Surveys,
+    /// Estimates, sketches and lists.
+    Sketches,
+    /// The short IDs that a reconciliation found.
+    Offers,
+    /// Greetings and subscriptions.
+    Control,
+}
+
+impl Traffic {
+    /// Every kind, in the order that reports show them.
+    pub const ALL: [Self; 10] = [
+        Self::Transactions,
+        Self::Duplicates,
+        Self::Framing,
+        Self::Announcements,
+        Self::Requests,
+        Self::Probes,
+        Self::Surveys,
+        Self::Sketches,
+        Self::Offers,
+        Self::Control,
+    ];
+
+    /// Its label in metrics and reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Transactions => "transactions",
+            Self::Duplicates => "duplicates",
+            Self::Framing => "framing",
+            Self::Announcements => "announcements",
+            Self::Requests => "requests",
+            Self::Probes => "probes",
+            Self::Surveys => "surveys",
+            Self::Sketches => "sketches",
+            Self::Offers => "offers",
+            Self::Control => "control",
+        }
+    }
+}
+
+/// Something worth counting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`describe` says it")]
+pub enum Event {
+    Flooded,
+    Repaired,
+    Parked,
+    ParkedDropped,
+    ParentRequested,
+    DownloadStalled,
+    AnnouncementSkipped,
+    FeedReplaced,
+    Survey,
+    Trade,
+    TradeFruitless,
+    TradeRefused,
+    DecodeFailed,
+    ListFallback,
+    Collision,
+}
+
+impl Event {
+    /// Every event.
+    pub const ALL: [Self; 15] = [
+        Self::Flooded,
+        Self::Repaired,
+        Self::Parked,
+        Self::ParkedDropped,
+        Self::ParentRequested,
+        Self::DownloadStalled,
+        Self::AnnouncementSkipped,
+        Self::FeedReplaced,
+        Self::Survey,
+        Self::Trade,
+        Self::TradeFruitless,
+        Self::TradeRefused,
+        Self::DecodeFailed,
+        Self::ListFallback,
+        Self::Collision,
+    ];
+
+    /// The name of its metric, and what that counts.
+    pub fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Flooded => ("flooded_transactions", "Transactions that the flood brought"),
+            Self::Repaired => ("repaired_transactions", "Transactions that reconciliation brought"),
+            Self::Parked => ("parked_transactions", "Transactions that came before a parent"),
+            Self::ParkedDropped => ("parked_drops", "Parked transactions given up, and left to reconciliation"),
+            Self::ParentRequested => ("parent_requests", "Parents requested by their full ID"),
+            Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
+            Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
+            Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
+            Self::Survey => ("surveys", "Surveys started, to find where a peer's pool differs"),
+            Self::Trade => ("trades", "Trades started, to find what a peer has in one stretch of time"),
+            Self::TradeFruitless => ("fruitless_trades", "Trades that brought nothing"),
+            Self::TradeRefused => ("refused_trades", "Trades that the peer was too busy for"),
+            Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
+            Self::ListFallback => ("list_fallbacks", "Trades in which a list was cheaper than a sketch"),
+            Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with one already held"),
+        }
+    }
+}
+
+/// Totals since the node started.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Counters {
+    received: [u64; Traffic::ALL.len()],
+    events: [u64; Event::ALL.len()],
+}
+
+impl Counters {
+    /// The bytes of messages received for one purpose, before encryption.
+    pub fn received(&self, traffic: Traffic) -> u64 {
+        self.received[traffic as usize]
+    }
+
+    /// How often something has happened.
+    pub fn events(&self, event: Event) -> u64 {
+        self.events[event as usize]
+    }
+
+    pub(crate) fn receive(&mut self, traffic: Traffic, bytes: usize) {
+        self.received[traffic as usize] += bytes as u64;
+    }
+
+    pub(crate) fn count(&mut self, event: Event, times: usize) {
+        self.events[event as usize] += times as u64;
+    }
+}
