@@ -39,7 +39,7 @@ pub fn find(field: &Field, syndromes: &[u32], max_degree: usize) -> Option<Polyn
         spare.resize(reach.saturating_sub(degree), 0);
         spare.extend_from_slice(&locator);
         (field.scale)(&mut spare, earlier_error);
-        (field.add_scaled)(&mut spare[degree.saturating_sub(reach)..][..earlier.len()], &earlier, error);
+        field.add_scaled(&mut spare[degree.saturating_sub(reach)..][..earlier.len()], &earlier, error);
         (locator, spare) = (spare, locator);
         if reach > degree {
             (earlier, spare, earlier_error) = (spare, earlier, error);

@@ -50,7 +50,7 @@ impl Polynomial {
         let degree = divisor.degree();
         for top in (degree..self.0.len()).rev() {
             let factor = self.0[top];
-            (field.add_scaled)(&mut self.0[top - degree..top], &divisor.0[..degree], factor);
+            field.add_scaled(&mut self.0[top - degree..top], &divisor.0[..degree], factor);
         }
     }
 
@@ -65,7 +65,7 @@ impl Polynomial {
                 && let Some(cancelled) = dividend.pop()
             {
                 (field.scale)(&mut dividend, leading);
-                (field.add_scaled)(&mut dividend[shift..], lower, cancelled);
+                field.add_scaled(&mut dividend[shift..], lower, cancelled);
                 trim(&mut dividend);
             }
             (dividend, divisor) = (divisor, dividend);

@@ -11,7 +11,7 @@ const BATCH: usize = 512;
 pub fn odd(field: &Field, elements: &[u32], range: Range<usize>) -> Vec<u32> {
     let mut sums = vec![0; range.len()];
     for batch in elements.chunks(BATCH) {
-        let squares = squared(field, batch);
+        let squares = field.squares(batch);
         let mut powers = batch.to_vec();
         multiply_by_power(field, &mut powers, &squares, range.start);
         for (index, sum) in sums.iter_mut().enumerate() {
@@ -30,12 +30,6 @@ fn multiply_by_power(field: &Field, target: &mut [u32], bases: &[u32], exponent:
         (field.multiply_each)(target, bases);
     }
     if exponent > 1 {
-        multiply_by_power(field, target, &squared(field, bases), exponent / 2);
+        multiply_by_power(field, target, &field.squares(bases), exponent / 2);
     }
-}
-
-fn squared(field: &Field, elements: &[u32]) -> Vec<u32> {
-    let mut squares = elements.to_vec();
-    (field.multiply_each)(&mut squares, elements);
-    squares
 }

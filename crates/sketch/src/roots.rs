@@ -31,10 +31,13 @@ pub fn find(field: &Field, polynomial: Polynomial) -> Option<Vec<u32>> {
         _ => {}
     }
     let squarings = repeated_squares(field, &polynomial)?;
-    let mut roots = Vec::with_capacity(polynomial.degree());
+    let degree = polynomial.degree();
+    let mut roots = Vec::with_capacity(degree);
     let mut factors = vec![polynomial];
     for conjugates in &CONJUGATES {
-        let trace = Polynomial::new(squarings.iter().map(|terms| (field.dot)(terms, conjugates)).collect());
+        let mut trace = vec![0; degree];
+        (field.add_rows)(&mut trace, &squarings, conjugates);
+        let trace = Polynomial::new(trace);
         for factor in std::mem::take(&mut factors) {
             let even = trace.clone().remainder(field, &factor).common_divisor(field, factor.clone());
             for part in [factor.quotient(field, &even), even] {
@@ -52,20 +55,43 @@ pub fn find(field: &Field, polynomial: Polynomial) -> Option<Vec<u32>> {
     Some(roots)
 }
 
-/// Entry `[j][i]` is the coefficient of `z^j` in `z^(2^i)` modulo `modulus`, whose degree is at least 2.
+/// Row `i` holds the coefficients of `z^(2^i)` modulo `modulus`, whose degree is at least 2.
 ///
 /// `z^(2^32) - z` has every element of the field as a root, once. So one more squaring gives `z` again just if
 /// `modulus` has all its roots in the field and none twice. If not, this returns `None` before any splitting is done.
-fn repeated_squares(field: &Field, modulus: &Polynomial) -> Option<Vec<[u32; BITS]>> {
-    let mut table = vec![[0; BITS]; modulus.degree()];
-    let mut power = Polynomial::new(vec![0, 1]);
-    for column in 0..BITS {
-        for (row, &coefficient) in table.iter_mut().zip(power.coefficients()) {
-            row[column] = coefficient;
-        }
-        let mut squares = power.coefficients().to_vec();
-        (field.multiply_each)(&mut squares, power.coefficients());
-        power = Polynomial::new(squares.iter().flat_map(|&square| [square, 0]).collect()).remainder(field, modulus);
+fn repeated_squares(field: &Field, modulus: &Polynomial) -> Option<Vec<u32>> {
+    let degree = modulus.degree();
+    let high_powers = even_powers_from_degree(field, modulus);
+    let mut rows = vec![0; (BITS + 1) * degree];
+    rows[1] = 1;
+    let mut squares = vec![0; degree];
+    for row in 0..BITS {
+        let (power, next) = rows[row * degree..][..2 * degree].split_at_mut(degree);
+        // Squaring is additive: (Σ a(i)·z^i)² = Σ a(i)²·z^2i. The lower half of those terms needs no reducing.
+        squares.copy_from_slice(power);
+        (field.multiply_each)(&mut squares, power);
+        let (low, high) = squares.split_at(degree.div_ceil(2));
+        next.iter_mut().step_by(2).zip(low).for_each(|(next, &square)| *next = square);
+        (field.add_rows)(next, &high_powers, high);
     }
-    (power.coefficients() == [0, 1]).then_some(table)
+    let last = rows.split_off(BITS * degree);
+    (last == rows[..degree]).then_some(rows)
+}
+
+/// One row for each even power of `z` from the degree up to twice the degree, exclusive: its remainder by `modulus`.
+fn even_powers_from_degree(field: &Field, modulus: &Polynomial) -> Vec<u32> {
+    let degree = modulus.degree();
+    let lower_terms = &modulus.coefficients()[..degree];
+    let mut rows = Vec::with_capacity(degree / 2 * degree);
+    let mut power = lower_terms.to_vec();
+    for exponent in degree..2 * degree - 1 {
+        if exponent % 2 == 0 {
+            rows.extend_from_slice(&power);
+        }
+        // Times z. The term that reaches z^degree is replaced by what that equals.
+        power.rotate_right(1);
+        let overflow = std::mem::take(&mut power[0]);
+        field.add_scaled(&mut power, lower_terms, overflow);
+    }
+    rows
 }

@@ -3,7 +3,11 @@
 //! A `u32` is a polynomial over GF(2) whose bit `i` is the coefficient of x^i. Adding is XOR. Multiplying is a
 //! carry-less product of 63 bits, reduced modulo x^32 + x^7 + x^3 + x^2 + 1.
 
+mod native;
+#[cfg(target_arch = "aarch64")]
+mod pmull;
 mod portable;
+mod scalar;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
@@ -15,7 +19,7 @@ const MODULUS: u64 = 1 << 32 | 1 << 7 | 1 << 3 | 1 << 2 | 1;
 /// One implementation of the field's arithmetic. All give the same results; [`Sketch`](crate::Sketch) uses the fastest.
 //
 // The operations take whole slices, which spreads the cost of the indirect call and lets the algorithms above be plain
-// code, compiled once. Where there are two slices, they have the same length.
+// code, compiled once. Sums of products are reduced once, at the end.
 #[derive(Clone, Copy)]
 pub struct Field {
     name: &'static str,
@@ -25,22 +29,30 @@ pub struct Field {
     pub(crate) multiply_each: fn(target: &mut [u32], factors: &[u32]),
     /// `target[i] ← target[i] · factor`
     pub(crate) scale: fn(target: &mut [u32], factor: u32),
-    /// `target[i] ← target[i] + source[i] · factor`
-    pub(crate) add_scaled: fn(target: &mut [u32], source: &[u32], factor: u32),
+    /// `target[i] ← target[i] + Σ rows[j][i] · weights[j]`, with rows as long as the target laid end to end
+    pub(crate) add_rows: fn(target: &mut [u32], rows: &[u32], weights: &[u32]),
 }
 
 impl Field {
     /// The implementations that this processor can run, from the portable one to the fastest.
     pub fn available() -> Vec<Self> {
-        let mut fields = vec![portable::FIELD];
-        #[cfg(target_arch = "x86_64")]
-        fields.extend(x86::available());
-        fields
+        std::iter::once(portable::FIELD).chain(native::available()).collect()
     }
 
     pub(crate) fn fastest() -> &'static Self {
-        static FASTEST: LazyLock<Field> = LazyLock::new(|| Field::available().pop().unwrap_or(portable::FIELD));
+        static FASTEST: LazyLock<Field> = LazyLock::new(|| native::available().pop().unwrap_or(portable::FIELD));
         &FASTEST
+    }
+
+    /// `target[i] ← target[i] + source[i] · factor`
+    pub(crate) fn add_scaled(&self, target: &mut [u32], source: &[u32], factor: u32) {
+        (self.add_rows)(target, source, &[factor]);
+    }
+
+    pub(crate) fn squares(&self, elements: &[u32]) -> Vec<u32> {
+        let mut squares = elements.to_vec();
+        (self.multiply_each)(&mut squares, elements);
+        squares
     }
 }
 

@@ -1,17 +1,13 @@
 //! The field on any processor.
 
-use super::{Field, multiply, reduce};
+use super::{Field, scalar};
 
 pub const FIELD: Field = Field {
     name: "portable",
-    dot: |left, right| reduce(left.iter().zip(right).fold(0, |sum, (&left, &right)| sum ^ product(left, right))),
-    multiply_each: |target, factors| {
-        target.iter_mut().zip(factors).for_each(|(target, &factor)| *target = multiply(*target, factor));
-    },
-    scale: |target, factor| target.iter_mut().for_each(|target| *target = multiply(*target, factor)),
-    add_scaled: |target, source, factor| {
-        target.iter_mut().zip(source).for_each(|(target, &source)| *target ^= multiply(source, factor));
-    },
+    dot: |left, right| scalar::dot(product, left, right),
+    multiply_each: |target, factors| scalar::multiply_each(product, target, factors),
+    scale: |target, factor| scalar::scale(product, target, factor),
+    add_rows: |target, rows, weights| scalar::add_rows(product, target, rows, weights),
 };
 
 /// A carry-less product out of ordinary ones.

@@ -1,0 +1,40 @@
+//! The operations of a [`Field`](super::Field), one element at a time, from any carry-less `product`.
+//!
+//! They are always inlined, so that they are compiled with the processor features of the caller.
+
+use super::reduce;
+
+#[inline(always)]
+pub fn dot(product: impl Fn(u32, u32) -> u64, left: &[u32], right: &[u32]) -> u32 {
+    let mut sum = 0;
+    for (&left, &right) in left.iter().zip(right) {
+        sum ^= product(left, right);
+    }
+    reduce(sum)
+}
+
+#[inline(always)]
+pub fn multiply_each(product: impl Fn(u32, u32) -> u64, target: &mut [u32], factors: &[u32]) {
+    for (target, &factor) in target.iter_mut().zip(factors) {
+        *target = reduce(product(*target, factor));
+    }
+}
+
+#[inline(always)]
+pub fn scale(product: impl Fn(u32, u32) -> u64, target: &mut [u32], factor: u32) {
+    for target in target {
+        *target = reduce(product(*target, factor));
+    }
+}
+
+#[inline(always)]
+pub fn add_rows(product: impl Fn(u32, u32) -> u64, target: &mut [u32], rows: &[u32], weights: &[u32]) {
+    let width = target.len();
+    for (column, target) in target.iter_mut().enumerate() {
+        let mut sum = 0;
+        for (row, &weight) in weights.iter().enumerate() {
+            sum ^= product(rows[row * width + column], weight);
+        }
+        *target ^= reduce(sum);
+    }
+}
