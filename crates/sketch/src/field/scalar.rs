@@ -29,12 +29,16 @@ pub fn scale(product: impl Fn(u32, u32) -> u64, target: &mut [u32], factor: u32)
 
 #[inline(always)]
 pub fn add_rows(product: impl Fn(u32, u32) -> u64, target: &mut [u32], rows: &[u32], weights: &[u32]) {
+    // Several columns at a time, so that the inner loop runs along a row, where the compiler can vectorise it.
+    const COLUMNS: usize = 16;
     let width = target.len();
-    for (column, target) in target.iter_mut().enumerate() {
-        let mut sum = 0;
+    for (block, target) in target.chunks_mut(COLUMNS).enumerate() {
+        let mut sums = [0; COLUMNS];
         for (row, &weight) in weights.iter().enumerate() {
-            sum ^= product(rows[row * width + column], weight);
+            for (sum, &entry) in sums.iter_mut().zip(&rows[row * width + block * COLUMNS..][..target.len()]) {
+                *sum ^= product(entry, weight);
+            }
         }
-        *target ^= reduce(sum);
+        target.iter_mut().zip(sums).for_each(|(target, sum)| *target ^= reduce(sum));
     }
 }
