@@ -25,6 +25,7 @@ mod field;
 mod locator;
 mod polynomial;
 mod power_sums;
+mod quadratic;
 mod roots;
 mod sketch;
 

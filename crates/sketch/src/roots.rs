@@ -7,6 +7,7 @@
 
 use crate::field::{Field, multiply};
 use crate::polynomial::Polynomial;
+use crate::quadratic;
 
 const BITS: usize = u32::BITS as usize;
 
@@ -25,34 +26,47 @@ static CONJUGATES: [[u32; BITS]; BITS] = {
 
 /// The roots of a monic polynomial, if it has as many distinct ones as its degree.
 pub fn find(field: &Field, polynomial: Polynomial) -> Option<Vec<u32>> {
-    match *polynomial.coefficients() {
-        [_] => return Some(Vec::new()),
-        [root, _] => return Some(vec![root]),
-        _ => {}
-    }
-    let squarings = repeated_squares(field, &polynomial)?;
     let degree = polynomial.degree();
-    let mut roots = Vec::with_capacity(degree);
-    let mut factors = vec![polynomial];
+    let mut found = Found { roots: Vec::with_capacity(degree), factors: Vec::new() };
+    found.add(polynomial)?;
+    let [polynomial] = &found.factors[..] else {
+        return Some(found.roots);
+    };
+    let squarings = repeated_squares(field, polynomial)?;
     for conjugates in &CONJUGATES {
         let mut trace = vec![0; degree];
         (field.add_rows)(&mut trace, &squarings, conjugates);
         let trace = Polynomial::new(trace);
-        for factor in std::mem::take(&mut factors) {
-            let even = trace.clone().remainder(field, &factor).common_divisor(field, factor.clone());
-            for part in [factor.quotient(field, &even), even] {
-                match *part.coefficients() {
-                    [_] => {}
-                    [root, _] => roots.push(root),
-                    _ => factors.push(part),
-                }
-            }
+        for factor in std::mem::take(&mut found.factors) {
+            let part = trace.clone().remainder(field, &factor).common_divisor(field, factor.clone());
+            found.add(factor.quotient(field, &part))?;
+            found.add(part)?;
         }
-        if factors.is_empty() {
+        if found.factors.is_empty() {
             break;
         }
     }
-    Some(roots)
+    Some(found.roots)
+}
+
+/// A polynomial part of the way to being factored.
+struct Found {
+    roots: Vec<u32>,
+    /// Those too large to solve directly.
+    factors: Vec<Polynomial>,
+}
+
+impl Found {
+    /// Takes a monic factor, or returns `None` if it is seen to lack roots.
+    fn add(&mut self, factor: Polynomial) -> Option<()> {
+        match *factor.coefficients() {
+            [_] => {}
+            [root, _] => self.roots.push(root),
+            [constant, linear, _] => self.roots.extend(quadratic::roots(linear, constant)?),
+            _ => self.factors.push(factor),
+        }
+        Some(())
+    }
 }
 
 /// Row `i` holds the coefficients of `z^(2^i)` modulo `modulus`, whose degree is at least 2.
