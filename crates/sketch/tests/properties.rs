@@ -113,6 +113,16 @@ fn every_short_string_of_small_syndromes_is_safe() {
 }
 
 #[test]
+fn elements_chosen_to_stay_together_until_the_last_rounds_of_splitting_are_recovered() {
+    // With d the inverse of the modulus's derivative, Tr(d·x^k) is 0 for every k below 31. So elements that differ by
+    // d times a number below 8 fall on the same side in each of the first 29 rounds.
+    let step = power(1 << 6 | 1 << 2, u32::MAX as usize - 1);
+    let mut elements: Vec<_> = (0..8).map(|multiple| 0x1234_5678 ^ multiply(step, multiple)).collect();
+    elements.sort_unstable();
+    assert_eq!(Sketch::of(&elements, 8).decode(8), Ok(elements));
+}
+
+#[test]
 fn zero_and_repeats_add_nothing() {
     assert_eq!(Sketch::of(&[7, 0, 9, 7], 4), Sketch::of(&[9], 4));
 }
