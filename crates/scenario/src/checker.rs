@@ -1,0 +1,326 @@
+//! The record of a run, and the judgement of it.
+//!
+//! The checker takes no node's word for being right. It knows every transaction from the client that made it, and is
+//! told what each node admits, in order, at times read from the driver's own clock. It judges as it goes, and keeps one
+//! bit for each transaction at each node, so its memory is `nodes x transactions / 8` bytes and some 250 for each
+//! transaction. Any thread may call it, and calls about different nodes do not wait for each other.
+//!
+//! Faults make three kinds of arrival. One is *backlog* if a fault between the accepting node and this one ended after
+//! the OK: it counts towards that fault's heal time. It is *fresh* if such a fault had ended just before the OK. All
+//! others are *ordinary*, and the latest of those is the transaction's delivery time.
+
+mod bits;
+mod delivery;
+mod judge;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use bytes::Bytes;
+use dashmap::DashMap;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tidewire_transaction::{Lifetime, Transaction, TransactionId};
+
+use crate::report::{Answers, Backlog};
+use crate::{Answer, FaultKind, Plan, Submission};
+use bits::Bits;
+pub use traffic::{Measurements, Traffic, Usage};
+use traffic::{Sample, Totals};
+
+/// How far a node's reading of the clock may be from the driver's, where a rule turns on the time.
+const CLOCK_SLACK_MS: u64 = 2000;
+
+/// Judges a run against the promises.
+pub struct Checker {
+    plan: Arc<Plan>,
+    epoch_ms: u64,
+    lifetime: Lifetime,
+    serials: DashMap<TransactionId, usize, foldhash::fast::FixedState>,
+    /// By serial number, so parents first.
+    entries: boxcar::Vec<Entry>,
+    nodes: Vec<Mutex<NodeRecord>>,
+    /// For each episode, the last arrival of its backlog.
+    healed_at: Vec<Latest>,
+    clients: Mutex<ClientRecord>,
+    samples: Mutex<Vec<Sample>>,
+    breaches: Mutex<BTreeMap<Rule, Breaches>>,
+    audited: AtomicU64,
+}
+
+/// One transaction.
+struct Entry {
+    id: TransactionId,
+    size: u64,
+    parents: Box<[usize]>,
+    made_at: Duration,
+    /// When its oldest ancestor, or else itself, was made.
+    family_made_at: Duration,
+    accepted: OnceLock<Acceptance>,
+    ordinary_arrival: Latest,
+    fresh_arrival: Latest,
+}
+
+/// The first OK for a transaction.
+#[derive(Clone, Copy)]
+struct Acceptance {
+    at: Duration,
+    node: usize,
+}
+
+#[derive(Default)]
+struct NodeRecord {
+    held: Bits,
+    /// What it has said OK to, and when.
+    promised: Vec<(usize, Duration)>,
+    totals: Totals,
+}
+
+#[derive(Default)]
+struct ClientRecord {
+    /// Everything accepted.
+    owed: Bits,
+    answers: Answers,
+    /// Seconds to each OK in the measured time: without parents, and with.
+    waits: [Vec<f64>; 2],
+}
+
+/// The rules of which a single breach fails a run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rule {
+    Complete,
+    Order,
+    Bodies,
+    Durable,
+    Answers,
+    Alive,
+}
+
+struct Breaches {
+    count: u64,
+    /// The one at the earliest time and lowest node, so that the order of threads does not choose it.
+    first: (Duration, usize, String),
+}
+
+/// The latest of some times.
+#[derive(Default)]
+struct Latest(AtomicU64);
+
+impl Latest {
+    const NEVER: Duration = Duration::from_micros(u64::MAX);
+
+    fn include(&self, time: Duration) {
+        let microseconds = time.as_micros() as u64;
+        // Reading first spares threads most of their fights over the cache line.
+        if self.0.load(Relaxed) < microseconds {
+            self.0.fetch_max(microseconds, Relaxed);
+        }
+    }
+
+    fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+impl Checker {
+    /// A checker for a run whose load begins `epoch_ms` after 1970.
+    pub fn new(plan: Arc<Plan>, epoch_ms: u64) -> Self {
+        Self {
+            epoch_ms,
+            lifetime: plan.scenario.node.lifetime(),
+            serials: DashMap::default(),
+            entries: boxcar::Vec::new(),
+            nodes: (0..plan.topology.nodes()).map(|_| Mutex::default()).collect(),
+            healed_at: plan.episodes.iter().map(|_| Latest::default()).collect(),
+            clients: Mutex::default(),
+            samples: Mutex::default(),
+            breaches: Mutex::default(),
+            audited: AtomicU64::new(0),
+            plan,
+        }
+    }
+
+    /// The run that it judges.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    /// When the load began, in milliseconds since 1970.
+    pub fn epoch_ms(&self) -> u64 {
+        self.epoch_ms
+    }
+
+    /// The answers that clients have had so far.
+    pub fn answers(&self) -> Answers {
+        self.clients.lock().answers
+    }
+
+    /// A node has admitted these transactions, in this order.
+    pub fn admitted(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) {
+        let mut record = self.nodes[node].lock();
+        for id in ids {
+            if let Some(entry) = self.hold(now, node, &mut record.held, &id) {
+                record.totals.admitted += 1;
+                record.totals.admitted_bytes += entry.size;
+                self.time_arrival(now, node, entry);
+            }
+        }
+    }
+
+    /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
+    ///
+    /// Unless its folder was wiped, they must include all that it had said OK to.
+    pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
+        let record = &mut *self.nodes[node].lock();
+        // What has expired cannot be listed again, and keeps the standing that it had.
+        record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
+        for id in ids.into_iter().filter(|id| !self.has_expired(id, now)) {
+            self.hold(now, node, &mut record.held, &id);
+        }
+        if kind == FaultKind::Wipe {
+            record.promised.retain(|&(_, at)| at >= now);
+        }
+        for &(serial, at) in &record.promised {
+            let id = self.entries[serial].id;
+            if at < now && !record.held.contains(serial) && !self.has_expired(&id, now) {
+                self.breach(Rule::Durable, now, node, format!("lost {id}, which it had accepted at {at:.1?}"));
+            }
+        }
+    }
+
+    /// A node serves these bytes as the transaction with this ID.
+    pub fn served(&self, now: Duration, node: usize, id: &TransactionId, body: Bytes) {
+        self.audited.fetch_add(1, Relaxed);
+        if !Transaction::parse(body).is_ok_and(|transaction| transaction.id() == id) {
+            self.breach(Rule::Bodies, now, node, format!("served other bytes as {id}"));
+        }
+    }
+
+    /// Of the IDs whose [sample number](TransactionId::sample_number) divides by `sample`, a node lists just these.
+    ///
+    /// They must include all that it had been seen to admit.
+    pub fn listed(&self, now: Duration, node: usize, sample: u32, ids: impl IntoIterator<Item = TransactionId>) {
+        let listed: Bits = ids.into_iter().filter_map(|id| self.serial(&id)).collect();
+        for entry in self.nodes[node].lock().held.without(&listed).map(|serial| &self.entries[serial]) {
+            let is_due = entry.id.sample_number().is_multiple_of(sample) && entry.accepted.get().is_some();
+            if is_due && !self.has_expired(&entry.id, now) {
+                self.breach(Rule::Complete, now, node, format!("admitted {} and no longer has it", entry.id));
+            }
+        }
+    }
+
+    /// A node has exited, or stopped serving its API, though no fault told it to.
+    pub fn failed(&self, now: Duration, node: usize, how: String) {
+        self.breach(Rule::Alive, now, node, how);
+    }
+
+    /// Notes the bytes that each node has moved so far, and returns what is still undelivered.
+    ///
+    /// Call it at time zero, when the warm-up ends, when the load ends, when the run ends, and about once a second.
+    pub fn sample(&self, now: Duration, traffic: impl Fn(usize) -> Traffic) -> Backlog {
+        let nodes = self.nodes.iter().enumerate();
+        let totals = nodes.map(|(node, record)| Totals { traffic: traffic(node), ..record.lock().totals }).collect();
+        let mut owed = self.clients.lock().owed.clone();
+        // Most runs end long before anything expires, and are spared the search.
+        if now.as_millis() as u64 + CLOCK_SLACK_MS >= self.lifetime.ttl_ms {
+            owed.retain(|serial| !self.has_expired(&self.entries[serial].id, now));
+        }
+        let lacking: Vec<_> = self.nodes.iter().map(|record| owed.count_without(&record.lock().held)).collect();
+        let mean = lacking.iter().sum::<u64>() as f64 / lacking.len() as f64;
+        let backlog = Backlog { seconds: now.as_secs_f64(), mean, worst: lacking.into_iter().max().unwrap_or(0) };
+        self.samples.lock().push(Sample { at: now, totals, backlog });
+        backlog
+    }
+
+    pub(crate) fn made(&self, now: Duration, transaction: &Transaction) {
+        let parents: Box<_> = transaction.parents().filter_map(|parent| self.serial(&parent)).collect();
+        let serial = self.entries.push(Entry {
+            id: *transaction.id(),
+            size: transaction.size() as u64,
+            made_at: now,
+            family_made_at: parents.iter().map(|&parent| self.entries[parent].family_made_at).fold(now, Duration::min),
+            parents,
+            accepted: OnceLock::new(),
+            ordinary_arrival: Latest::default(),
+            fresh_arrival: Latest::default(),
+        });
+        self.serials.insert(*transaction.id(), serial);
+    }
+
+    pub(crate) fn answered(&self, now: Duration, submission: &Submission, answer: Answer) {
+        let (node, id) = (submission.node, submission.transaction.id());
+        self.clients.lock().answers.count(answer);
+        let error_ms = |time| self.unix_ms(time).abs_diff(id.created_ms) + CLOCK_SLACK_MS;
+        let is_punctual = error_ms(now).max(error_ms(submission.sent_at)) < self.lifetime.max_clock_error_ms;
+        match answer {
+            Answer::Accepted => self.accepted(now, submission),
+            Answer::Busy | Answer::None => {}
+            Answer::Clock if !is_punctual => {}
+            Answer::MissingParents if submission.transaction.parents().len() > 0 => {}
+            wrong => self.breach(Rule::Answers, now, node, format!("answered {wrong:?} to {id}")),
+        }
+    }
+
+    fn accepted(&self, now: Duration, &Submission { node, sent_at, ref transaction, .. }: &Submission) {
+        let serial = self.serial(transaction.id()).expect("clients record a transaction before they send it");
+        let entry = &self.entries[serial];
+        entry.accepted.get_or_init(|| Acceptance { at: now, node });
+        let mut record = self.nodes[node].lock();
+        record.promised.push((serial, now));
+        record.totals.accepted_bytes += entry.size;
+        drop(record);
+
+        let mut clients = self.clients.lock();
+        clients.owed.insert(serial);
+        let was_stopped = self.plan.episodes_ending_after(sent_at).any(|(_, it)| it.stops(node, sent_at, now));
+        if sent_at >= self.plan.scenario.warm_up && !was_stopped {
+            clients.waits[usize::from(!entry.parents.is_empty())].push(now.saturating_sub(sent_at).as_secs_f64());
+        }
+    }
+
+    /// Adds a transaction to what a node holds, and returns it if it is known and new there.
+    fn hold(&self, now: Duration, node: usize, held: &mut Bits, id: &TransactionId) -> Option<&Entry> {
+        let Some(serial) = self.serial(id) else {
+            self.breach(Rule::Bodies, now, node, format!("admitted {id}, which no client made"));
+            return None;
+        };
+        let entry = &self.entries[serial];
+        for &parent in entry.parents.iter().filter(|&&parent| !held.contains(parent)) {
+            let parent = self.entries[parent].id;
+            if !self.has_expired(&parent, now) {
+                self.breach(Rule::Order, now, node, format!("admitted {id} before its parent {parent}"));
+            }
+        }
+        if !held.insert(serial) {
+            self.breach(Rule::Order, now, node, format!("admitted {id} twice"));
+            return None;
+        }
+        Some(entry)
+    }
+
+    fn breach(&self, rule: Rule, now: Duration, node: usize, what: String) {
+        let this = (now, node, what);
+        let mut breaches = self.breaches.lock();
+        let breaches = breaches.entry(rule).or_insert_with(|| Breaches { count: 0, first: this.clone() });
+        breaches.count += 1;
+        if (now, node) < (breaches.first.0, breaches.first.1) {
+            breaches.first = this;
+        }
+    }
+
+    fn serial(&self, id: &TransactionId) -> Option<usize> {
+        self.serials.get(id).map(|serial| *serial)
+    }
+
+    fn unix_ms(&self, time: Duration) -> u64 {
+        self.epoch_ms + time.as_millis() as u64
+    }
+
+    /// Whether a node may by now take a transaction for expired.
+    fn has_expired(&self, id: &TransactionId, now: Duration) -> bool {
+        self.lifetime.expires_at_ms(id.created_ms) <= self.unix_ms(now) + CLOCK_SLACK_MS
+    }
+}

@@ -1,0 +1,132 @@
+//! How long transactions took to arrive, and faults to heal.
+
+use std::time::Duration;
+
+use super::{Acceptance, Checker, Entry, Latest, Rule};
+use crate::report::{Heal, Spread};
+use crate::{Episode, FaultKind};
+
+impl Checker {
+    /// Counts an arrival as backlog, as fresh or as ordinary.
+    pub(super) fn time_arrival(&self, now: Duration, node: usize, entry: &Entry) {
+        let Some(accepted) = entry.accepted.get() else { return entry.ordinary_arrival.include(now) };
+        let recent = self.plan.episodes_ending_after(accepted.at.saturating_sub(self.plan.scenario.limits.heal));
+        let ended = recent.take_while(|(_, episode)| episode.until <= now);
+        let mut between = ended.filter(|(_, episode)| episode.separates(accepted.node, node));
+        let Some(first) = between.next() else { return entry.ordinary_arrival.include(now) };
+
+        let (mut last, mut began_at, mut has_forgotten) = (first, now, false);
+        for (index, episode) in std::iter::once(first).chain(between) {
+            last = (index, episode);
+            began_at = began_at.min(episode.from);
+            has_forgotten |= matches!(episode.kind, FaultKind::Kill | FaultKind::Wipe) && episode.strikes(node);
+        }
+        if last.1.until <= accepted.at {
+            return entry.fresh_arrival.include(now);
+        }
+        self.healed_at[last.0].include(now);
+        // A fault does not excuse the time before it began, unless the node may have had the transaction and lost it.
+        if !has_forgotten {
+            entry.ordinary_arrival.include(began_at);
+        }
+    }
+
+    /// Counts each accepted transaction that a node still lacks as arriving never.
+    pub(super) fn find_undelivered(&self, now: Duration) {
+        let owed = self.clients.lock().owed.clone();
+        let mut nowhere = owed.clone();
+        for record in &self.nodes {
+            nowhere = nowhere.without(&record.lock().held).collect();
+        }
+        for (node, record) in self.nodes.iter().enumerate() {
+            for serial in owed.without(&record.lock().held) {
+                let entry = &self.entries[serial];
+                let Some(&accepted) = entry.accepted.get() else { continue };
+                let was_wiped_out = nowhere.contains(serial) && self.was_wiped_after(accepted);
+                if !was_wiped_out && !self.expired_while_apart(entry, accepted, node) {
+                    self.time_arrival(Latest::NEVER, node, entry);
+                    let Acceptance { at, node: origin } = accepted;
+                    let what = format!("lacks {}, which node {origin} accepted at {at:.1?}", entry.id);
+                    self.breach(Rule::Complete, now, node, what);
+                }
+            }
+        }
+    }
+
+    /// Whether the accepting node's folder was destroyed before the transaction was due anywhere else.
+    fn was_wiped_after(&self, accepted: Acceptance) -> bool {
+        let due = accepted.at + self.plan.scenario.limits.heal;
+        let mut later = self.plan.episodes_ending_after(accepted.at);
+        later.any(|(_, episode)| episode.kind == FaultKind::Wipe && episode.stops(accepted.node, accepted.at, due))
+    }
+
+    /// Whether a transaction expired during a fault that kept it from a node, or during the time allowed for its heal.
+    fn expired_while_apart(&self, entry: &Entry, accepted: Acceptance, node: usize) -> bool {
+        let expires_at_ms = self.lifetime.expires_at_ms(entry.id.created_ms);
+        self.plan.episodes_ending_after(accepted.at).any(|(_, episode)| {
+            let apart = self.unix_ms(episode.from)..self.unix_ms(episode.until + self.plan.scenario.limits.heal);
+            apart.contains(&expires_at_ms) && episode.separates(accepted.node, node)
+        })
+    }
+
+    /// The times to the last node of what was made in the measured time: from its OK, and from its making.
+    pub(super) fn delivery_times(&self) -> (Spread, Spread) {
+        let heals: Vec<_> = (0..self.healed_at.len()).map(|index| self.heal_span(index)).collect();
+        let measured = self.accepted_entries().filter(|(entry, _)| entry.made_at >= self.plan.scenario.warm_up);
+        let times = measured.map(|(entry, accepted)| {
+            // Once a heal is over, the nodes that it concerned count like any other.
+            let is_healing = heals.iter().any(|(from, until)| (from..=until).contains(&&accepted.at));
+            let arrival = if is_healing { entry.ordinary_arrival.get() } else { entry.last_arrival() };
+            (seconds(accepted.at, arrival), seconds(entry.made_at, arrival))
+        });
+        let (from_ok, from_making) = times.unzip();
+        (Spread::of(from_ok), Spread::of(from_making))
+    }
+
+    /// What happened during and after one episode.
+    pub(super) fn heal(&self, index: usize, episode: &Episode) -> Heal {
+        let (until, healed_at) = self.heal_span(index);
+        let [mut struck, mut others, mut fresh, mut fresh_behind_backlog] = [const { Vec::new() }; 4];
+        for (entry, accepted) in self.accepted_entries() {
+            if (episode.from..until).contains(&accepted.at) {
+                let side = if episode.strikes(accepted.node) { &mut struck } else { &mut others };
+                side.push(seconds(accepted.at, entry.ordinary_arrival.get()));
+            } else if (until..=healed_at).contains(&accepted.at) {
+                let kind = if entry.family_made_at < until { &mut fresh_behind_backlog } else { &mut fresh };
+                kind.push(seconds(accepted.at, entry.last_arrival()));
+            }
+        }
+        Heal {
+            kind: episode.kind,
+            nodes: episode.nodes.len(),
+            from_seconds: episode.from.as_secs_f64(),
+            until_seconds: until.as_secs_f64(),
+            heal_seconds: seconds(until, healed_at),
+            storm: self.storm(until, healed_at),
+            meanwhile_struck: Spread::of(struck),
+            meanwhile_others: Spread::of(others),
+            fresh: Spread::of(fresh),
+            fresh_behind_backlog: Spread::of(fresh_behind_backlog),
+        }
+    }
+
+    /// From the end of an episode until the last of its backlog arrived.
+    fn heal_span(&self, index: usize) -> (Duration, Duration) {
+        let until = self.plan.episodes[index].until;
+        (until, self.healed_at[index].get().max(until))
+    }
+
+    pub(super) fn accepted_entries(&self) -> impl Iterator<Item = (&Entry, Acceptance)> {
+        self.entries.iter().filter_map(|(_, entry)| Some((entry, *entry.accepted.get()?)))
+    }
+}
+
+impl Entry {
+    fn last_arrival(&self) -> Duration {
+        self.ordinary_arrival.get().max(self.fresh_arrival.get())
+    }
+}
+
+fn seconds(from: Duration, until: Duration) -> f64 {
+    if until == Latest::NEVER { f64::INFINITY } else { until.saturating_sub(from).as_secs_f64() }
+}

@@ -1,0 +1,236 @@
+//! An imaginary network that keeps every promise, with one defect after another planted in it.
+
+use bytes::Bytes;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::{Answer, Checker, Clients, Comparison, FaultKind, Measurements, Outcome, Plan, Report, Scenario, Traffic};
+
+const NODES: usize = 4;
+const SECOND: Duration = Duration::from_secs(1);
+const PARTITION: &str = "fault = [{ kind = 'partition', at = '2s', lasting = '15s', share = 0.5 }]";
+
+/// A transaction that was accepted the moment it was sent.
+struct Accepted {
+    at: Duration,
+    node: usize,
+    transaction: Transaction,
+}
+
+struct Run {
+    checker: Arc<Checker>,
+    accepted: Vec<Accepted>,
+    /// The bytes that each node receives with each transaction, besides its body.
+    overhead: u64,
+}
+
+impl Run {
+    fn new(text: &str) -> Self {
+        Self::answering(text, |_| Answer::Accepted)
+    }
+
+    fn answering(text: &str, answer: impl Fn(usize) -> Answer) -> Self {
+        let text = format!("warm_up = '5s'\nduration = '30s'\nnetwork.nodes = {NODES}\nload.rate = 100\n{text}");
+        let plan = Plan::new(Scenario::parse(&text, &[]).unwrap(), 7);
+        let checker = Arc::new(Checker::new(Arc::new(plan), 1_800_000_000_000));
+        let (mut clients, mut accepted) = (Clients::new(checker.clone()), Vec::new());
+        for attempt in 0.. {
+            let Some(submission) = clients.poll(Duration::MAX) else { break };
+            let (at, node, transaction) = (submission.sent_at, submission.node, submission.transaction.clone());
+            clients.answered(at, submission, answer(attempt));
+            accepted.extend((answer(attempt) == Answer::Accepted).then_some(Accepted { at, node, transaction }));
+        }
+        Self { checker, accepted, overhead: 10 }
+    }
+
+    /// Has each transaction arrive at each node when `arrival` says, and samples every second.
+    fn relay(&self, arrival: impl Fn(usize, &Accepted, usize) -> Option<Duration>) {
+        let pairs = self.accepted.iter().enumerate().flat_map(|it| (0..NODES).map(move |node| (it, node)));
+        let arrivals = pairs.filter_map(|((index, it), node)| Some((arrival(index, it, node)?, index, node)));
+        let mut arrivals: Vec<_> = arrivals.collect();
+        arrivals.sort_unstable();
+        let (mut arrivals, mut received) = (arrivals.into_iter().peekable(), [0; NODES]);
+        // The answers were all given beforehand, so what the nodes accepted is counted again as its time comes.
+        let mut unaccepted = self.accepted.iter().peekable();
+        self.checker.nodes.iter().for_each(|record| record.lock().totals.accepted_bytes = 0);
+        for now in (0..80).map(Duration::from_secs) {
+            while let Some(it) = unaccepted.next_if(|it| it.at + SECOND <= now) {
+                self.checker.nodes[it.node].lock().totals.accepted_bytes += it.transaction.size() as u64;
+            }
+            while let Some((at, index, node)) = arrivals.next_if(|&(at, ..)| at <= now) {
+                let it = &self.accepted[index];
+                received[node] += self.overhead + if it.node == node { 0 } else { it.transaction.size() as u64 };
+                self.checker.admitted(at, node, [*it.transaction.id()]);
+            }
+            self.checker.sample(now, |node| Traffic { received: received[node], sent: 0 });
+        }
+    }
+
+    fn relay_soundly(&self) {
+        self.relay(|_, it, _| Some(it.at + SECOND));
+    }
+
+    /// Holds back what would cross the partition, and all that follows it, until `heal` after its end.
+    fn relay_with_heal(&self, heal: Duration) {
+        let partition = &self.checker.plan.episodes[0];
+        self.relay(|_, it, node| {
+            let is_held = it.at + SECOND >= partition.from && partition.separates(it.node, node);
+            Some((it.at + SECOND).max(if is_held { partition.until + heal } else { Duration::ZERO }))
+        });
+    }
+
+    fn ids(&self) -> impl Iterator<Item = TransactionId> + '_ {
+        self.accepted.iter().map(|it| *it.transaction.id())
+    }
+
+    fn report(&self) -> Report {
+        let links_held = self.checker.plan.links_possible();
+        self.checker.report(80 * SECOND, Measurements { links_held, ..Measurements::default() })
+    }
+
+    fn broken(&self) -> Vec<String> {
+        let report = self.report();
+        let broken: Vec<_> = report.verdicts.into_iter().filter(|it| !it.kept).map(|it| it.promise).collect();
+        assert_eq!(report.outcome == Outcome::Pass, broken.is_empty());
+        broken
+    }
+}
+
+#[test]
+fn a_sound_network_passes_and_is_measured_exactly() {
+    let run = Run::new("");
+    run.relay_soundly();
+    let report = run.report();
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    assert!((report.time_to_last_node.p99 - 1.0).abs() < 1e-5);
+    assert_eq!((report.costs.listeners.overhead, report.costs.dial_only.overhead), (Some(10.0), Some(10.0)));
+}
+
+#[test]
+fn one_transaction_dropped_at_one_node_is_caught() {
+    let run = Run::new("load.families = 0");
+    run.relay(|index, it, node| ((index, node) != (2000, 3)).then_some(it.at + SECOND));
+    assert_eq!(run.broken(), ["complete"]);
+}
+
+#[test]
+fn a_transaction_forgotten_after_it_was_admitted_is_caught() {
+    let run = Run::new("");
+    run.relay_soundly();
+    run.checker.listed(80 * SECOND, 0, 4, run.ids().filter(|id| id.sample_number().is_multiple_of(4)));
+    assert!(run.checker.breaches.lock().is_empty());
+    run.checker.listed(80 * SECOND, 1, 1, run.ids().skip(1));
+    assert_eq!(run.broken(), ["complete"]);
+}
+
+#[test]
+fn a_child_before_its_parent_is_caught() {
+    let run = Run::new("");
+    let parent = run.accepted.iter().find_map(|it| it.transaction.parents().next()).unwrap();
+    run.relay(|_, it, node| {
+        Some(it.at + if (*it.transaction.id(), node) == (parent, 2) { 5 * SECOND } else { SECOND })
+    });
+    assert_eq!(run.broken(), ["order"]);
+}
+
+#[test]
+fn altered_and_invented_transactions_are_caught() {
+    let run = Run::new("");
+    run.relay_soundly();
+    let transaction = &run.accepted[0].transaction;
+    run.checker.served(SECOND, 0, transaction.id(), transaction.bytes().clone());
+    assert!(run.checker.breaches.lock().is_empty());
+    run.checker.served(SECOND, 0, transaction.id(), Bytes::from([transaction.bytes(), &b"!"[..]].concat()));
+    assert_eq!(run.broken(), ["bodies"]);
+
+    let run = Run::new("");
+    run.relay_soundly();
+    run.checker.admitted(SECOND, 0, [*Transaction::new(1, &[], b"forged").unwrap().id()]);
+    assert_eq!(run.broken(), ["bodies"]);
+}
+
+#[test]
+fn an_ok_before_the_sync_is_caught_though_peers_would_mend_it() {
+    for (kind, broken) in [(FaultKind::Kill, &["durable"][..]), (FaultKind::Wipe, &[])] {
+        let run = Run::new("load.families = 0");
+        run.relay_soundly();
+        let last = run.accepted.last().unwrap();
+        run.checker.restarted(40 * SECOND, last.node, kind, run.ids().filter(|id| id != last.transaction.id()));
+        run.checker.admitted(41 * SECOND, last.node, [*last.transaction.id()]);
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn one_slow_node_breaks_the_promise_of_delivery() {
+    let run = Run::new("");
+    run.relay(|_, it, node| Some(it.at + if node == 1 { 11 * SECOND } else { SECOND }));
+    assert_eq!(run.broken(), ["delivery"]);
+}
+
+#[test]
+fn wrong_and_busy_answers_are_caught() {
+    let cases = [(Answer::Invalid, "answers"), (Answer::Clock, "answers"), (Answer::MissingParents, "answers")];
+    for (wrong, promise) in cases.into_iter().chain([(Answer::Busy, "busy")]) {
+        let run =
+            Run::answering("load.families = 0", |attempt| if attempt % 200 == 0 { wrong } else { Answer::Accepted });
+        run.relay_soundly();
+        assert_eq!(run.broken(), [promise]);
+    }
+}
+
+#[test]
+fn a_partition_is_judged_by_its_heal() {
+    let text = format!("load.families = 0\nlimits.storm = 1.1\n{PARTITION}");
+    let run = Run::new(&text);
+    run.relay_with_heal(5 * SECOND);
+    let report = run.report();
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    let heal = &report.heals[0];
+    assert_eq!(heal.heal_seconds, 5.0);
+    assert!(heal.meanwhile_struck.max < 1.001 && heal.meanwhile_others.max < 1.001 && heal.fresh.max > 4.9);
+
+    for (heal, overhead, broken) in [(12, 10, &["fresh"][..]), (31, 10, &["heal", "fresh"]), (5, 80, &["storm"])] {
+        let run = Run { overhead, ..Run::new(&text) };
+        run.relay_with_heal(heal * SECOND);
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn a_partition_does_not_excuse_a_side_that_stalls_within_itself() {
+    let run = Run::new(PARTITION);
+    let partition = run.checker.plan.episodes[0].clone();
+    run.relay(|_, it, _| Some(if it.at < partition.from { it.at } else { it.at.max(partition.until) } + SECOND));
+    assert_eq!(run.broken(), ["delivery", "meanwhile"]);
+}
+
+#[test]
+fn only_what_expires_while_a_node_is_away_may_miss_it() {
+    let text = "node = { ttl = '3s', max_clock_error = '1s' }
+        fault = [{ kind = 'pause', at = '5s', lasting = '10s', share = 0.25 }]";
+    for (missed_from, broken) in [(10, &[][..]), (1, &["complete", "heal"])] {
+        let run = Run::new(&format!("load.families = 0\n{text}"));
+        run.relay(|_, it, node| (node != 0 || !(missed_from..16).contains(&it.at.as_secs())).then_some(it.at + SECOND));
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn an_overloaded_machine_never_passes() {
+    let run = Run::new("");
+    run.relay_soundly();
+    let measurements = Measurements { links_held: 6, overloads: vec!["late".into()], ..Measurements::default() };
+    assert_eq!(run.checker.report(80 * SECOND, measurements).outcome, Outcome::Overloaded);
+}
+
+#[test]
+fn growth_is_judged_between_runs() {
+    let outcome = |overheads: [u64; 2]| {
+        let runs = overheads.map(|overhead| Run { overhead, ..Run::new("") });
+        runs.iter().for_each(Run::relay_soundly);
+        Comparison::new(runs.iter().map(Run::report).collect()).outcome
+    };
+    assert_eq!((outcome([10, 12]), outcome([10, 14])), (Outcome::Pass, Outcome::Fail));
+}

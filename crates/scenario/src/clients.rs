@@ -1,0 +1,134 @@
+//! The wallets: they send the load, and try again as real ones would.
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_transaction::Transaction;
+
+use crate::Checker;
+use crate::load::Generator;
+use crate::plan::Stream;
+
+/// How long a driver waits before it gives [`Answer::None`]. A node may wait 10 s for a parent.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
+const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
+const DOUBLINGS_MAX: u32 = 4;
+
+/// One attempt to hand a transaction to a node.
+#[derive(Debug, Clone)]
+pub struct Submission {
+    /// Where it goes.
+    pub node: usize,
+    /// What is sent.
+    pub transaction: Transaction,
+    pub(crate) sent_at: Duration,
+    first_sent_at: Duration,
+    failures: u32,
+    /// A node that has the parents, if any has.
+    family_node: usize,
+}
+
+/// What came back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are the API's codes")]
+pub enum Answer {
+    Accepted,
+    Busy,
+    MissingParents,
+    Clock,
+    Invalid,
+    /// Something that the API does not allow, such as an OK for another ID.
+    Malformed,
+    /// The connection failed, or [`ANSWER_TIMEOUT`] passed.
+    None,
+}
+
+/// All the clients of a run. They tell the checker what they send and what they get back.
+pub struct Clients {
+    checker: Arc<Checker>,
+    generator: Generator,
+    random: ChaCha8Rng,
+    ready: VecDeque<Submission>,
+    /// By the time due, and then by the order of failure.
+    retries: BTreeMap<(Duration, u64), Submission>,
+    failures: u64,
+    unanswered: usize,
+}
+
+impl Clients {
+    /// The clients of the run that `checker` judges.
+    pub fn new(checker: Arc<Checker>) -> Self {
+        let generator = Generator::new(checker.plan().clone(), checker.epoch_ms());
+        let random = Stream::Retries.of(checker.plan().seed);
+        let (ready, retries) = Default::default();
+        Self { checker, generator, random, ready, retries, failures: 0, unanswered: 0 }
+    }
+
+    /// When [`Self::poll`] next has something, unless an answer comes first.
+    pub fn next_due(&self) -> Option<Duration> {
+        let ready = self.ready.front().map(|submission| submission.sent_at);
+        [ready, self.retry_due(), self.generator.next_due()].into_iter().flatten().min()
+    }
+
+    /// Whether everything has been sent and answered for the last time.
+    pub fn are_done(&self) -> bool {
+        self.unanswered == 0 && self.next_due().is_none()
+    }
+
+    /// The next submission that is due by `now`. Each must be [answered](Self::answered) once.
+    pub fn poll(&mut self, now: Duration) -> Option<Submission> {
+        let due = self.next_due().filter(|&due| due <= now)?;
+        if self.ready.is_empty() {
+            if self.retry_due() == Some(due) {
+                self.ready.extend(self.retries.pop_first().map(|(_, submission)| submission));
+            } else {
+                self.make_payment(due);
+            }
+        }
+        self.unanswered += 1;
+        self.ready.pop_front()
+    }
+
+    /// Records an answer, and plans another attempt if it calls for one.
+    pub fn answered(&mut self, now: Duration, mut submission: Submission, answer: Answer) {
+        self.unanswered -= 1;
+        self.checker.answered(now, &submission, answer);
+        let plan = self.checker.plan();
+        let stays_near = |node| !plan.is_partitioned(node, submission.node, now);
+        submission.node = match answer {
+            Answer::Accepted | Answer::Clock | Answer::Invalid | Answer::Malformed => return,
+            Answer::MissingParents if submission.failures > 0 => submission.family_node,
+            Answer::MissingParents => submission.node,
+            Answer::Busy | Answer::None => {
+                let elsewhere = |node| node != submission.node && stays_near(node);
+                self.generator.submitters.draw(&mut self.random, elsewhere).unwrap_or(submission.node)
+            }
+        };
+        let back_off = FIRST_BACK_OFF * (1 << submission.failures.min(DOUBLINGS_MAX));
+        submission.sent_at = now + back_off.mul_f64(self.random.random_range(0.5..1.5));
+        submission.failures += 1;
+        if submission.sent_at <= submission.first_sent_at + plan.scenario.load.patience {
+            self.failures += 1;
+            self.retries.insert((submission.sent_at, self.failures), submission);
+        }
+    }
+
+    fn retry_due(&self) -> Option<Duration> {
+        self.retries.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    fn make_payment(&mut self, now: Duration) {
+        let payment = self.generator.next();
+        self.generator.made.drain(..).for_each(|transaction| self.checker.made(now, &transaction));
+        self.ready.extend(payment.nodes.iter().map(|&node| Submission {
+            node,
+            transaction: payment.transaction.clone(),
+            sent_at: now,
+            first_sent_at: now,
+            failures: 0,
+            family_node: payment.family_node,
+        }));
+    }
+}

@@ -1,0 +1,119 @@
+//! The faults of a scenario, with their times and victims drawn.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::time::Duration;
+
+use crate::{Fault, FaultKind, Scenario};
+
+/// A node that has come back is left alone for this long, so that a driver is done with one fault before the next.
+const RESPITE: Duration = Duration::from_secs(2);
+
+/// One occurrence of a fault.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Episode {
+    /// What happens.
+    pub kind: FaultKind,
+    /// When it begins.
+    pub from: Duration,
+    /// When it is undone.
+    pub until: Duration,
+    /// The nodes that it strikes, in ascending order. A node is never paused or killed twice at once.
+    pub nodes: Vec<usize>,
+}
+
+/// The beginning or the end of an episode.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Step {
+    /// When it is due.
+    pub at: Duration,
+    /// Whether the fault begins, and is not being undone.
+    pub begins: bool,
+    /// The episode's place in [`Plan::episodes`](crate::Plan::episodes).
+    pub episode: usize,
+}
+
+impl Episode {
+    /// Whether a node is among those struck.
+    pub fn strikes(&self, node: usize) -> bool {
+        self.nodes.binary_search(&node).is_ok()
+    }
+
+    /// Whether the network loses what one node sends to another, while this lasts.
+    pub fn cuts(&self, from: usize, to: usize) -> bool {
+        match self.kind {
+            FaultKind::Partition => self.strikes(from) != self.strikes(to),
+            FaultKind::OneWayPartition => self.strikes(from) && !self.strikes(to),
+            FaultKind::Pause | FaultKind::Kill | FaultKind::Wipe => false,
+        }
+    }
+
+    /// Whether two nodes cannot hold a conversation while this lasts.
+    pub fn separates(&self, one: usize, other: usize) -> bool {
+        let (one, other) = (self.strikes(one), self.strikes(other));
+        if self.kind.is_partition() { one != other } else { one || other }
+    }
+
+    /// Whether it stops a node at some moment from `from` to `until`.
+    pub(crate) fn stops(&self, node: usize, from: Duration, until: Duration) -> bool {
+        !self.kind.is_partition() && self.from <= until && from <= self.until && self.strikes(node)
+    }
+}
+
+/// Every episode of a run, in the order in which they end.
+pub(crate) fn draw(scenario: &Scenario, random: &mut impl Rng) -> Vec<Episode> {
+    let mut episodes: Vec<Episode> = Vec::new();
+    for fault in &scenario.faults {
+        for (from, until) in draw_times(scenario, fault, random) {
+            let is_free = |&node: &usize| {
+                let stopped = |other: &Episode| other.stops(node, from.saturating_sub(RESPITE), until + RESPITE);
+                fault.kind.is_partition() || !episodes.iter().any(stopped)
+            };
+            let mut nodes = match fault.share {
+                Some(share) => (0..scenario.first_nodes(share)).filter(is_free).collect(),
+                None => (0..scenario.network.nodes).filter(is_free).choose_multiple(random, fault.count.unwrap_or(1)),
+            };
+            nodes.sort_unstable();
+            if !nodes.is_empty() {
+                episodes.push(Episode { kind: fault.kind, from, until, nodes });
+            }
+        }
+    }
+    episodes.sort_by_key(|episode| episode.until);
+    episodes
+}
+
+fn draw_times(scenario: &Scenario, fault: &Fault, random: &mut impl Rng) -> Vec<(Duration, Duration)> {
+    let mut from = scenario.warm_up + fault.at;
+    let Some(every) = fault.every else { return vec![(from, from + fault.lasting)] };
+    let mut about = |time: Duration| time.mul_f64(random.random_range(0.5..1.5));
+    let mut times = Vec::new();
+    while from + fault.lasting <= scenario.load_end() {
+        times.push((from, (from + about(fault.lasting)).min(scenario.load_end())));
+        from += about(every);
+    }
+    times
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Plan, Scenario};
+
+    #[test]
+    fn random_faults_follow_the_seed_and_never_stop_a_stopped_node() {
+        let text = "network.nodes = 10
+            fault = [{ kind = 'kill', every = '2s', lasting = '5s' }, { kind = 'pause', every = '3s', lasting = '4s' }]";
+        let plan = |seed| Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+        assert_eq!(plan(1).episodes, plan(1).episodes);
+        assert_ne!(plan(1).episodes, plan(2).episodes);
+
+        let plan = plan(1);
+        assert!(plan.episodes.len() > 35);
+        let mut stopped = [false; 10];
+        for step in plan.steps() {
+            let node = plan.episodes[step.episode].nodes[0];
+            assert_ne!(std::mem::replace(&mut stopped[node], step.begins), step.begins);
+            assert!((plan.scenario.warm_up..=plan.scenario.load_end()).contains(&step.at));
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! The contents of a scenario file. Every key may be left out. A *share* is a number from 0 to 1.
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewire_transaction::Lifetime;
+
+/// A network, what is done to it, and what is expected of it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// One line for the head of the report.
+    pub title: String,
+    /// Decides the topology, the load and the faults. Without one, every run draws its own.
+    pub seed: Option<u64>,
+    /// How long the load runs before it is measured. Nothing may be lost or misordered during this time either.
+    #[serde(with = "humantime_serde")]
+    pub warm_up: Duration,
+    /// How long the load is measured.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// The longest wait for stragglers after the load has stopped.
+    #[serde(with = "humantime_serde")]
+    pub drain: Duration,
+    /// The nodes and what lies between them.
+    pub network: Network,
+    /// The settings of every node.
+    pub node: NodeSettings,
+    /// What clients send.
+    pub load: Load,
+    /// What goes wrong.
+    #[serde(rename = "fault")]
+    pub faults: Vec<Fault>,
+    /// What counts as a pass.
+    pub limits: Limits,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            title: "Untitled".into(),
+            seed: None,
+            warm_up: Duration::from_secs(10),
+            duration: Duration::from_secs(60),
+            drain: Duration::from_secs(45),
+            network: Network::default(),
+            node: NodeSettings::default(),
+            load: Load::default(),
+            faults: Vec::new(),
+            limits: Limits::default(),
+        }
+    }
+}
+
+impl Scenario {
+    /// When the last new transaction is made.
+    pub fn load_end(&self) -> Duration {
+        self.warm_up + self.duration
+    }
+
+    /// When the run ends at the latest.
+    pub fn deadline(&self) -> Duration {
+        self.load_end() + self.drain
+    }
+
+    /// About how many transactions the whole run makes.
+    pub fn expected_transactions(&self) -> f64 {
+        let bursts = self.load.bursts.map_or(0.0, |it| (it.factor - 1.0) * it.lasting.div_duration_f64(it.every));
+        self.load.rate * (1.0 + bursts) * self.load_end().as_secs_f64()
+    }
+}
+
+/// The nodes and what lies between them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// How many there are.
+    pub nodes: usize,
+    /// The share that accept inbound links.
+    pub listening: f64,
+    /// The round trips between them.
+    pub latency: Latency,
+    /// A cap on each listener, in Mbit/s each way.
+    pub listener_mbit: Option<f64>,
+    /// A cap on each dial-only node, in Mbit/s each way.
+    pub dial_only_mbit: Option<f64>,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { nodes: 120, listening: 0.4, latency: Latency::Worldwide, listener_mbit: None, dial_only_mbit: None }
+    }
+}
+
+/// The round trips between nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Latency {
+    /// Five regions, 25 to 300 ms apart and 112 ms on average.
+    Worldwide,
+    /// One data centre: 2 ms.
+    Local,
+}
+
+/// The flags of `tidewire node` that have the same names. What is left out keeps the node's own default.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs, reason = "`tidewire node --help` says it")]
+pub struct NodeSettings {
+    pub outbound: usize,
+    pub max_inbound: usize,
+    #[serde(with = "humantime_serde")]
+    pub ttl: Duration,
+    #[serde(with = "humantime_serde")]
+    pub max_clock_error: Duration,
+    pub max_pool_size: Option<ByteSize>,
+    pub feeds: Option<usize>,
+    pub max_subscribers: Option<usize>,
+    pub first_announcements: Option<usize>,
+    #[serde(with = "humantime_serde")]
+    pub batch_interval: Option<Duration>,
+    pub short_id_bits: Option<u8>,
+    /// Further arguments, passed to real processes as they are.
+    pub extra_flags: Vec<String>,
+}
+
+impl Default for NodeSettings {
+    fn default() -> Self {
+        let lifetime = Lifetime::default();
+        Self {
+            outbound: 32,
+            max_inbound: 120,
+            ttl: Duration::from_millis(lifetime.ttl_ms),
+            max_clock_error: Duration::from_millis(lifetime.max_clock_error_ms),
+            max_pool_size: None,
+            feeds: None,
+            max_subscribers: None,
+            first_announcements: None,
+            batch_interval: None,
+            short_id_bits: None,
+            extra_flags: Vec::new(),
+        }
+    }
+}
+
+impl NodeSettings {
+    /// How long transactions live.
+    pub fn lifetime(&self) -> Lifetime {
+        Lifetime { ttl_ms: self.ttl.as_millis() as u64, max_clock_error_ms: self.max_clock_error.as_millis() as u64 }
+    }
+}
+
+/// What clients send. The load is open-loop: a slow network does not slow it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// New transactions a second, outside bursts. They arrive at random moments.
+    pub rate: f64,
+    /// Recurring spells of heavier load.
+    pub bursts: Option<Bursts>,
+    /// The mean length of a transaction in bytes. Lengths are log-normal.
+    pub mean_size: usize,
+    /// The share of nodes that clients use. They are the first ones, as a fault's `share` is.
+    pub submitters: f64,
+    /// The submitter of rank `r` is used in proportion to `1 / r^skew`.
+    pub skew: f64,
+    /// The share of transactions in families of two to six.
+    pub families: f64,
+    /// The share in families that are sent children first.
+    pub children_first: f64,
+    /// The share in chains of 1,000 that change node every 50 steps.
+    pub chains: f64,
+    /// The share in groups of 64 parents and their one child.
+    pub fan_in: f64,
+    /// The share in groups of one parent and its 500 children.
+    pub fan_out: f64,
+    /// The chance that the next member of a family goes to a node drawn anew.
+    pub scatter: f64,
+    /// The share of transactions stamped by a wrong clock.
+    pub wrong_clocks: f64,
+    /// How wrong such a clock may be, either way.
+    #[serde(with = "humantime_serde")]
+    pub clock_error: Duration,
+    /// The share of transactions stamped with a whole second.
+    pub whole_seconds: f64,
+    /// The share of transactions sent to three nodes at once.
+    pub sent_to_three: f64,
+    /// How long a client goes on trying.
+    #[serde(with = "humantime_serde")]
+    pub patience: Duration,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            rate: 7000.0,
+            bursts: None,
+            mean_size: 400,
+            submitters: 1.0,
+            skew: 1.0,
+            families: 0.3,
+            children_first: 0.0,
+            chains: 0.0,
+            fan_in: 0.0,
+            fan_out: 0.0,
+            scatter: 0.5,
+            wrong_clocks: 0.0,
+            clock_error: Duration::from_secs(90),
+            whole_seconds: 0.0,
+            sent_to_three: 0.0,
+            patience: Duration::from_secs(25),
+        }
+    }
+}
+
+/// Recurring spells of heavier load.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bursts {
+    /// From the start of one to the start of the next.
+    #[serde(with = "humantime_serde")]
+    pub every: Duration,
+    /// The length of each.
+    #[serde(with = "humantime_serde")]
+    pub lasting: Duration,
+    /// What the rate is multiplied by.
+    pub factor: f64,
+}
+
+/// Something that goes wrong, once or again and again.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// When it first happens, counted from the end of the warm-up.
+    #[serde(default, with = "humantime_serde")]
+    pub at: Duration,
+    /// How long until it is undone.
+    #[serde(with = "humantime_serde")]
+    pub lasting: Duration,
+    /// Makes it recur this often on average. Gaps and lengths are then drawn from half to one and a half times theirs.
+    #[serde(default, with = "humantime_serde")]
+    pub every: Option<Duration>,
+    /// It strikes this share of the nodes: the first ones, which are a fair sample of regions and listeners.
+    pub share: Option<f64>,
+    /// It strikes this many nodes, drawn anew each time. With neither `share` nor `count`, one.
+    pub count: Option<usize>,
+}
+
+/// What a fault does to the nodes that it strikes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// Nothing passes between them and the rest, and nobody is told. Clients still reach every node.
+    Partition,
+    /// They hear the rest, but the rest do not hear them.
+    OneWayPartition,
+    /// They are frozen, and then woken.
+    Pause,
+    /// They are killed, and then started on their old folders.
+    Kill,
+    /// They are killed, and then started on empty folders.
+    Wipe,
+}
+
+impl FaultKind {
+    /// Whether it strikes the network, and leaves the nodes running.
+    pub fn is_partition(self) -> bool {
+        matches!(self, Self::Partition | Self::OneWayPartition)
+    }
+
+    /// Its name in files and reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Partition => "partition",
+            Self::OneWayPartition => "one-way-partition",
+            Self::Pause => "pause",
+            Self::Kill => "kill",
+            Self::Wipe => "wipe",
+        }
+    }
+}
+
+/// What counts as a pass. The defaults are Tidewire's promises; a limit that has none is judged only if it is given.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// From the OK to the last connected node, at p99.
+    #[serde(with = "humantime_serde")]
+    pub delivery_p99: Duration,
+    /// From sending a transaction that has no parents to its OK, at p99.
+    #[serde(with = "humantime_serde")]
+    pub ok_p99: Duration,
+    /// The share of answers that are `busy`.
+    pub busy: f64,
+    /// The share of transactions that no node ever accepts.
+    pub unaccepted: f64,
+    /// The share of outbound links that may be missing, in a run without faults.
+    pub missing_links: f64,
+    /// Bytes of overhead per transaction, for listeners and for dial-only nodes.
+    pub overhead: Option<f64>,
+    /// How much overhead may grow between two runs that are compared, as a share.
+    pub growth: f64,
+    /// Bytes of bodies received, over those of first copies.
+    pub bodies_per_transaction: Option<f64>,
+    /// From the end of a fault until what it held back is everywhere.
+    #[serde(with = "humantime_serde")]
+    pub heal: Duration,
+    /// During the heal of a partition, the bytes that a node receives over those of the transactions it gains.
+    pub storm: Option<f64>,
+    /// The delivery time at p99 during that heal, of new transactions with no ancestor in the backlog.
+    #[serde(with = "humantime_serde")]
+    pub fresh_p99: Duration,
+    /// The most memory that any node has resident.
+    pub memory: Option<ByteSize>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            delivery_p99: Duration::from_secs(10),
+            ok_p99: Duration::from_secs(1),
+            busy: 0.001,
+            unaccepted: 0.01,
+            missing_links: 0.02,
+            overhead: None,
+            growth: 0.3,
+            bodies_per_transaction: None,
+            heal: Duration::from_secs(30),
+            storm: None,
+            fresh_p99: Duration::from_secs(10),
+            memory: None,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Where the nodes are, which of them listen, and how fast their connections are.
+
+use rand::Rng;
+use std::time::Duration;
+
+use crate::{Latency, Network};
+
+/// Between eastern North America, western North America, Europe, Asia and South America.
+const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+    [25, 70, 85, 190, 130],
+    [70, 25, 145, 130, 180],
+    [85, 145, 25, 200, 210],
+    [190, 130, 200, 50, 300],
+    [130, 180, 210, 300, 40],
+];
+/// The share of the nodes in each of those regions.
+const REGION_SHARES: [f64; 5] = [0.28, 0.14, 0.36, 0.16, 0.06];
+const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(2);
+
+/// The nodes of one run. Any first few of them are a fair sample of the whole.
+#[derive(Debug, Clone)]
+pub struct Topology {
+    network: Network,
+    regions: Vec<u8>,
+}
+
+impl Topology {
+    pub(crate) fn new(network: &Network, random: &mut impl Rng) -> Self {
+        // Steps of an irrational size cover a circle evenly, so that runs differ without differing in mean round trip.
+        let (start, step) = (random.random::<f64>(), std::f64::consts::SQRT_2);
+        let regions = (0..network.nodes).map(|node| region_at((start + node as f64 * step).fract())).collect();
+        Self { network: network.clone(), regions }
+    }
+
+    /// How many nodes there are.
+    pub fn nodes(&self) -> usize {
+        self.network.nodes
+    }
+
+    /// Whether a node accepts inbound links.
+    pub fn listens(&self, node: usize) -> bool {
+        let listeners_among = |first: usize| (first as f64 * self.network.listening - 1e-9).ceil();
+        listeners_among(node + 1) > listeners_among(node)
+    }
+
+    /// The nodes that accept inbound links.
+    pub fn listeners(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.nodes()).filter(|&node| self.listens(node))
+    }
+
+    /// The region of a node, from 0 to 4.
+    pub fn region(&self, node: usize) -> usize {
+        self.regions[node].into()
+    }
+
+    /// The time there and back between two nodes.
+    pub fn round_trip(&self, one: usize, other: usize) -> Duration {
+        match self.network.latency {
+            Latency::Worldwide => Duration::from_millis(ROUND_TRIPS_MS[self.region(one)][self.region(other)]),
+            Latency::Local => LOCAL_ROUND_TRIP,
+        }
+    }
+
+    /// The most bytes a second that a node can send, and that it can receive.
+    pub fn bandwidth(&self, node: usize) -> Option<f64> {
+        let mbit = if self.listens(node) { self.network.listener_mbit } else { self.network.dial_only_mbit };
+        mbit.map(|mbit| mbit * 1e6 / 8.0)
+    }
+}
+
+fn region_at(mut point: f64) -> u8 {
+    let passed = REGION_SHARES[..4].iter().take_while(|&share| {
+        point -= share;
+        point >= 0.0
+    });
+    passed.count() as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Plan, Scenario};
+
+    #[test]
+    fn every_seed_gives_a_worldwide_network_whose_first_nodes_are_a_fair_sample() {
+        for seed in 0..20 {
+            let topology = Plan::new(Scenario::default(), seed).topology;
+            assert_eq!(topology.listeners().count(), 48);
+            assert_eq!(topology.listeners().filter(|&node| node < 12).count(), 5);
+            let total: u128 = (0..120 * 120).map(|pair| topology.round_trip(pair / 120, pair % 120).as_millis()).sum();
+            assert!((106..=118).contains(&(total / (120 * 120))), "seed {seed}: {total}");
+        }
+    }
+}
