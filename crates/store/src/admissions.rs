@@ -1,0 +1,168 @@
+//! Following the log in the order of admission.
+//!
+//! A cursor is a position. Positions survive the rewriting of a segment, and a store never uses one twice, not even one
+//! whose record a crash took. So resuming cannot skip; what was lost and is fetched again simply appears again.
+
+use std::fmt;
+use std::num::NonZeroU64;
+use std::str::FromStr;
+use std::sync::{Arc, Weak};
+
+use tidewire_transaction::{Slice, Transaction};
+
+use crate::record::{Position, Record};
+use crate::segment::Segment;
+use crate::shared::Shared;
+
+/// One step looks at no more records than this, nor, give or take a record, at more bytes.
+const STEP_RECORDS: usize = 2048;
+const STEP_BYTES: usize = 512 * 1024;
+
+/// A stream of [`Admission`]s, read a step at a time. It holds nothing back in the store, however slowly it is read.
+///
+/// To follow the log, call [`Admissions::read_recent`] on a timer: with nothing new it costs two uncontended locks.
+pub struct Admissions {
+    shared: Arc<Shared>,
+    sample: NonZeroU64,
+    /// The last record looked at.
+    after: Position,
+    /// Where the next record begins, if the last step ended within a segment's file.
+    bookmark: Option<(Weak<Segment>, u32)>,
+}
+
+/// One transaction in the stream.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Admission {
+    /// Resumes the stream after this one.
+    pub cursor: Cursor,
+    /// The time given to [`Store::insert`](crate::Store::insert).
+    pub admitted_at_ms: u64,
+    /// Its ID and body.
+    pub transaction: Transaction,
+}
+
+/// Where a step left the stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    /// There may be more to read at once, even if this step found nothing.
+    More,
+    /// Everything admitted so far has been read.
+    CaughtUp,
+}
+
+impl Admissions {
+    pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
+        let last = shared.tail().last();
+        let ours = after.filter(|cursor| cursor.pool == shared.identity.tag && cursor.position <= last);
+        Self { shared, sample, after: ours.map_or(Position(0), |cursor| cursor.position), bookmark: None }
+    }
+
+    /// Appends the next few admissions, about half a megabyte at most. May wait for the disk.
+    pub fn read(&mut self, admissions: &mut Vec<Admission>) -> Progress {
+        self.read_recent(admissions).unwrap_or_else(|| {
+            self.read_from_disk(admissions);
+            Progress::More
+        })
+    }
+
+    /// [`Admissions::read`] if the stream has reached the part of the log that is in memory. Never waits.
+    pub fn read_recent(&mut self, admissions: &mut Vec<Admission>) -> Option<Progress> {
+        let floor = self.shared.catalog().floor();
+        let tail = self.shared.tail();
+        let mut bytes = 0;
+        for (count, record) in tail.after(self.after)?.enumerate() {
+            if count == STEP_RECORDS || bytes >= STEP_BYTES {
+                return Some(Progress::More);
+            }
+            (self.after, self.bookmark) = (record.position, None);
+            if let Some(admission) = self.select(record, floor) {
+                bytes += admission.transaction.size();
+                admissions.push(admission);
+            }
+        }
+        Some(Progress::CaughtUp)
+    }
+
+    fn read_from_disk(&mut self, admissions: &mut Vec<Admission>) {
+        let in_memory_from = self.shared.tail().start();
+        let (segment, floor) = {
+            let catalog = self.shared.catalog();
+            (catalog.first_segment_from(self.after.next().segment()), catalog.floor())
+        };
+        let Some(segment) = segment.filter(|segment| segment.start() < in_memory_from) else {
+            self.after = self.after.max(in_memory_from.previous());
+            return;
+        };
+        let (offset, mut on_boundary) = self.starting_point(&segment);
+        // What is in memory may not be in the file yet.
+        let growing = in_memory_from.segment() == segment.number() && !segment.is_compacted();
+        let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
+        while scanner.offset() < offset + STEP_BYTES as u32 {
+            let found = scanner.next();
+            if scanner.take_skipped() > 0 && on_boundary {
+                self.shared.report_damage(&segment);
+            }
+            let Some((_, record)) = found else {
+                let end = Position::new(segment.number() + 1, 0).min(in_memory_from);
+                self.after = self.after.max(end.previous());
+                self.bookmark = None;
+                return;
+            };
+            on_boundary = true;
+            if record.position > self.after {
+                self.after = record.position;
+                admissions.extend(self.select(&record, floor));
+            }
+        }
+        self.bookmark = Some((Arc::downgrade(&segment), scanner.offset()));
+    }
+
+    /// An offset at or before the next record, and whether a record surely begins there. A client can make up a
+    /// cursor, and that must not pass for damage.
+    fn starting_point(&self, segment: &Arc<Segment>) -> (u32, bool) {
+        match &self.bookmark {
+            Some((marked, offset)) if marked.as_ptr() == Arc::as_ptr(segment) => (*offset, true),
+            _ if self.after.segment() == segment.number() && !segment.is_compacted() => (self.after.origin(), false),
+            _ => (0, true),
+        }
+    }
+
+    fn select(&self, record: &Record, floor: Slice) -> Option<Admission> {
+        let id = record.transaction.id();
+        (u64::from(id.sample_number()) % self.sample == 0 && id.slice() >= floor).then(|| Admission {
+            cursor: Cursor { pool: self.shared.identity.tag, position: record.position },
+            admitted_at_ms: record.admitted_at_ms,
+            transaction: record.transaction.clone(),
+        })
+    }
+}
+
+/// A place in one pool's order of admission. As text it is 24 hex digits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Cursor {
+    pool: u32,
+    position: Position,
+}
+
+/// Text that is not a cursor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a cursor; pass one from a line of the admissions stream, unchanged")]
+pub struct MalformedCursor;
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:08x}{:016x}", self.pool, self.position.0)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = MalformedCursor;
+
+    fn from_str(text: &str) -> Result<Self, MalformedCursor> {
+        if text.len() != 24 || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            return Err(MalformedCursor);
+        }
+        let number = u128::from_str_radix(text, 16).map_err(|_| MalformedCursor)?;
+        Ok(Self { pool: (number >> 64) as u32, position: Position(number as u64) })
+    }
+}

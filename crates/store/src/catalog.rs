@@ -1,0 +1,260 @@
+//! What the store knows without reading: which segments there are, and how much of each slice lies in each.
+//!
+//! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewire_transaction::{Slice, Summary};
+
+use crate::Stats;
+use crate::segment::Segment;
+use crate::table::{Listing, Share};
+
+pub(crate) struct Catalog {
+    segments: BTreeMap<u64, Filed>,
+    slices: BTreeMap<Slice, Contents>,
+    /// The first slice that has not expired.
+    floor: Slice,
+    /// The segment that the writer is in. Those before it are complete and synced, and the janitor's to change.
+    writing: u64,
+    damaged_slices: BTreeSet<Slice>,
+    unsealed_rows: u64,
+    stats: Stats,
+}
+
+/// A segment and its accounts.
+pub(crate) struct Filed {
+    pub segment: Arc<Segment>,
+    pub usage: Usage,
+    pub damaged: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Usage {
+    /// The bytes that the segment takes once it is sealed.
+    pub size: u64,
+    /// The part of that for transactions that have not expired.
+    pub alive: u64,
+    pub rows: u64,
+}
+
+impl Usage {
+    pub fn dead(&self) -> u64 {
+        self.size.saturating_sub(self.alive + Share::SEGMENT_OVERHEAD)
+    }
+}
+
+/// One slice that holds something.
+#[derive(Default)]
+struct Contents {
+    /// By segment, oldest first.
+    shares: Vec<(u64, Share)>,
+    /// Cleared by every change. One from a segment's listing may cover rows that are gone, which its count gives away.
+    summary: Option<Summary>,
+}
+
+impl Contents {
+    fn count(&self) -> u64 {
+        self.shares.iter().map(|(_, share)| u64::from(share.count)).sum()
+    }
+
+    fn share_mut(&mut self, segment: u64) -> &mut Share {
+        let at = self.shares.binary_search_by_key(&segment, |(number, _)| *number).unwrap_or_else(|at| {
+            self.shares.reserve_exact(1);
+            self.shares.insert(at, (segment, Share::default()));
+            at
+        });
+        &mut self.shares[at].1
+    }
+}
+
+impl Catalog {
+    pub fn new(floor: Slice) -> Self {
+        Self {
+            segments: BTreeMap::new(),
+            slices: BTreeMap::new(),
+            floor,
+            writing: 0,
+            damaged_slices: BTreeSet::new(),
+            unsealed_rows: 0,
+            stats: Stats::default(),
+        }
+    }
+
+    /// Takes in a segment. Its summaries replace any that older segments gave, which could not know of its rows.
+    pub fn insert(&mut self, segment: Arc<Segment>, listings: &[Listing], file_size: u64) {
+        let (number, sealed) = (segment.number(), segment.is_sealed());
+        let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0 };
+        self.stats.disk_bytes += usage.size;
+        self.segments.insert(number, Filed { segment, usage, damaged: false });
+        for listing in listings {
+            usage = self.account(number, listing);
+        }
+        // Damaged records take room too.
+        let unlisted = file_size.saturating_sub(usage.size);
+        self.filed_mut(number).usage.size += unlisted;
+        self.stats.disk_bytes += unlisted;
+        if !sealed {
+            self.unsealed_rows += usage.rows;
+        }
+    }
+
+    /// Counts one more transaction in an open segment.
+    pub fn add(&mut self, segment: u64, slice: Slice, size: u32) -> Usage {
+        self.unsealed_rows += 1;
+        self.account(segment, &Listing { slice, share: Share { count: 1, body_bytes: size }, summary: None })
+    }
+
+    /// Puts a sealed segment in the place of the open one with the same rows.
+    pub fn seal(&mut self, sealed: Arc<Segment>) {
+        let filed = self.filed_mut(sealed.number());
+        filed.segment = sealed;
+        let rows = filed.usage.rows;
+        self.unsealed_rows -= rows;
+    }
+
+    /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
+    pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing]) -> u64 {
+        let (number, held) = (rewritten.number(), self.stats.transactions);
+        let mut damaged = Vec::new();
+        for (slice, contents) in &mut self.slices {
+            let Some(at) = contents.shares.iter().position(|(segment, _)| *segment == number) else { continue };
+            let (_, old) = contents.shares.remove(at);
+            self.stats.transactions -= u64::from(old.count);
+            self.stats.body_bytes -= u64::from(old.body_bytes);
+            let listed = listings.binary_search_by_key(slice, |listing| listing.slice);
+            if !listed.is_ok_and(|at| listings[at].share == old) {
+                damaged.push(*slice);
+            }
+        }
+        self.remove(number);
+        self.insert(rewritten, listings, 0);
+        for slice in damaged {
+            match self.slices.get_mut(&slice).filter(|contents| !contents.shares.is_empty()) {
+                Some(contents) => contents.summary = None,
+                None => drop(self.slices.remove(&slice)),
+            }
+            self.damaged_slices.insert(slice);
+        }
+        held.saturating_sub(self.stats.transactions)
+    }
+
+    /// Forgets a segment that no slice has a share in.
+    pub fn remove(&mut self, number: u64) {
+        let filed = self.segments.remove(&number).expect("only the janitor removes segments");
+        self.stats.disk_bytes -= filed.usage.size;
+        if !filed.segment.is_sealed() {
+            self.unsealed_rows -= filed.usage.rows;
+        }
+    }
+
+    pub fn expire_before(&mut self, floor: Slice) {
+        self.floor = self.floor.max(floor);
+        while let Some(first) = self.slices.first_entry().filter(|first| *first.key() < floor) {
+            for (segment, share) in first.remove().shares {
+                self.filed_mut(segment).usage.alive -= share.disk_bytes();
+                self.stats.transactions -= u64::from(share.count);
+                self.stats.body_bytes -= u64::from(share.body_bytes);
+            }
+        }
+    }
+
+    /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
+    pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
+        let Some(filed) = self.segments.get_mut(&segment.number()) else { return false };
+        let news = !filed.damaged && Arc::ptr_eq(filed.segment.file(), segment.file());
+        filed.damaged |= news;
+        self.stats.damage_found += u64::from(news);
+        news
+    }
+
+    pub fn is_damaged(&self, number: u64) -> bool {
+        self.segments.get(&number).is_some_and(|filed| filed.damaged)
+    }
+
+    pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
+        std::mem::take(&mut self.damaged_slices).into_iter().collect()
+    }
+
+    pub fn set_writing(&mut self, number: u64) {
+        self.writing = number;
+    }
+
+    /// The segments that the writer is done with, oldest first.
+    pub fn finished(&self) -> impl Iterator<Item = &Filed> {
+        self.segments.range(..self.writing).map(|(_, filed)| filed)
+    }
+
+    pub fn segment(&self, number: u64) -> Option<Arc<Segment>> {
+        self.segments.get(&number).map(|filed| filed.segment.clone())
+    }
+
+    pub fn first_segment_from(&self, number: u64) -> Option<Arc<Segment>> {
+        self.segments.range(number..).next().map(|(_, filed)| filed.segment.clone())
+    }
+
+    /// The segments that hold part of a slice, oldest first, and how many transactions they hold of it.
+    pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
+        let Some(contents) = self.slices.get(&slice) else { return (Vec::new(), 0) };
+        (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
+    }
+
+    pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
+        self.slices.range(slice..).next().map(|(slice, _)| *slice)
+    }
+
+    pub fn summary(&self, slice: Slice) -> Option<Summary> {
+        let contents = self.slices.get(&slice)?;
+        contents.summary.filter(|summary| summary.count == contents.count())
+    }
+
+    /// Keeps a summary, unless the slice changed while it was being computed.
+    pub fn keep_summary(&mut self, slice: Slice, summary: Summary) {
+        if let Some(contents) = self.slices.get_mut(&slice).filter(|contents| contents.count() == summary.count) {
+            contents.summary = Some(summary);
+        }
+    }
+
+    pub fn floor(&self) -> Slice {
+        self.floor
+    }
+
+    pub fn size(&self) -> u64 {
+        self.stats.disk_bytes
+    }
+
+    pub fn unsealed_rows(&self) -> u64 {
+        self.unsealed_rows
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats { segments: self.segments.len() as u64, ..self.stats }
+    }
+
+    /// Adds to a segment's share of a slice.
+    fn account(&mut self, segment: u64, &Listing { slice, share: added, summary }: &Listing) -> Usage {
+        let (mut size, mut alive) = (added.disk_bytes(), 0);
+        if slice >= self.floor {
+            let contents = self.slices.entry(slice).or_default();
+            contents.summary = summary;
+            let share = contents.share_mut(segment);
+            let before = share.disk_bytes();
+            share.count += added.count;
+            share.body_bytes += added.body_bytes;
+            size = share.disk_bytes() - before;
+            alive = size;
+            self.stats.transactions += u64::from(added.count);
+            self.stats.body_bytes += u64::from(added.body_bytes);
+        }
+        self.stats.disk_bytes += size;
+        let usage = &mut self.filed_mut(segment).usage;
+        *usage =
+            Usage { size: usage.size + size, alive: usage.alive + alive, rows: usage.rows + u64::from(added.count) };
+        *usage
+    }
+
+    fn filed_mut(&mut self, number: u64) -> &mut Filed {
+        self.segments.get_mut(&number).expect("a segment stays while it is written or any slice has a share in it")
+    }
+}

@@ -1,0 +1,113 @@
+//! The few things that the store asks of a file system, so that tests can supply one that fails.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::OpenError;
+
+/// One flat folder. A change to its names may be undone by a loss of power until [`Disk::sync`] returns.
+pub trait Disk: Send + Sync {
+    /// The names of its files, in any order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Opens an existing file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Renames a file, replacing any of the new name in one step.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a name. Whoever has the file open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the names durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file. Any part of any change may be undone by a loss of power until [`File::sync`] returns.
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills the whole buffer, or fails.
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all the bytes, or fails having written any number of them.
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts it to this length.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes its bytes and length durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A real folder, locked against other processes for as long as this exists.
+pub struct Directory {
+    path: PathBuf,
+    handle: fs::File,
+}
+
+impl Directory {
+    /// Makes the folder if need be, and locks it.
+    pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        let path = std::path::absolute(path)?;
+        fs::create_dir_all(&path)?;
+        let handle = fs::File::open(&path)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::Locked,
+            TryLockError::Error(error) => OpenError::Io(error),
+        })?;
+        if fs::read_dir(&path)?.next().is_none() {
+            // Any of the folders above may be new too. One that we cannot open or sync was not made for us just now.
+            for ancestor in path.ancestors().skip(1) {
+                let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
+            }
+        }
+        Ok(Self { path, handle })
+    }
+}
+
+impl Disk for Directory {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(self.path.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,44 @@
+//! What can go wrong with a disk.
+
+use std::io;
+
+use crate::Config;
+use crate::folder::VERSION;
+
+/// Why a store could not be opened.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum OpenError {
+    #[error("another node is using the folder")]
+    Locked,
+    #[error("the pool is in format {0}, and this build only knows format {VERSION}; run a newer Tidewire")]
+    UnknownFormat(u32),
+    #[error("the pool's `format` file is damaged or missing; restore it, or empty the folder to fetch the pool anew")]
+    DamagedFormat,
+    #[error("a pool of {0} bytes is too small; the least is {min} MiB", min = Config::SIZE_MIN >> 20)]
+    TooSmall(u64),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Why something is not known to be on the disk.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// A write failed, most likely because the disk is full. Nothing is lost, and the store keeps trying.
+    #[error("the disk takes no writes: {0}")]
+    Stalled(String),
+    /// A sync failed, so the system may have dropped writes, and a second sync would not say so. This is final: the
+    /// node should stop. Opening the store again finds everything that was reported as synced.
+    #[error("the disk failed to sync, and may have lost recent writes: {0}")]
+    Failed(String),
+}
+
+impl DiskError {
+    pub(crate) fn stalled(error: io::Error) -> Self {
+        Self::Stalled(error.to_string())
+    }
+
+    pub(crate) fn failed(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}

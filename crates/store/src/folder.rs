@@ -1,0 +1,165 @@
+//! The files of a pool: their names, and the two small ones that are not segments.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+
+use crate::record::{Checksum, Position};
+use crate::{Disk, File, OpenError};
+
+/// The version of the format that `docs/store.md` describes.
+pub(crate) const VERSION: u32 = 1;
+
+const FORMAT: &str = "format";
+const FORMAT_HEADING: &str = "tidewire pool, format ";
+const WATERMARK: &str = "synced";
+/// Where a file is prepared before it is renamed into place.
+const DRAFT: &str = "draft";
+const SEGMENT_SUFFIX: &str = ".segment";
+
+/// Two random numbers that a pool keeps for life.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Identity {
+    /// Tells this pool's cursors from another's.
+    pub tag: u32,
+    /// Keys the checksums. It never leaves the disk.
+    pub secret: u32,
+}
+
+/// How much of the newest segment is known to be synced.
+///
+/// It tells damage from a torn tail. It is written after each sync and never synced itself, so it may say too little
+/// after a loss of power, but never too much.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Watermark {
+    pub segment: u64,
+    pub offset: u32,
+}
+
+pub(crate) struct Folder {
+    disk: Box<dyn Disk>,
+    identity: Identity,
+    watermark: Arc<dyn File>,
+}
+
+impl Folder {
+    /// Checks the format before changing anything, or founds a new pool.
+    pub fn open(disk: Box<dyn Disk>) -> Result<Self, OpenError> {
+        let names = disk.list()?;
+        let has = |wanted| names.iter().any(|name| name == wanted);
+        let identity = if has(FORMAT) {
+            read_format(&*disk.open(FORMAT)?)?
+        } else if names.iter().any(|name| segment_number(name).is_some()) {
+            return Err(OpenError::DamagedFormat);
+        } else {
+            write_format(&*disk)?
+        };
+        if has(FORMAT) && has(DRAFT) {
+            disk.remove(DRAFT)?;
+        }
+        let watermark = if has(WATERMARK) { disk.open(WATERMARK)? } else { disk.create(WATERMARK)? };
+        disk.sync()?;
+        Ok(Self { disk, identity, watermark })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn checksum(&self, segment: u64) -> Checksum {
+        Checksum::new(self.identity.secret, segment)
+    }
+
+    /// The numbers of all segments, oldest first.
+    pub fn segments(&self) -> io::Result<Vec<u64>> {
+        let mut numbers: Vec<_> = self.disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn open_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&segment_name(number))
+    }
+
+    pub fn create_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
+        self.disk.create(&segment_name(number))
+    }
+
+    pub fn remove_segment(&self, number: u64) -> io::Result<()> {
+        self.disk.remove(&segment_name(number)).or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(()),
+            _ => Err(error),
+        })
+    }
+
+    pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {
+        self.disk.create(DRAFT)
+    }
+
+    pub fn remove_draft(&self) -> io::Result<()> {
+        self.disk.remove(DRAFT)
+    }
+
+    pub fn replace_segment_with_draft(&self, number: u64) -> io::Result<()> {
+        self.disk.rename(DRAFT, &segment_name(number))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.disk.sync()
+    }
+
+    pub fn watermark(&self) -> Option<Watermark> {
+        let mut bytes = [0; 16];
+        self.watermark.read(0, &mut bytes).ok()?;
+        let mut fields = self.checksum(0).verify(0, &bytes)?;
+        Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
+    }
+
+    pub fn set_watermark(&self, watermark: Watermark) {
+        let mut bytes = Vec::new();
+        self.checksum(0).append(0, &mut bytes, |fields| {
+            fields.put_u64(watermark.segment);
+            fields.put_u32(watermark.offset);
+        });
+        // If this fails, an older watermark or none remains, and either is safe.
+        let _ = self.watermark.write(0, &bytes);
+    }
+}
+
+fn segment_name(number: u64) -> String {
+    format!("{number:012}{SEGMENT_SUFFIX}")
+}
+
+fn segment_number(name: &str) -> Option<u64> {
+    let number = name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()?;
+    (number < Position::SEGMENT_LIMIT && segment_name(number) == name).then_some(number)
+}
+
+/// It carries a checksum because, with a wrong secret, every record would look damaged and be thrown away.
+fn format_text(Identity { tag, secret }: Identity) -> String {
+    let text = format!("{FORMAT_HEADING}{VERSION}\n{tag:08x} {secret:08x}");
+    format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+fn write_format(disk: &dyn Disk) -> io::Result<Identity> {
+    let identity = Identity { tag: rand::random(), secret: rand::random() };
+    let draft = disk.create(DRAFT)?;
+    draft.write(0, format_text(identity).as_bytes())?;
+    draft.sync()?;
+    disk.rename(DRAFT, FORMAT)?;
+    Ok(identity)
+}
+
+fn read_format(file: &dyn File) -> Result<Identity, OpenError> {
+    let mut bytes = vec![0; file.size()?.min(4096) as usize];
+    file.read(0, &mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let mut words = text.strip_prefix(FORMAT_HEADING).unwrap_or_default().split_whitespace();
+    let mut number = |radix| words.next().and_then(|word| u32::from_str_radix(word, radix).ok());
+    match (number(10), number(16), number(16)) {
+        (Some(version), ..) if version != VERSION => Err(OpenError::UnknownFormat(version)),
+        (_, Some(tag), Some(secret)) if format_text(Identity { tag, secret }) == text => Ok(Identity { tag, secret }),
+        _ => Err(OpenError::DamagedFormat),
+    }
+}

@@ -1,0 +1,36 @@
+//! Where a node keeps its transactions: one append-only log in the order of admission, indexed by slice.
+//!
+//! Because the log is in that order, one sync covers a transaction and all its ancestors. The log is cut into
+//! *segments*, one file each. The newest keeps its index in memory; a full one is *sealed* by appending the index to
+//! its file, so memory holds little more than which segments each slice lies in. `docs/store.md` has the format.
+//!
+//! Four parties share a store, and none holds a lock that another needs while it waits for the disk:
+//!
+//! - The owner of the [`Store`] inserts, and asks the index.
+//! - The *writer* thread appends what was inserted, and syncs it when asked.
+//! - The *janitor* thread seals, deletes and rewrites segments.
+//! - Any number of [`Reader`]s fetch bodies, list IDs and follow the [`Admissions`].
+
+mod admissions;
+mod catalog;
+mod disk;
+mod error;
+mod folder;
+mod janitor;
+mod limits;
+mod reader;
+mod record;
+mod recovery;
+mod segment;
+mod shared;
+mod store;
+mod table;
+mod tail;
+mod writer;
+
+pub use admissions::{Admission, Admissions, Cursor, MalformedCursor, Progress};
+pub use disk::{Directory, Disk, File};
+pub use error::{DiskError, OpenError};
+pub use limits::{Config, Room, Shortage};
+pub use reader::{Reader, Stats};
+pub use store::Store;

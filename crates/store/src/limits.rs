@@ -1,0 +1,105 @@
+//! How much a store takes, and whom it turns away first.
+
+use tidewire_transaction::{Lifetime, Slice};
+
+use crate::record::Position;
+
+const MIB: u64 = 1 << 20;
+
+/// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 11 MB until it is sealed.
+const SEGMENT_ROWS_MAX: u64 = 160_000;
+/// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
+const UNWRITTEN_MAX: u64 = 24 * MIB;
+/// Rows in memory that wait for the janitor, at 80 B each. Clients are refused one segment earlier.
+const UNSEALED_ROWS_MAX: u64 = 3 * SEGMENT_ROWS_MAX;
+/// Many more segments than can wait for the writer to create their files.
+pub(crate) const SEGMENTS_UNWRITTEN_MAX: u64 = 1024;
+
+/// What a store needs to be told.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Config {
+    /// The most bytes that its files may take, indexes and temporary copies included.
+    pub max_size: u64,
+    /// Decides what has expired when the store is opened, and how much time one segment may cover.
+    pub lifetime: Lifetime,
+}
+
+/// Whom a store can take more from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    /// Anyone.
+    Plenty,
+    /// Only peers.
+    PeersOnly(Shortage),
+    /// Nobody.
+    Full(Shortage),
+}
+
+/// Why a store turns transactions away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Shortage {
+    #[error("the pool has reached its largest size")]
+    PoolFull,
+    #[error("the disk is falling behind")]
+    DiskSlow,
+    #[error("the disk is full or failing")]
+    DiskUnwritable,
+}
+
+impl Config {
+    /// The least that [`Config::max_size`] may be.
+    pub const SIZE_MIN: u64 = 4 * MIB;
+
+    pub(crate) fn floor_at(&self, now_ms: u64) -> Slice {
+        Slice::containing(self.lifetime.oldest_alive_ms(now_ms))
+    }
+
+    /// Whether a segment of this size, index included, should take no more.
+    pub(crate) fn segment_is_full(&self, size: u64, rows: u64) -> bool {
+        size >= self.segment_size() || rows >= SEGMENT_ROWS_MAX
+    }
+
+    /// How many slices of time a segment stays open for. Space comes back a segment at a time, so each should be a
+    /// small part of the pool however light the traffic or short the lifetime.
+    pub(crate) fn segment_slices(&self) -> u64 {
+        (self.lifetime.span_ms() / 16).max(1000) / Slice::MS
+    }
+
+    fn segment_size(&self) -> u64 {
+        (self.max_size / 32).min(Position::ORIGIN_LIMIT)
+    }
+
+    /// The room left by the size of the pool.
+    pub(crate) fn room_on_disk(&self, size: u64) -> Room {
+        // The janitor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction.
+        let limit = self.max_size - self.segment_size() - MIB / 4;
+        Room::below(size, limit - limit / 16, limit, Shortage::PoolFull)
+    }
+}
+
+impl Room {
+    /// The room left by the work that waits for the disk.
+    pub(crate) fn in_memory(unwritten: u64, unsealed_rows: u64) -> Self {
+        let slow = Shortage::DiskSlow;
+        let janitor = Self::below(unsealed_rows, UNSEALED_ROWS_MAX - SEGMENT_ROWS_MAX, UNSEALED_ROWS_MAX, slow);
+        Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(janitor)
+    }
+
+    pub(crate) fn least(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Plenty, _) | (Self::PeersOnly(_), Self::Full(_)) => other,
+            _ => self,
+        }
+    }
+
+    fn below(used: u64, clients_limit: u64, peers_limit: u64, shortage: Shortage) -> Self {
+        if used >= peers_limit {
+            Self::Full(shortage)
+        } else if used >= clients_limit {
+            Self::PeersOnly(shortage)
+        } else {
+            Self::Plenty
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Reading from any thread.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
+
+use crate::record::Position;
+use crate::shared::Shared;
+use crate::{Admissions, Cursor};
+
+/// Bytes between two wanted records that are cheaper to read than a second system call.
+const GAP_MAX: u64 = 4096;
+/// The most that one system call reads, give or take a record.
+const SPAN_MAX: u64 = 256 * 1024;
+
+/// Reads a store while its owner goes on inserting. Methods may wait for the disk unless they say otherwise.
+///
+/// Whatever comes from the disk is hashed anew, so a damaged transaction is never returned. It is left out instead,
+/// and soon leaves the index: see [`Store::take_damaged_slices`](crate::Store::take_damaged_slices).
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+}
+
+/// The size of a store, and what has happened to it since it was opened.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Transactions held.
+    pub transactions: u64,
+    /// The sum of their lengths.
+    pub body_bytes: u64,
+    /// The bytes of all files, with indexes still to be written and expired records still to be cleared away.
+    pub disk_bytes: u64,
+    /// Segments, which is also the number of open files.
+    pub segments: u64,
+    /// Memory taken by transactions that wait for the writer.
+    pub unwritten_bytes: u64,
+    /// Syncs of the log.
+    pub syncs: u64,
+    /// Times that a segment was found damaged.
+    pub damage_found: u64,
+}
+
+impl Reader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// The transactions for these entries, in the same order, less those that have expired or are damaged.
+    ///
+    /// Neighbours in the log are read together, so give the entries in ascending order of position.
+    pub fn read(&self, entries: &[Entry]) -> Vec<Transaction> {
+        let mut transactions = Vec::with_capacity(entries.len());
+        let mut rest = entries;
+        while !rest.is_empty() {
+            let (run, after) = rest.split_at(neighbours(rest));
+            transactions.extend(self.read_recent(run).unwrap_or_else(|| self.read_run(run)));
+            rest = after;
+        }
+        transactions
+    }
+
+    /// [`Reader::read`] if all of them are in memory, as those of the last two to five seconds are. Never waits.
+    pub fn read_recent(&self, entries: &[Entry]) -> Option<Vec<Transaction>> {
+        let floor = self.shared.catalog().floor();
+        let tail = self.shared.tail();
+        let alive = entries.iter().filter(|entry| entry.id.slice() >= floor);
+        alive.map(|entry| tail.get(Position(entry.position)).filter(|found| *found.id() == entry.id).cloned()).collect()
+    }
+
+    /// One transaction, if it is held.
+    pub fn get(&self, id: &TransactionId) -> Option<Transaction> {
+        let (segment, place) = self.shared.find(id)?;
+        if let Some(recent) = self.shared.tail().get(segment.position(place)) {
+            return Some(recent.clone());
+        }
+        let found = segment.read(place).filter(|found| found.id() == id);
+        if found.is_none() {
+            self.shared.report_damage(&segment);
+        }
+        found
+    }
+
+    /// The IDs held with a stamp in this range, in ascending order. Only one slice is in memory at a time.
+    pub fn ids(&self, created_ms: Range<u64>) -> impl Iterator<Item = TransactionId> + Send + use<> {
+        let (shared, end_ms) = (self.shared.clone(), created_ms.end);
+        let mut next = Slice::containing(created_ms.start);
+        let slices = std::iter::from_fn(move || {
+            let slice = shared.catalog().first_slice_from(next).filter(|slice| slice.start_ms() < end_ms)?;
+            next = slice.next();
+            let mut ids: Vec<_> = shared.entries(slice).iter().map(|entry| entry.id).collect();
+            ids.sort_unstable();
+            Some(ids)
+        });
+        slices.flatten().filter(move |id| created_ms.contains(&id.created_ms))
+    }
+
+    /// The transactions admitted after a cursor, or all, whose [`TransactionId::sample_number`] divides by `sample`.
+    ///
+    /// A cursor from another pool starts from the beginning, since that is the only way to skip nothing. Never waits.
+    pub fn admissions(&self, after: Option<Cursor>, sample: std::num::NonZeroU64) -> Admissions {
+        Admissions::new(self.shared.clone(), after, sample)
+    }
+
+    /// Counts and sizes. Never waits.
+    pub fn stats(&self) -> Stats {
+        let stats = self.shared.catalog().stats();
+        let tail = self.shared.tail();
+        Stats { unwritten_bytes: tail.unwritten_bytes(), syncs: tail.syncs(), ..stats }
+    }
+
+    /// Reads neighbours with one system call, and looks up by ID any that have moved or are not written yet.
+    fn read_run(&self, run: &[Entry]) -> Vec<Transaction> {
+        let (segment, floor) = {
+            let catalog = self.shared.catalog();
+            (catalog.segment(Position(run[0].position).segment()), catalog.floor())
+        };
+        let mut found = segment.map(|segment| segment.read_neighbours(run)).unwrap_or_default().into_iter();
+        let paired = run.iter().map(|entry| (entry.id, found.next().flatten()));
+        let alive = paired.filter(|(id, _)| id.slice() >= floor);
+        alive.filter_map(|(id, found)| found.filter(|found| *found.id() == id).or_else(|| self.get(&id))).collect()
+    }
+}
+
+/// How many entries at the front lie close together, in order, in one segment.
+fn neighbours(entries: &[Entry]) -> usize {
+    let first = Position(entries[0].position);
+    let follows = |pair: &&[Entry]| {
+        let (previous, next) = (pair[0], Position(pair[1].position));
+        next.segment() == first.segment()
+            && next.0 > previous.position
+            && next.0 - previous.position <= u64::from(previous.size) + GAP_MAX
+            && next.0 - first.0 <= SPAN_MAX
+    };
+    1 + entries.windows(2).take_while(follows).count()
+}

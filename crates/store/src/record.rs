@@ -1,0 +1,201 @@
+//! One transaction in the log, and how to find the next one after damage.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use tidewire_transaction::Transaction;
+
+use crate::File;
+
+/// The checksum, the origin, the size of the body, and the time of admission.
+pub(crate) const HEADER_SIZE: u32 = 18;
+const RECORD_SIZE_MAX: usize = HEADER_SIZE as usize + Transaction::SIZE_MAX;
+/// Six bytes of milliseconds last until the year 10889.
+const TIME_SIZE: usize = 6;
+
+/// A segment's number and a record's *origin*: the offset at which it was first written there.
+///
+/// Rewriting a segment moves records to lower offsets, but they keep their origins, and so their order and cursors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(pub u64);
+
+impl Position {
+    pub const ORIGIN_LIMIT: u64 = 1 << 26;
+    pub const SEGMENT_LIMIT: u64 = u64::MAX / Self::ORIGIN_LIMIT;
+
+    pub fn new(segment: u64, origin: u32) -> Self {
+        debug_assert!(u64::from(origin) < Self::ORIGIN_LIMIT);
+        Self(segment * Self::ORIGIN_LIMIT + u64::from(origin))
+    }
+
+    pub fn segment(self) -> u64 {
+        self.0 / Self::ORIGIN_LIMIT
+    }
+
+    pub fn origin(self) -> u32 {
+        (self.0 % Self::ORIGIN_LIMIT) as u32
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn previous(self) -> Self {
+        Self(self.0 - 1)
+    }
+}
+
+/// A CRC-32 that also covers the pool's secret, the segment, and the offset of what it guards.
+///
+/// After damage, the next record is found by trying every offset, some of which lie inside payloads that anyone may
+/// have written. Without the secret, a payload cannot pose as a record; and bytes in the wrong place fail too.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Checksum {
+    seed: u32,
+    segment: u64,
+}
+
+impl Checksum {
+    pub const SIZE: usize = 4;
+
+    pub fn new(secret: u32, segment: u64) -> Self {
+        Self { seed: crc(secret, &segment.to_be_bytes()), segment }
+    }
+
+    pub fn segment(&self) -> u64 {
+        self.segment
+    }
+
+    /// Appends a checksum and whatever `fill` writes, for storing at `offset`.
+    pub fn append(&self, offset: u32, buffer: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+        let start = buffer.len();
+        buffer.put_u32(0);
+        fill(buffer);
+        let (sum, guarded) = buffer[start..].split_at_mut(Self::SIZE);
+        sum.copy_from_slice(&crc(self.seed ^ offset, guarded).to_be_bytes());
+    }
+
+    /// What was written by [`Checksum::append`], if it is intact.
+    pub fn verify<'a>(&self, offset: u32, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let (sum, guarded) = bytes.split_first_chunk()?;
+        (u32::from_be_bytes(*sum) == crc(self.seed ^ offset, guarded)).then_some(guarded)
+    }
+}
+
+fn crc(seed: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// A transaction as the log holds it. The ID is not stored: whatever is read is hashed again.
+#[derive(Debug, Clone)]
+pub(crate) struct Record {
+    pub position: Position,
+    pub admitted_at_ms: u64,
+    pub transaction: Transaction,
+}
+
+impl Record {
+    pub fn size(&self) -> u32 {
+        HEADER_SIZE + self.transaction.size() as u32
+    }
+
+    pub fn encode(&self, checksum: Checksum, offset: u32, buffer: &mut Vec<u8>) {
+        checksum.append(offset, buffer, |fields| {
+            fields.put_u32(self.position.origin());
+            fields.put_u32(self.transaction.size() as u32);
+            fields.put_uint(self.admitted_at_ms, TIME_SIZE);
+            fields.put_slice(self.transaction.bytes());
+        });
+    }
+
+    /// The record at the start of `bytes`, which were read from `offset`, if there is an intact one.
+    pub fn decode(checksum: Checksum, offset: u32, bytes: &[u8]) -> Option<Self> {
+        let mut header = bytes.get(Checksum::SIZE..HEADER_SIZE as usize)?;
+        let (origin, size, admitted_at_ms) = (header.get_u32(), header.get_u32() as usize, header.get_uint(TIME_SIZE));
+        // Most wrong offsets fail here, which keeps the search after damage fast.
+        if origin < offset || u64::from(origin) >= Position::ORIGIN_LIMIT || size > Transaction::SIZE_MAX {
+            return None;
+        }
+        let record = bytes.get(..HEADER_SIZE as usize + size)?;
+        checksum.verify(offset, record)?;
+        let transaction = Transaction::parse(Bytes::copy_from_slice(&record[HEADER_SIZE as usize..])).ok()?;
+        Some(Self { position: Position::new(checksum.segment, origin), admitted_at_ms, transaction })
+    }
+}
+
+/// Yields the intact records in part of a file, each with its offset, and steps over whatever lies between them.
+pub(crate) struct Scanner<'a> {
+    file: &'a dyn File,
+    checksum: Checksum,
+    rest: Range<u32>,
+    /// The file's bytes from `buffer_offset` on.
+    buffer: Vec<u8>,
+    buffer_offset: u32,
+    skipped: u32,
+}
+
+impl<'a> Scanner<'a> {
+    const READ_SIZE: usize = 256 * 1024;
+
+    pub fn new(file: &'a dyn File, checksum: Checksum, range: Range<u32>) -> Self {
+        Self { file, checksum, buffer: Vec::new(), buffer_offset: range.start, rest: range, skipped: 0 }
+    }
+
+    /// Where it will look next.
+    pub fn offset(&self) -> u32 {
+        self.rest.start
+    }
+
+    /// How many bytes that were no record it has stepped over since this was last called.
+    pub fn take_skipped(&mut self) -> u32 {
+        std::mem::take(&mut self.skipped)
+    }
+
+    /// The bytes from the current offset on: enough for any record, or all that are left.
+    fn window(&mut self) -> &[u8] {
+        let used = (self.rest.start - self.buffer_offset) as usize;
+        let held = self.buffer.len() - used;
+        if held >= RECORD_SIZE_MAX.min(self.rest.len()) {
+            return &self.buffer[used..];
+        }
+        self.buffer.drain(..used);
+        self.buffer_offset = self.rest.start;
+        self.buffer.resize((held + Self::READ_SIZE).min(self.rest.len()), 0);
+        read_what_is_readable(self.file, u64::from(self.rest.start) + held as u64, &mut self.buffer[held..]);
+        &self.buffer
+    }
+}
+
+impl Iterator for Scanner<'_> {
+    type Item = (u32, Record);
+
+    fn next(&mut self) -> Option<(u32, Record)> {
+        while !self.rest.is_empty() {
+            let offset = self.rest.start;
+            if let Some(record) = Record::decode(self.checksum, offset, self.window()) {
+                self.rest.start += record.size();
+                return Some((offset, record));
+            }
+            self.rest.start += 1;
+            self.skipped += 1;
+        }
+        None
+    }
+}
+
+/// Leaves zeros for sectors that cannot be read, which makes them damage like any other.
+fn read_what_is_readable(file: &dyn File, offset: u64, buffer: &mut [u8]) {
+    const SECTOR: usize = 512;
+    if file.read(offset, buffer).is_err() {
+        let (first, rest) = buffer.split_at_mut((SECTOR - offset as usize % SECTOR).min(buffer.len()));
+        let mut offset = offset;
+        for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR)) {
+            if file.read(offset, sector).is_err() {
+                sector.fill(0);
+            }
+            offset += sector.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! One file of the log, with its index.
+//!
+//! A segment never changes from open to sealed, nor is its file rewritten under a reader: the janitor makes a new
+//! `Segment` and puts it in the old one's place, and whoever holds the old one can finish with it.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
+
+use tidewire_transaction::{Entry, Transaction, TransactionId};
+
+use crate::File;
+use crate::record::{Checksum, HEADER_SIZE, Position, Record, Scanner};
+use crate::shared::POISONED;
+use crate::table::{self, Key, Place, Rows, Table};
+
+pub(crate) struct Segment {
+    checksum: Checksum,
+    /// Set by the writer, which may be some way behind the owner.
+    file: OnceLock<Arc<dyn File>>,
+    index: Index,
+}
+
+enum Index {
+    Open(RwLock<Rows>),
+    /// If the table turns out to be damaged, `rescued` stands in for it until the janitor has rewritten the segment.
+    Sealed {
+        table: Table,
+        rescued: OnceLock<Rows>,
+    },
+}
+
+impl Segment {
+    /// An empty segment that has no file yet.
+    pub fn empty(checksum: Checksum) -> Self {
+        Self { checksum, file: OnceLock::new(), index: Index::Open(RwLock::default()) }
+    }
+
+    pub fn open(checksum: Checksum, file: Arc<dyn File>, rows: Rows) -> Self {
+        Self { checksum, file: file.into(), index: Index::Open(rows.into()) }
+    }
+
+    pub fn sealed(checksum: Checksum, file: Arc<dyn File>, table: Table) -> Self {
+        Self { checksum, file: file.into(), index: Index::Sealed { table, rescued: OnceLock::new() } }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.checksum.segment()
+    }
+
+    pub fn checksum(&self) -> Checksum {
+        self.checksum
+    }
+
+    pub fn start(&self) -> Position {
+        Position::new(self.number(), 0)
+    }
+
+    pub fn position(&self, place: Place) -> Position {
+        Position::new(self.number(), place.origin)
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    pub fn file(&self) -> &Arc<dyn File> {
+        self.file.get().expect("records stay in memory until their segment has a file")
+    }
+
+    pub fn set_file(&self, file: Arc<dyn File>) {
+        assert!(self.file.set(file).is_ok(), "a segment's file is created once");
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.index, Index::Sealed { .. })
+    }
+
+    /// Whether any of its records lie at offsets other than their origins.
+    pub fn is_compacted(&self) -> bool {
+        match &self.index {
+            Index::Open(_) => self.rows().is_compacted(),
+            Index::Sealed { table, .. } => table.is_compacted(),
+        }
+    }
+
+    pub fn is_index_damaged(&self) -> bool {
+        matches!(&self.index, Index::Sealed { rescued, .. } if rescued.get().is_some())
+    }
+
+    pub fn records_end(&self) -> u32 {
+        match &self.index {
+            Index::Open(_) => self.rows().records_end(),
+            Index::Sealed { table, .. } => table.records_end(),
+        }
+    }
+
+    /// The index of a segment that is not sealed.
+    pub fn rows(&self) -> RwLockReadGuard<'_, Rows> {
+        self.open_rows().read().expect(POISONED)
+    }
+
+    pub fn add(&self, id: TransactionId, place: Place) {
+        self.open_rows().write().expect(POISONED).add(id, place);
+    }
+
+    /// Visits the rows with these keys in order. The answer is right even if the table is damaged, though slow at first.
+    pub fn visit(&self, keys: RangeInclusive<Key>, mut visit: impl FnMut(TransactionId, Place)) {
+        match &self.index {
+            Index::Open(_) => self.rows().visit(keys, &mut visit),
+            Index::Sealed { table, rescued } => {
+                if table.visit(&**self.file(), self.checksum, keys.clone(), &mut visit).is_none() {
+                    rescued.get_or_init(|| self.scan(0..u32::MAX).collect()).visit(keys, &mut visit);
+                }
+            }
+        }
+    }
+
+    /// The intact records within a range of offsets.
+    pub fn scan(&self, offsets: Range<u32>) -> Scanner<'_> {
+        Scanner::new(&**self.file(), self.checksum, offsets.start..offsets.end.min(self.records_end()))
+    }
+
+    pub fn read(&self, place: Place) -> Option<Transaction> {
+        let bytes = table::read(&**self.file(), place.offset, (HEADER_SIZE + place.size) as usize)?;
+        Some(Record::decode(self.checksum, place.offset, &bytes)?.transaction)
+    }
+
+    /// Whatever lies at the origins of these entries, which are in ascending order. Empty if nothing could be read.
+    pub fn read_neighbours(&self, entries: &[Entry]) -> Vec<Option<Transaction>> {
+        let origin = |entry: &Entry| Position(entry.position).origin();
+        let (Some(first), Some(last), Some(file)) = (entries.first(), entries.last(), self.file.get()) else {
+            return Vec::new();
+        };
+        let (start, end) = (origin(first), origin(last) + HEADER_SIZE + last.size);
+        let Some(bytes) = table::read(&**file, start, (end - start) as usize) else { return Vec::new() };
+        let decode = |offset| Record::decode(self.checksum, offset, &bytes[(offset - start) as usize..]);
+        entries.iter().map(|entry| Some(decode(origin(entry))?.transaction)).collect()
+    }
+
+    fn open_rows(&self) -> &RwLock<Rows> {
+        match &self.index {
+            Index::Open(rows) => rows,
+            Index::Sealed { .. } => unreachable!("only an open segment has its rows in memory"),
+        }
+    }
+}

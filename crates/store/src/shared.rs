@@ -1,0 +1,160 @@
+//! The state that all threads share, and the questions that take more than one part of it to answer.
+//!
+//! No thread holds both locks, or either while it touches the disk.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+
+use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
+
+use crate::catalog::Catalog;
+use crate::folder::Identity;
+use crate::record::{Checksum, Record};
+use crate::segment::Segment;
+use crate::table::{Key, Place};
+use crate::tail::{Tail, Waiter};
+use crate::{Config, DiskError};
+
+pub(crate) const POISONED: &str = "another of the store's threads has panicked";
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub identity: Identity,
+    catalog: Mutex<Catalog>,
+    tail: Mutex<Tail>,
+    /// The writer waits on this with the tail, and the janitor on the next with the catalog.
+    pub writer_bell: Condvar,
+    pub janitor_bell: Condvar,
+    closing: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(config: Config, identity: Identity, catalog: Catalog, active: u64) -> Self {
+        Self {
+            config,
+            identity,
+            catalog: catalog.into(),
+            tail: Tail::new(active).into(),
+            writer_bell: Condvar::new(),
+            janitor_bell: Condvar::new(),
+            closing: false.into(),
+        }
+    }
+
+    pub fn catalog(&self) -> MutexGuard<'_, Catalog> {
+        self.catalog.lock().expect(POISONED)
+    }
+
+    pub fn tail(&self) -> MutexGuard<'_, Tail> {
+        self.tail.lock().expect(POISONED)
+    }
+
+    /// Looks in the newest segment first, where a parent most likely is.
+    pub fn find(&self, id: &TransactionId) -> Option<(Arc<Segment>, Place)> {
+        let (holders, _) = self.catalog().holders(id.slice());
+        holders.into_iter().rev().find_map(|segment| {
+            let mut found = None;
+            segment.visit(Key(*id)..=Key(*id), |held, place| found = (held == *id).then_some(place));
+            self.check_index(&segment);
+            Some((segment, found?))
+        })
+    }
+
+    /// Everything in a slice, in ascending order of hash.
+    pub fn entries(&self, slice: Slice) -> Vec<Entry> {
+        let (holders, count) = self.catalog().holders(slice);
+        let mut entries = Vec::with_capacity(count as usize);
+        for segment in &holders {
+            segment.visit(Key::all_of(slice), |id, place| {
+                entries.push(Entry { id, position: segment.position(place).0, size: place.size });
+            });
+            self.check_index(segment);
+        }
+        if holders.len() > 1 {
+            // The stable sort finds the runs that are sorted already, and only merges them.
+            entries.sort_by_key(|entry| Key(entry.id));
+            // A record that could not be read for a while may have been fetched and stored again.
+            entries.dedup_by_key(|entry| entry.id);
+        }
+        entries
+    }
+
+    pub fn summary(&self, slice: Slice) -> Summary {
+        let kept = self.catalog().summary(slice);
+        kept.unwrap_or_else(|| {
+            let summary = Summary::of_slice(self.entries(slice).iter().map(|entry| &entry.id.hash));
+            self.catalog().keep_summary(slice, summary);
+            summary
+        })
+    }
+
+    pub fn append(&self, record: Record) {
+        let batch_is_ready = self.tail().append(record);
+        if batch_is_ready {
+            self.writer_bell.notify_one();
+        }
+    }
+
+    /// Makes an empty segment the active one. The writer will give it a file.
+    pub fn begin_segment(&self, number: u64) -> Arc<Segment> {
+        let segment = Arc::new(Segment::empty(Checksum::new(self.identity.secret, number)));
+        self.catalog().insert(segment.clone(), &[], 0);
+        self.tail().set_active(number);
+        segment
+    }
+
+    pub fn when_synced(&self, waiter: Waiter) {
+        let mut tail = self.tail();
+        let (answered, waiters) = (tail.wait(waiter), tail.waiters());
+        drop(tail);
+        match answered {
+            Some((waiter, answer)) => waiter(answer),
+            None if waiters == 1 => self.writer_bell.notify_one(),
+            None => {}
+        }
+    }
+
+    /// Waits until the writer has caught up and synced, even if its last attempt stalled.
+    pub fn flush(&self) -> Result<(), DiskError> {
+        let (sender, receiver) = mpsc::channel();
+        self.tail().insist(Box::new(move |answer| drop(sender.send(answer))));
+        self.writer_bell.notify_one();
+        receiver.recv().expect(POISONED)
+    }
+
+    /// Records how the disk is doing, and says so when that changes.
+    pub fn report_trouble(&self, trouble: Option<DiskError>) {
+        let changed = self.tail().set_trouble(trouble.clone());
+        match trouble {
+            Some(trouble) if changed => tracing::error!("{trouble}"),
+            None if changed => tracing::info!("the disk takes writes again"),
+            _ => {}
+        }
+    }
+
+    pub fn report_damage(&self, segment: &Segment) {
+        if self.catalog().mark_damaged(segment) {
+            tracing::error!(segment = segment.number(), "found damage on the disk; the segment will be rewritten");
+            self.janitor_bell.notify_one();
+        }
+    }
+
+    pub fn close(&self) {
+        self.closing.store(true, Ordering::SeqCst);
+        // Taking each lock makes sure that its thread is either waiting, or has yet to look at the flag.
+        drop(self.tail());
+        self.writer_bell.notify_one();
+        drop(self.catalog());
+        self.janitor_bell.notify_one();
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing.load(Ordering::SeqCst)
+    }
+
+    fn check_index(&self, segment: &Segment) {
+        if segment.is_index_damaged() {
+            self.report_damage(segment);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The owner's handle: inserting, asking the index, and waiting for syncs.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+
+use crate::folder::Folder;
+use crate::janitor::Janitor;
+use crate::record::{Position, Record};
+use crate::segment::Segment;
+use crate::shared::Shared;
+use crate::table::Place;
+use crate::writer::Writer;
+use crate::{Config, Directory, Disk, DiskError, OpenError, Reader, Room, Shortage, recovery};
+
+/// A pool of transactions on disk.
+///
+/// No method but `open`, `tidy` and `close` waits for a write. A question about a slice whose segments are sealed
+/// reads a few kilobytes of their indexes, from the system's cache if the slice is at all recent.
+pub struct Store {
+    shared: Arc<Shared>,
+    janitor: Arc<Janitor>,
+    threads: Vec<JoinHandle<()>>,
+    /// The segment that takes insertions, and the first unexpired slice when it began to.
+    active: Arc<Segment>,
+    active_since: Slice,
+}
+
+impl Store {
+    /// Opens the pool in a folder of its own, which is made if need be, and locks the folder.
+    ///
+    /// Everything that it finds is synced by the time it returns, and what has expired by `now_ms` is gone. The store
+    /// keeps one file open for each segment: some 550 for 32 GiB.
+    pub fn open(path: &Path, config: Config, now_ms: u64) -> Result<Self, OpenError> {
+        Self::open_on(Box::new(Directory::lock(path)?), config, now_ms)
+    }
+
+    /// [`Store::open`] on any disk.
+    pub fn open_on(disk: Box<dyn Disk>, config: Config, now_ms: u64) -> Result<Self, OpenError> {
+        if config.max_size < Config::SIZE_MIN {
+            return Err(OpenError::TooSmall(config.max_size));
+        }
+        let folder = Arc::new(Folder::open(disk)?);
+        let floor = config.floor_at(now_ms);
+        let (catalog, active) = recovery::recover(&folder, floor)?;
+        let shared = Arc::new(Shared::new(config, folder.identity(), catalog, active.number()));
+        let janitor = Arc::new(Janitor::new(shared.clone(), folder.clone()));
+        let writer = Writer::new(shared.clone(), folder, active.clone());
+
+        let mut store = Self { shared, janitor: janitor.clone(), threads: Vec::new(), active, active_since: floor };
+        store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
+        store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
+        Ok(store)
+    }
+
+    /// A handle for other threads.
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.shared.clone())
+    }
+
+    /// Whether the transaction is held.
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.shared.find(id).is_some()
+    }
+
+    /// Admits a transaction that is not yet held. Call it only while [`Store::room`] is not [`Room::Full`].
+    pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
+        let (id, size) = (*transaction.id(), transaction.size() as u32);
+        let origin = self.active.records_end();
+        let position = Position::new(self.active.number(), origin);
+        // In this order, so that a reader who finds it in the index also finds its body.
+        self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: transaction.detached() });
+        self.active.add(id, Place { origin, offset: origin, size });
+        let usage = self.shared.catalog().add(self.active.number(), id.slice(), size);
+        if self.shared.config.segment_is_full(usage.size, usage.rows) {
+            self.begin_segment();
+        }
+        Entry { id, position: position.0, size }
+    }
+
+    /// Appends everything held in one slice to `entries`, in ascending order of hash.
+    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
+        entries.append(&mut self.shared.entries(slice));
+    }
+
+    /// The first slice, from this one on, that holds anything.
+    pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
+        self.shared.catalog().first_slice_from(slice)
+    }
+
+    /// [`Summary::of_slice`] of everything held in one slice. It is kept, across restarts too, until the slice changes.
+    pub fn summary(&self, slice: Slice) -> Summary {
+        self.shared.summary(slice)
+    }
+
+    /// Forgets everything stamped before this slice. Call it at least every second: it is also the store's only clock.
+    pub fn expire_before(&mut self, slice: Slice) {
+        let damaged = {
+            let mut catalog = self.shared.catalog();
+            catalog.expire_before(slice);
+            catalog.is_damaged(self.active.number())
+        };
+        // The janitor leaves the active segment alone, so one that needs it must end.
+        let aged = slice.0.saturating_sub(self.active_since.0) >= self.shared.config.segment_slices();
+        if self.active.records_end() == 0 {
+            self.active_since = slice;
+        } else if (aged || damaged) && self.active.has_file() {
+            self.begin_segment();
+        }
+    }
+
+    /// Whom the store can take more from, and why not from everyone.
+    pub fn room(&self) -> Room {
+        let unwritten = match &*self.shared.tail() {
+            tail if tail.trouble().is_some() => return Room::Full(Shortage::DiskUnwritable),
+            tail => tail.unwritten_bytes(),
+        };
+        let catalog = self.shared.catalog();
+        self.shared.config.room_on_disk(catalog.size()).least(Room::in_memory(unwritten, catalog.unsealed_rows()))
+    }
+
+    /// Calls `done` once everything inserted so far is synced, or cannot be for now.
+    ///
+    /// It is called exactly once: on the writer's thread, or before this returns if the answer is known already. So it
+    /// should only pass the news on. All who are waiting share one sync.
+    pub fn when_synced(&self, done: impl FnOnce(Result<(), DiskError>) + Send + 'static) {
+        self.shared.when_synced(Box::new(done));
+    }
+
+    /// Whether the transaction is held and synced already, which answers a repeat even while the disk takes no writes.
+    pub fn is_synced(&self, id: &TransactionId) -> bool {
+        self.shared.find(id).is_some_and(|(segment, place)| self.shared.tail().is_synced(segment.position(place)))
+    }
+
+    /// The slices that have lost transactions to damage since the last call. Their summaries have changed.
+    pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
+        self.shared.catalog().take_damaged_slices()
+    }
+
+    /// The [`DiskError::Failed`] that has stopped the store for good, if there was one. The node should exit with it.
+    pub fn failure(&self) -> Option<DiskError> {
+        self.shared.tail().failure()
+    }
+
+    /// Syncs, and then does on this thread whatever sealing, deleting and mending would soon be done in the background.
+    pub fn tidy(&self) -> Result<(), DiskError> {
+        self.shared.flush()?;
+        self.janitor.work()
+    }
+
+    /// Syncs everything and unlocks the folder. Dropping the store does the same, but cannot report a failure.
+    pub fn close(self) -> Result<(), DiskError> {
+        self.shared.flush()
+    }
+
+    fn begin_segment(&mut self) {
+        self.active = self.shared.begin_segment(self.active.number() + 1);
+        self.active_since = self.shared.catalog().floor();
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.shared.close();
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has said so itself.
+            let _ = thread.join();
+        }
+    }
+}

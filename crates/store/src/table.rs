@@ -1,0 +1,336 @@
+//! The index of one segment: rows sorted by slice and then by hash, in memory or at the end of the segment's file.
+//!
+//! On disk the rows lie in blocks, and memory keeps only a *fence* for each: the start of its first key. That is a
+//! quarter of a byte for each transaction however the stamps fall, and one read finds a row or a whole slice.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use bytes::{Buf, BufMut};
+use tidewire_transaction::{Slice, Summary, TransactionId};
+
+use crate::record::{Checksum, HEADER_SIZE, Record};
+use crate::{DiskError, File};
+
+const ROW_SIZE: usize = TransactionId::SIZE + 10;
+const BLOCK_ROWS: usize = 64;
+const BLOCK_SIZE: usize = Checksum::SIZE + BLOCK_ROWS * ROW_SIZE;
+const FENCE_SIZE: usize = 16;
+const LISTING_SIZE: usize = 52;
+const TRAILER_SIZE: usize = Checksum::SIZE + 13;
+const BLOCKS_PER_WRITE: usize = 64;
+
+/// An ID that sorts by slice and then by hash, which is the order that a [`Summary`] needs.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Key(pub TransactionId);
+
+type Fence = (Slice, u64);
+
+impl Key {
+    pub fn all_of(slice: Slice) -> RangeInclusive<Self> {
+        let key = |fill| Self(TransactionId { created_ms: slice.start_ms(), hash: [fill; 32] });
+        key(u8::MIN)..=key(u8::MAX)
+    }
+
+    fn fence(&self) -> Fence {
+        (self.0.slice(), u64::from_be_bytes(std::array::from_fn(|at| self.0.hash[at])))
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.fence().cmp(&other.fence()).then_with(|| self.0.hash.cmp(&other.0.hash))
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Key {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Key {}
+
+/// Where a record lies in its segment.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Place {
+    pub origin: u32,
+    pub offset: u32,
+    /// Of the body alone.
+    pub size: u32,
+}
+
+impl Place {
+    pub fn end(&self) -> u32 {
+        self.offset + HEADER_SIZE + self.size
+    }
+}
+
+/// How much of one slice a segment holds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Share {
+    pub count: u32,
+    pub body_bytes: u32,
+}
+
+impl Share {
+    /// What a sealed segment takes beyond its shares, with the last page of its file rounded up.
+    pub const SEGMENT_OVERHEAD: u64 = 4096 + 64;
+
+    /// What it takes in a sealed segment, rounded up: a row's part of its block's checksum and fence counts as a byte.
+    pub fn disk_bytes(&self) -> u64 {
+        let per_record = u64::from(HEADER_SIZE) + ROW_SIZE as u64 + 1;
+        let per_share = if self.count > 0 { LISTING_SIZE as u64 } else { 0 };
+        u64::from(self.body_bytes) + u64::from(self.count) * per_record + per_share
+    }
+}
+
+/// A segment's share of a slice, and the summary of the *whole* slice when the segment was sealed. With those, opening
+/// a store does not have to read and hash every row.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Listing {
+    pub slice: Slice,
+    pub share: Share,
+    pub summary: Option<Summary>,
+}
+
+/// An index in memory.
+#[derive(Default)]
+pub(crate) struct Rows {
+    rows: BTreeMap<Key, Place>,
+    records_end: u32,
+    compacted: bool,
+}
+
+impl Rows {
+    /// Adds the record that follows all the others in the file.
+    pub fn add(&mut self, id: TransactionId, place: Place) {
+        self.rows.insert(Key(id), place);
+        self.records_end = place.end();
+        self.compacted |= place.offset != place.origin;
+    }
+
+    pub fn is_compacted(&self) -> bool {
+        self.compacted
+    }
+
+    pub fn add_record(&mut self, offset: u32, record: &Record) {
+        let place = Place { origin: record.position.origin(), offset, size: record.transaction.size() as u32 };
+        self.add(*record.transaction.id(), place);
+    }
+
+    pub fn records_end(&self) -> u32 {
+        self.records_end
+    }
+
+    pub fn visit(&self, keys: RangeInclusive<Key>, visit: &mut impl FnMut(TransactionId, Place)) {
+        self.rows.range(keys).for_each(|(key, place)| visit(key.0, *place));
+    }
+
+    /// One for each slice, in order, without summaries.
+    pub fn listings(&self) -> Vec<Listing> {
+        let mut listings: Vec<Listing> = Vec::new();
+        for (key, place) in &self.rows {
+            let slice = key.0.slice();
+            match listings.last_mut().filter(|listing| listing.slice == slice) {
+                Some(Listing { share, .. }) => {
+                    share.count += 1;
+                    share.body_bytes += place.size;
+                }
+                None => {
+                    listings.push(Listing { slice, share: Share { count: 1, body_bytes: place.size }, summary: None })
+                }
+            }
+        }
+        listings
+    }
+}
+
+impl FromIterator<(u32, Record)> for Rows {
+    fn from_iter<Records: IntoIterator<Item = (u32, Record)>>(records: Records) -> Self {
+        let mut rows = Self::default();
+        records.into_iter().for_each(|(offset, record)| rows.add_record(offset, &record));
+        rows
+    }
+}
+
+/// An index on disk.
+pub(crate) struct Table {
+    fences: Vec<Fence>,
+    trailer: Trailer,
+}
+
+/// The last bytes of a sealed segment, from which the rest can be found.
+#[derive(Clone, Copy)]
+struct Trailer {
+    records_end: u32,
+    rows: u32,
+    listings: u32,
+    compacted: bool,
+}
+
+impl Trailer {
+    fn blocks(&self) -> usize {
+        (self.rows as usize).div_ceil(BLOCK_ROWS)
+    }
+
+    /// Where a block begins. The one after the last begins where the directory does.
+    fn block_offset(&self, block: usize) -> u32 {
+        let rows_before = (block * BLOCK_ROWS).min(self.rows as usize);
+        self.records_end + (block * Checksum::SIZE + rows_before * ROW_SIZE) as u32
+    }
+
+    fn directory_offset(&self) -> u32 {
+        self.block_offset(self.blocks())
+    }
+
+    fn directory_size(&self) -> usize {
+        Checksum::SIZE + self.blocks() * FENCE_SIZE + self.listings as usize * LISTING_SIZE
+    }
+}
+
+impl Table {
+    /// Appends the index to the records in `file`, and syncs.
+    pub fn write(file: &dyn File, checksum: Checksum, rows: &Rows, listings: &[Listing]) -> Result<Self, DiskError> {
+        let (count, records_end) = (rows.rows.len() as u32, rows.records_end);
+        let trailer = Trailer { records_end, rows: count, listings: listings.len() as u32, compacted: rows.compacted };
+        let fences = rows.rows.keys().step_by(BLOCK_ROWS).map(Key::fence).collect();
+        let table = Self { fences, trailer };
+
+        file.truncate(records_end.into()).map_err(DiskError::stalled)?;
+        table.write_blocks(file, checksum, rows).map_err(DiskError::stalled)?;
+        // An intact trailer must prove that all before it is on the disk, since opening a store looks no further.
+        file.sync().map_err(DiskError::failed)?;
+        let directory = table.encode_directory(checksum, listings);
+        file.write(trailer.directory_offset().into(), &directory).map_err(DiskError::stalled)?;
+        file.sync().map_err(DiskError::failed)?;
+        Ok(table)
+    }
+
+    /// Reads the directory of a file of this size, if it is sealed and the directory is intact.
+    pub fn open(file: &dyn File, checksum: Checksum, size: u64) -> Option<(Self, Vec<Listing>)> {
+        let trailer_offset = u32::try_from(size).ok()?.checked_sub(TRAILER_SIZE as u32)?;
+        let bytes = read(file, trailer_offset, TRAILER_SIZE)?;
+        let mut fields = checksum.verify(trailer_offset, &bytes)?;
+        let (records_end, rows, listings) = (fields.get_u32(), fields.get_u32(), fields.get_u32());
+        let trailer = Trailer { records_end, rows, listings, compacted: fields.get_u8() != 0 };
+
+        let bytes = read(file, trailer.directory_offset(), trailer.directory_size())?;
+        let mut fields = checksum.verify(trailer.directory_offset(), &bytes)?;
+        let fences = (0..trailer.blocks()).map(|_| (Slice(fields.get_u64()), fields.get_u64())).collect();
+        let listings = (0..listings).map(|_| decode_listing(&mut fields)).collect();
+        Some((Self { fences, trailer }, listings))
+    }
+
+    pub fn records_end(&self) -> u32 {
+        self.trailer.records_end
+    }
+
+    pub fn is_compacted(&self) -> bool {
+        self.trailer.compacted
+    }
+
+    /// Visits the rows with these keys in order, or none of them if their blocks are damaged.
+    pub fn visit(
+        &self,
+        file: &dyn File,
+        checksum: Checksum,
+        keys: RangeInclusive<Key>,
+        visit: &mut impl FnMut(TransactionId, Place),
+    ) -> Option<()> {
+        let first = self.fences.partition_point(|fence| *fence < keys.start().fence()).saturating_sub(1);
+        let end = self.fences.partition_point(|fence| *fence <= keys.end().fence());
+        let offset = self.trailer.block_offset(first);
+        let bytes = read(file, offset, (self.trailer.block_offset(end) - offset) as usize)?;
+        let blocks = bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE));
+        let blocks: Vec<_> = blocks.map(|(block, offset)| checksum.verify(offset, block)).collect::<Option<_>>()?;
+        for block in blocks {
+            let rows = block.as_chunks().0;
+            let skipped = rows.partition_point(|row| decode_row(row).0 < *keys.start());
+            let wanted = rows[skipped..].iter().map(decode_row).take_while(|(key, _)| key <= keys.end());
+            wanted.for_each(|(key, place)| visit(key.0, place));
+        }
+        Some(())
+    }
+
+    fn write_blocks(&self, file: &dyn File, checksum: Checksum, rows: &Rows) -> std::io::Result<()> {
+        let (mut rows, mut buffer) = (rows.rows.iter(), Vec::new());
+        for first in (0..self.fences.len()).step_by(BLOCKS_PER_WRITE) {
+            buffer.clear();
+            for block in (first..self.fences.len()).take(BLOCKS_PER_WRITE) {
+                checksum.append(self.trailer.block_offset(block), &mut buffer, |fields| {
+                    rows.by_ref().take(BLOCK_ROWS).for_each(|(key, place)| encode_row(key, place, fields));
+                });
+            }
+            file.write(self.trailer.block_offset(first).into(), &buffer)?;
+        }
+        Ok(())
+    }
+
+    /// The fences and listings, and then the trailer.
+    fn encode_directory(&self, checksum: Checksum, listings: &[Listing]) -> Vec<u8> {
+        let (offset, mut bytes) = (self.trailer.directory_offset(), Vec::new());
+        checksum.append(offset, &mut bytes, |fields| {
+            for (slice, hash_start) in &self.fences {
+                fields.put_u64(slice.0);
+                fields.put_u64(*hash_start);
+            }
+            listings.iter().for_each(|listing| encode_listing(listing, fields));
+        });
+        checksum.append(offset + bytes.len() as u32, &mut bytes, |fields| {
+            fields.put_u32(self.trailer.records_end);
+            fields.put_u32(self.trailer.rows);
+            fields.put_u32(self.trailer.listings);
+            fields.put_u8(self.trailer.compacted.into());
+        });
+        bytes
+    }
+}
+
+/// To every caller, bytes that cannot be read are the same as bytes that are wrong.
+pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; size];
+    file.read(offset.into(), &mut bytes).ok().map(|()| bytes)
+}
+
+fn encode_row(key: &Key, place: &Place, fields: &mut Vec<u8>) {
+    fields.put_slice(&key.0.to_bytes());
+    fields.put_u32(place.origin);
+    fields.put_u32(place.offset);
+    // No transaction is empty, and the largest is one more than two bytes can say.
+    fields.put_u16((place.size - 1) as u16);
+}
+
+fn decode_row(row: &[u8; ROW_SIZE]) -> (Key, Place) {
+    let mut fields = &row[..];
+    let id = TransactionId { created_ms: fields.get_u64(), hash: get_hash(&mut fields) };
+    (Key(id), Place { origin: fields.get_u32(), offset: fields.get_u32(), size: u32::from(fields.get_u16()) + 1 })
+}
+
+fn encode_listing(listing: &Listing, fields: &mut Vec<u8>) {
+    let summary = listing.summary.unwrap_or(Summary { count: 0, digest: [0; 32] });
+    fields.put_u64(listing.slice.0);
+    fields.put_u32(listing.share.count);
+    fields.put_u32(listing.share.body_bytes);
+    fields.put_u32(summary.count as u32);
+    fields.put_slice(&summary.digest);
+}
+
+fn decode_listing(fields: &mut &[u8]) -> Listing {
+    let (slice, share) = (Slice(fields.get_u64()), Share { count: fields.get_u32(), body_bytes: fields.get_u32() });
+    let summary = Summary { count: fields.get_u32().into(), digest: get_hash(fields) };
+    Listing { slice, share, summary: (summary.count > 0).then_some(summary) }
+}
+
+fn get_hash(fields: &mut &[u8]) -> [u8; 32] {
+    let mut hash = [0; 32];
+    fields.copy_to_slice(&mut hash);
+    hash
+}

@@ -1,0 +1,111 @@
+//! The thread that appends the tail to the log, and syncs it.
+//!
+//! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::DiskError;
+use crate::folder::{Folder, Watermark};
+use crate::record::Record;
+use crate::segment::Segment;
+use crate::shared::{POISONED, Shared};
+use crate::tail::Tail;
+
+/// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
+const TICK: Duration = Duration::from_millis(250);
+/// The rest after a sync, in which more submissions gather. It bounds the CPU that syncs take on a fast disk.
+const SYNC_REST: Duration = Duration::from_millis(2);
+/// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
+const UNSYNCED_BYTES_MAX: u32 = 16 << 20;
+
+pub(crate) struct Writer {
+    shared: Arc<Shared>,
+    folder: Arc<Folder>,
+    segment: Arc<Segment>,
+    /// Offsets in that segment.
+    written: u32,
+    synced: u32,
+    batch: Vec<Record>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
+        Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
+    }
+
+    pub fn run(mut self) {
+        loop {
+            let nothing_to_do = |tail: &mut Tail| {
+                tail.waiters() == 0 && !self.shared.is_closing() && (!tail.has_batch() || tail.trouble().is_some())
+            };
+            let woken = self.shared.writer_bell.wait_timeout_while(self.shared.tail(), TICK, nothing_to_do);
+            let (mut tail, _) = woken.expect(POISONED);
+            let (waiters, closing) = (tail.take_waiters(), self.shared.is_closing());
+            drop(tail);
+            let asked = !waiters.is_empty();
+
+            let outcome = self.catch_up(asked || closing);
+            self.shared.report_trouble(outcome.clone().err());
+            waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
+            if closing {
+                return;
+            }
+            if asked {
+                std::thread::sleep(SYNC_REST);
+            }
+        }
+    }
+
+    /// Writes at least everything that has been appended by now.
+    fn catch_up(&mut self, sync: bool) -> Result<(), DiskError> {
+        let (last, active) = {
+            let tail = self.shared.tail();
+            tail.failure().map_or(Ok((tail.last(), tail.active())), Err)?
+        };
+        while !self.shared.tail().is_written(last) || self.segment.number() < active {
+            self.batch.clear();
+            self.batch.extend(self.shared.tail().batch(self.segment.number()).cloned());
+            if self.batch.is_empty() { self.next_segment() } else { self.write_batch() }?;
+        }
+        if sync || self.written - self.synced >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+    }
+
+    /// A write that fails is simply made again later: the records stay in the tail until one succeeds.
+    fn write_batch(&mut self) -> Result<(), DiskError> {
+        self.buffer.clear();
+        for record in &self.batch {
+            record.encode(self.segment.checksum(), record.position.origin(), &mut self.buffer);
+        }
+        self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
+        self.written += self.buffer.len() as u32;
+        self.shared.tail().mark_written(&self.batch);
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<(), DiskError> {
+        if self.synced < self.written {
+            self.segment.file().sync().map_err(DiskError::failed)?;
+            self.synced = self.written;
+            self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.synced });
+            self.shared.tail().mark_written_as_synced();
+        }
+        Ok(())
+    }
+
+    fn next_segment(&mut self) -> Result<(), DiskError> {
+        self.sync()?;
+        let number = self.segment.number() + 1;
+        let file = self.folder.create_segment(number).map_err(DiskError::stalled)?;
+        self.folder.sync().map_err(DiskError::failed)?;
+
+        let mut catalog = self.shared.catalog();
+        self.segment = catalog.segment(number).expect("the owner lists a segment before it appends to it");
+        self.segment.set_file(file);
+        (self.written, self.synced) = (0, 0);
+        catalog.set_writing(number);
+        self.shared.janitor_bell.notify_one();
+        Ok(())
+    }
+}

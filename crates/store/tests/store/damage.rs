@@ -1,0 +1,178 @@
+//! Bytes that change on the disk after they were synced.
+
+use rand::Rng;
+use tidewire_store::{OpenError, Store};
+use tidewire_transaction::{Slice, Transaction};
+
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+
+const SIZE: usize = 200;
+/// With its header.
+const RECORD_SIZE: usize = 218;
+
+/// A closed pool whose first segment holds 100 transactions.
+fn closed_pool(sealed: bool) -> (SimulatedDisk, String, Vec<Transaction>) {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let transactions = fill(&mut store, START_MS, 100, SIZE);
+    store.close().unwrap();
+    if sealed {
+        open(&disk, START_MS).tidy().unwrap();
+    }
+    let name = disk.segments().remove(0);
+    (disk, name, transactions)
+}
+
+fn without(transactions: &[Transaction], lost: std::ops::Range<usize>) -> Vec<Transaction> {
+    [&transactions[..lost.start], &transactions[lost.end..]].concat()
+}
+
+#[test]
+fn a_flipped_bit_anywhere_costs_at_most_its_own_record() {
+    for sealed in [false, true] {
+        let (pristine, name, transactions) = closed_pool(sealed);
+        let size = pristine.bytes(&name).len();
+        // Every byte of one record and of the directory, and a scattering of the rest.
+        let thorough = (RECORD_SIZE..2 * RECORD_SIZE).chain(size - 170..size);
+        for at in (0..size).step_by(97).chain(thorough) {
+            let disk = SimulatedDisk::holding(pristine.image());
+            disk.tamper(&name, |bytes| bytes[at] ^= 1 << (at % 8));
+            let hit = (at / RECORD_SIZE).min(100);
+            let intact = without(&transactions, hit..(hit + 1).min(100));
+
+            let store = open(&disk, START_MS);
+            assert!(intact.iter().all(|transaction| store.contains(transaction.id())), "byte {at}");
+            assert_eq!(store.reader().read(&all_entries(&store)), intact, "byte {at}");
+            store.tidy().unwrap();
+            assert_holds(&store, &intact);
+            drop(store);
+
+            let store = open(&disk, START_MS);
+            assert_holds(&store, &intact);
+            assert_eq!(store.reader().stats().damage_found, 0, "byte {at} was not mended");
+        }
+    }
+}
+
+#[test]
+fn the_owner_hears_of_damage_and_can_store_a_replacement() {
+    let (disk, name, transactions) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    let victim = &transactions[70];
+    disk.tamper(&name, |bytes| bytes[70 * RECORD_SIZE + 50] ^= 1);
+    assert_eq!(store.reader().get(victim.id()), None);
+    store.tidy().unwrap();
+    assert!(!store.contains(victim.id()));
+    assert_eq!(store.take_damaged_slices(), [victim.id().slice()]);
+    assert_eq!(store.take_damaged_slices(), []);
+    assert_eq!(store.reader().stats().damage_found, 1);
+
+    // A different one restores the slice's count, which must not revive its old summary, before or after a restart.
+    let restarted = open(&SimulatedDisk::holding(disk.image()), START_MS);
+    for mut store in [store, restarted] {
+        let mut expected = without(&transactions, 70..71);
+        for replacement in [transaction(victim.id().created_ms, 999, SIZE), victim.clone()] {
+            store.insert(&replacement, START_MS);
+            expected.push(replacement);
+            assert_holds(&store, &expected);
+        }
+    }
+}
+
+#[test]
+fn damage_in_the_segment_being_written_is_mended_too() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let mut transactions = fill(&mut store, START_MS, 10, SIZE);
+    sync(&store).unwrap();
+    // This one comes late enough to push the others out of memory.
+    transactions.extend(fill(&mut store, START_MS + 6_000, 1, SIZE));
+    disk.tamper(&disk.segments()[0], |bytes| bytes[3 * RECORD_SIZE] ^= 1);
+
+    assert_eq!(admitted(&store, None), without(&transactions, 3..4));
+    store.expire_before(floor_at(START_MS));
+    store.tidy().unwrap();
+    assert_holds(&store, &without(&transactions, 3..4));
+    assert_eq!(store.take_damaged_slices(), [Slice::containing(START_MS)]);
+}
+
+#[test]
+fn a_file_cut_short_keeps_its_whole_records() {
+    for sealed in [false, true] {
+        let (pristine, name, transactions) = closed_pool(sealed);
+        for size in (0..pristine.bytes(&name).len()).step_by(499) {
+            let disk = SimulatedDisk::holding(pristine.image());
+            disk.tamper(&name, |bytes| bytes.truncate(size));
+            let store = open(&disk, START_MS);
+            store.tidy().unwrap();
+            assert_holds(&store, &transactions[..(size / RECORD_SIZE).min(100)]);
+        }
+    }
+}
+
+#[test]
+fn an_unreadable_sector_costs_only_the_records_in_it() {
+    let (disk, name, transactions) = closed_pool(true);
+    disk.set_faults(Faults { unreadable: Some((disk.inode(&name), 1024..1536)), ..Faults::default() });
+    let intact = without(&transactions, 1024 / RECORD_SIZE..1536_usize.div_ceil(RECORD_SIZE));
+    let store = open(&disk, START_MS);
+    assert_eq!(admitted(&store, None), intact);
+    store.tidy().unwrap();
+    assert_holds(&store, &intact);
+}
+
+#[test]
+fn a_payload_cannot_pose_as_a_record() {
+    // The attacker runs the same build, and makes it write a record for the very offset that the payload will lie at.
+    let (theirs, smuggled) = (SimulatedDisk::default(), transaction(START_MS, 1, SIZE));
+    let mut store = open(&theirs, START_MS);
+    store.insert(&transaction(START_MS, 0, SIZE), START_MS);
+    store.insert(&smuggled, START_MS);
+    store.close().unwrap();
+    let name = theirs.segments().remove(0);
+    let carrier = Transaction::new(START_MS, &[], &theirs.bytes(&name)[28..]).unwrap();
+
+    let ours = SimulatedDisk::default();
+    let mut store = open(&ours, START_MS);
+    store.insert(&carrier, START_MS);
+    let honest = fill(&mut store, START_MS + 1, 3, SIZE);
+    store.close().unwrap();
+    assert_eq!(ours.bytes(&name)[RECORD_SIZE..2 * RECORD_SIZE], theirs.bytes(&name)[RECORD_SIZE..]);
+    ours.tamper(&name, |bytes| bytes[0] ^= 1);
+    assert_holds(&open(&ours, START_MS), &honest);
+}
+
+#[test]
+fn a_made_up_cursor_is_neither_damage_nor_a_panic() {
+    let (disk, _, transactions) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    let real = u128::from_str_radix(&admissions(&store, None)[0].cursor.to_string(), 16).unwrap();
+    let mut random = seeded(0);
+    for shift in 0..96 {
+        let made_up = format!("{:024x}", real ^ random.random_range(0..2_u128 << shift));
+        assert!(transactions.ends_with(&admitted(&store, Some(made_up.parse().unwrap()))));
+    }
+    assert_eq!(store.reader().stats().damage_found, 0);
+    for garbage in ["", "nonsense", &"g".repeat(24), &format!("+{}", "0".repeat(23)), &"0".repeat(25)] {
+        assert!(garbage.parse::<tidewire_store::Cursor>().is_err());
+    }
+}
+
+#[test]
+fn a_newer_or_damaged_format_is_refused_untouched() {
+    let refusal = |change: fn(&mut Vec<u8>)| {
+        let (disk, ..) = closed_pool(false);
+        disk.tamper("format", change);
+        let before = disk.image();
+        let error = Store::open_on(Box::new(disk.clone()), CONFIG, START_MS).err().unwrap();
+        assert!(disk.image() == before);
+        error
+    };
+    assert!(matches!(refusal(|bytes| *bytes = b"tidewire pool, format 2\n".into()), OpenError::UnknownFormat(2)));
+    assert!(matches!(
+        refusal(|bytes| bytes[35] = if bytes[35] == b'0' { b'1' } else { b'0' }),
+        OpenError::DamagedFormat
+    ));
+    assert!(matches!(refusal(Vec::clear), OpenError::DamagedFormat));
+}

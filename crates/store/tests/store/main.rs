@@ -1,0 +1,9 @@
+//! The store, through its public interface, on a simulated disk and on a real one.
+
+mod damage;
+mod model;
+mod power;
+mod real;
+mod room;
+mod simulated;
+mod support;

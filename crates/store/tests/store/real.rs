@@ -1,0 +1,61 @@
+//! Real folders and real threads.
+
+use std::num::NonZeroU64;
+
+use tidewire_store::{Config, OpenError, Store};
+
+use crate::support::*;
+
+#[test]
+fn a_folder_serves_one_store_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data/pool");
+    let mut first = Store::open(&path, CONFIG, START_MS).unwrap();
+    assert!(matches!(Store::open(&path, CONFIG, START_MS), Err(OpenError::Locked)));
+    let (held, _reader_that_outlives_it) = (fill(&mut first, START_MS, 1_000, 400), first.reader());
+    drop(first);
+
+    assert_holds(&Store::open(&path, CONFIG, START_MS).unwrap(), &held);
+    let now_ms = START_MS + SPAN_MS + 500;
+    assert_holds(&Store::open(&path, CONFIG, now_ms).unwrap(), &alive_at(now_ms, &held));
+}
+
+#[test]
+fn a_cursor_from_another_pool_starts_from_the_beginning() {
+    let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+    let [mut ours, mut theirs] = folders.each_ref().map(|folder| Store::open(folder.path(), CONFIG, START_MS).unwrap());
+    let held = fill(&mut ours, START_MS, 10, 400);
+    fill(&mut theirs, START_MS, 10, 400);
+    assert_eq!(admitted(&ours, Some(admissions(&theirs, None)[5].cursor)), held);
+}
+
+#[test]
+fn a_follower_misses_nothing_while_segments_are_written_sealed_and_rewritten() {
+    const COUNT: usize = 60_000;
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = Store::open(folder.path(), Config { max_size: 64 << 20, ..CONFIG }, START_MS).unwrap();
+    let lasting = |serial: usize| transaction(START_MS + 10 * COUNT as u64, serial, 300);
+    let reader = store.reader();
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (mut stream, mut next) = (reader.admissions(None, NonZeroU64::MIN), 0);
+            while next < COUNT {
+                for line in drain(&mut stream).into_iter().filter(|line| line.transaction.size() == 300) {
+                    assert_eq!(line.transaction, lasting(next));
+                    assert_eq!(reader.get(lasting(next / 2).id()), Some(lasting(next / 2)));
+                    next += 1;
+                }
+                std::thread::yield_now();
+            }
+        });
+        for serial in 0..COUNT {
+            let now_ms = START_MS + serial as u64;
+            store.insert(&lasting(serial), now_ms);
+            store.insert(&transaction(now_ms - 9_000, serial, 400), now_ms);
+            store.expire_before(floor_at(now_ms));
+        }
+    });
+    store.tidy().unwrap();
+    assert_eq!(reader.stats().damage_found, 0);
+}

@@ -1,0 +1,149 @@
+//! Full pools, full disks and slow disks, and the room that expiry gives back.
+
+use tidewire_store::{Config, DiskError, Room, Shortage, Store};
+use tidewire_transaction::Transaction;
+
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+
+/// Inserts until the store takes no more, and returns the rooms that it went through.
+fn fill_up(store: &mut Store, held: &mut Vec<Transaction>, stamp: impl Fn(usize) -> u64, size: usize) -> Vec<Room> {
+    let mut rooms = vec![store.room()];
+    while !matches!(store.room(), Room::Full(_)) {
+        held.push(transaction(stamp(held.len()), held.len(), size));
+        store.insert(held.last().unwrap(), START_MS);
+        rooms.push(store.room());
+    }
+    rooms.dedup();
+    rooms
+}
+
+#[test]
+fn a_full_pool_refuses_clients_first_and_never_outgrows_its_size() {
+    for size in [0, 400, Transaction::SIZE_MAX] {
+        let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+        let mut store = open(&disk, START_MS);
+        // Every other one outlives the first expiry, so that room can only be made by rewriting.
+        let stamp = |serial| START_MS + serial as u64 % 2 * SPAN_MS + serial as u64 % 1000;
+        let rooms = fill_up(&mut store, &mut held, stamp, size);
+        assert_eq!(rooms, [Room::Plenty, Room::PeersOnly(Shortage::PoolFull), Room::Full(Shortage::PoolFull)]);
+        store.tidy().unwrap();
+        assert!(disk.size() as u64 > CONFIG.max_size * 8 / 10);
+
+        let now_ms = START_MS + SPAN_MS + 2_000;
+        store.expire_before(floor_at(now_ms));
+        store.tidy().unwrap();
+        assert_eq!(store.room(), Room::Plenty);
+        assert_holds(&store, &alive_at(now_ms, &held));
+        assert!(disk.size_peak() as u64 <= CONFIG.max_size);
+    }
+}
+
+#[test]
+fn survivors_pin_no_segments_and_keep_their_order_and_cursors() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = open(&disk, START_MS);
+    for serial in 0..6_000 {
+        held.push(transaction(START_MS + if serial % 10 == 0 { 9_000 - serial as u64 } else { 0 }, serial, 400));
+        store.insert(&held[serial], START_MS);
+    }
+    store.close().unwrap();
+    let mut store = open(&disk, START_MS);
+    let (before, stale_entries) = (admissions(&store, None), all_entries(&store));
+
+    let now_ms = START_MS + SPAN_MS + 1_000;
+    store.expire_before(floor_at(now_ms));
+    store.tidy().unwrap();
+    let survivors = alive_at(now_ms, &held);
+    assert_holds(&store, &survivors);
+    assert!(disk.size() < survivors.len() * 400 * 14 / 10, "{} bytes", disk.size());
+    assert_eq!(store.reader().read(&stale_entries), survivors);
+    for at in (0..held.len()).step_by(333) {
+        assert_eq!(admitted(&store, Some(before[at].cursor)), alive_at(now_ms, &held[at + 1..]));
+    }
+
+    store.expire_before(floor_at(now_ms + SPAN_MS));
+    store.tidy().unwrap();
+    assert_holds(&store, &[]);
+    assert!(disk.size() < 100);
+}
+
+#[test]
+fn a_full_disk_stops_the_store_only_until_there_is_room_again() {
+    for capacity in (1_000..330_000).step_by(4_001) {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        let mut held = fill(&mut store, START_MS, 1, 400);
+        sync(&store).unwrap();
+        disk.set_faults(Faults { capacity: Some(capacity), ..Faults::default() });
+        held.extend(fill(&mut store, START_MS + 1, 800, 400));
+
+        assert!(matches!(sync(&store), Err(DiskError::Stalled(_))));
+        assert_eq!((store.room(), store.failure()), (Room::Full(Shortage::DiskUnwritable), None));
+        assert!(store.is_synced(held[0].id()) && !store.is_synced(held[800].id()));
+        assert_holds(&store, &held);
+        let restarted = SimulatedDisk::holding(disk.image());
+        restarted.set_faults(Faults { capacity: Some(capacity), ..Faults::default() });
+        let found = admitted(&open(&restarted, START_MS), None);
+        assert!(!found.is_empty() && held.starts_with(&found));
+
+        disk.set_faults(Faults::default());
+        store.tidy().unwrap();
+        assert_eq!(store.room(), Room::Plenty);
+        let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
+        assert_holds(&open(&disk, START_MS), &held);
+    }
+}
+
+#[test]
+fn expiry_frees_a_full_disk_without_being_asked() {
+    let disk = SimulatedDisk::default();
+    disk.set_faults(Faults { capacity: Some(400_000), ..Faults::default() });
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 700, 400);
+    let later = fill(&mut store, START_MS + 5_000, 300, 400);
+    assert!(sync(&store).is_err());
+
+    store.expire_before(floor_at(START_MS + SPAN_MS + 1_000));
+    while store.room() != Room::Plenty {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    sync(&store).unwrap();
+    assert_holds(&store, &later);
+}
+
+#[test]
+fn a_disk_that_hangs_blocks_nobody_and_bounds_what_waits_for_it() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = Store::open_on(Box::new(disk.clone()), Config { max_size: 1 << 30, ..CONFIG }, START_MS).unwrap();
+    disk.set_faults(Faults { frozen: true, ..Faults::default() });
+    let rooms = fill_up(&mut store, &mut held, |_| START_MS, 10_000);
+    let (served, stats) = (store.reader().read_recent(&all_entries(&store)), store.reader().stats());
+    disk.set_faults(Faults::default());
+
+    assert_eq!(rooms, [Room::Plenty, Room::PeersOnly(Shortage::DiskSlow), Room::Full(Shortage::DiskSlow)]);
+    assert!(stats.unwritten_bytes < 25 << 20);
+    assert_eq!(served, Some(held));
+    sync(&store).unwrap();
+    assert_eq!(store.room(), Room::Plenty);
+}
+
+#[test]
+fn reopening_and_summarising_read_a_segment_twice_and_serving_it_once() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    // Scattered, so that every slice reaches into every segment.
+    let held: Vec<_> = (0..5_000).map(|serial| transaction(START_MS + serial as u64 % 50 * 64, serial, 400)).collect();
+    let entries: Vec<_> = held.iter().map(|transaction| store.insert(transaction, START_MS)).collect();
+    drop(store);
+    open(&disk, START_MS).tidy().unwrap();
+
+    let (segments, before) = (disk.segments().len(), disk.reads());
+    let store = open(&disk, START_MS);
+    assert!(held.iter().all(|transaction| store.summary(transaction.id().slice()).count == 100));
+    assert!(disk.reads() - before <= 2 * segments + 2);
+    let before = disk.reads();
+    assert_eq!(store.reader().read_recent(&entries), None);
+    assert_eq!(store.reader().read(&entries), held);
+    assert!(disk.reads() - before <= segments);
+}

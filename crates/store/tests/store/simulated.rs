@@ -1,0 +1,271 @@
+//! A disk in memory that remembers every state it has been in, so that a test can cut the power at any of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+
+use rand::Rng;
+use tidewire_store::{Disk, File};
+
+const SECTOR: usize = 512;
+
+/// Everything on the disk and in the system's cache at one moment.
+#[derive(Clone, Default, PartialEq)]
+pub struct Image {
+    inodes: Vec<Arc<Inode>>,
+    names: BTreeMap<String, usize>,
+    durable_names: BTreeMap<String, usize>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Inode {
+    cached: Vec<u8>,
+    durable: Vec<u8>,
+    dirty_sectors: BTreeSet<usize>,
+}
+
+impl Inode {
+    /// The durable bytes, once the length and some of the dirty sectors have reached the disk.
+    fn written_back(&self, size: usize, mut reaches_disk: impl FnMut() -> bool) -> Vec<u8> {
+        let mut bytes = self.durable.clone();
+        bytes.resize(size, 0);
+        for start in self.dirty_sectors.iter().map(|sector| sector * SECTOR).filter(|_| reaches_disk()) {
+            let end = (start + SECTOR).min(size).min(self.cached.len()).max(start);
+            if start < end {
+                bytes[start..end].copy_from_slice(&self.cached[start..end]);
+            }
+        }
+        bytes
+    }
+}
+
+impl Image {
+    /// What a loss of power leaves, if each unsynced sector, length and name survives with this probability.
+    pub fn after_power_loss(&self, survival: f64, random: &mut impl Rng) -> Self {
+        let mut survives = || random.random_bool(survival);
+        let mut image = Self::default();
+        for name in self.names.keys().chain(self.durable_names.keys()).collect::<BTreeSet<_>>() {
+            let Some(&inode) = if survives() { &self.names } else { &self.durable_names }.get(name) else { continue };
+            let inode = &self.inodes[inode];
+            let size = if survives() { inode.cached.len() } else { inode.durable.len() };
+            let durable = inode.written_back(size, &mut survives);
+            image.names.insert(name.clone(), image.inodes.len());
+            image.inodes.push(Arc::new(Inode { cached: durable.clone(), durable, dirty_sectors: BTreeSet::new() }));
+        }
+        image.durable_names = image.names.clone();
+        image
+    }
+
+    fn size(&self) -> usize {
+        self.names.values().map(|inode| self.inodes[*inode].cached.len()).sum()
+    }
+}
+
+/// How the disk misbehaves.
+#[derive(Default)]
+pub struct Faults {
+    /// The most bytes that all files together may take.
+    pub capacity: Option<usize>,
+    /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
+    pub syncs_until_failure: Option<usize>,
+    /// Offsets that cannot be read in one file, until another takes its name.
+    pub unreadable: Option<(usize, Range<usize>)>,
+    /// Every change waits.
+    pub frozen: bool,
+}
+
+#[derive(Default)]
+struct State {
+    image: Image,
+    history: Option<Vec<Image>>,
+    faults: Faults,
+    size_peak: usize,
+    reads: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct SimulatedDisk(Arc<(Mutex<State>, Condvar)>);
+
+impl SimulatedDisk {
+    pub fn holding(image: Image) -> Self {
+        Self(Arc::new((Mutex::new(State { image, ..State::default() }), Condvar::new())))
+    }
+
+    /// Keeps an image after every change from now on.
+    pub fn recording(self) -> Self {
+        let image = self.image();
+        self.state().history = Some(vec![image]);
+        self
+    }
+
+    pub fn history(&self) -> Vec<Image> {
+        self.state().history.clone().expect("it is recording")
+    }
+
+    /// The index of the present in the history.
+    pub fn moment(&self) -> usize {
+        self.state().history.as_ref().expect("it is recording").len() - 1
+    }
+
+    /// What killing the process now would leave.
+    pub fn image(&self) -> Image {
+        self.state().image.clone()
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.state().faults = faults;
+        self.0.1.notify_all();
+    }
+
+    pub fn sync_has_failed(&self) -> bool {
+        self.state().faults.syncs_until_failure.is_none()
+    }
+
+    pub fn size(&self) -> usize {
+        self.state().image.size()
+    }
+
+    pub fn size_peak(&self) -> usize {
+        self.state().size_peak
+    }
+
+    pub fn reads(&self) -> usize {
+        self.state().reads
+    }
+
+    /// The names of the segments, oldest first.
+    pub fn segments(&self) -> Vec<String> {
+        self.list().unwrap().into_iter().filter(|name| name.ends_with(".segment")).collect()
+    }
+
+    pub fn inode(&self, name: &str) -> usize {
+        self.state().image.names[name]
+    }
+
+    pub fn bytes(&self, name: &str) -> Vec<u8> {
+        let inode = self.inode(name);
+        self.state().image.inodes[inode].cached.clone()
+    }
+
+    /// Changes a file behind the store's back.
+    pub fn tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
+        let (inode, mut state) = (self.inode(name), self.state());
+        let inode = Arc::make_mut(&mut state.image.inodes[inode]);
+        change(&mut inode.cached);
+        inode.durable = inode.cached.clone();
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.0.lock().unwrap()
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Image, &mut Faults) -> io::Result<T>) -> io::Result<T> {
+        let state = &mut *self.0.1.wait_while(self.state(), |state| state.faults.frozen).unwrap();
+        let outcome = change(&mut state.image, &mut state.faults);
+        state.size_peak = state.size_peak.max(state.image.size());
+        if let Some(history) = &mut state.history {
+            history.push(state.image.clone());
+        }
+        outcome
+    }
+
+    fn handle(&self, inode: usize) -> Arc<dyn File> {
+        Arc::new(SimulatedFile { disk: self.clone(), inode })
+    }
+}
+
+impl Faults {
+    fn attempt_sync(&mut self) -> io::Result<()> {
+        let fails = self.syncs_until_failure == Some(0);
+        self.syncs_until_failure = self.syncs_until_failure.and_then(|left| left.checked_sub(1));
+        if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.state().image.names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let inode = *self.state().image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(self.handle(inode))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.change(|image, _| {
+            image.names.insert(name.into(), image.inodes.len());
+            image.inodes.push(Arc::default());
+            Ok(self.handle(image.inodes.len() - 1))
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change(|image, _| {
+            let inode = image.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+            image.names.insert(to.into(), inode);
+            Ok(())
+        })
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change(|image, _| image.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into()))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.change(|image, faults| faults.attempt_sync().map(|()| image.durable_names = image.names.clone()))
+    }
+}
+
+struct SimulatedFile {
+    disk: SimulatedDisk,
+    inode: usize,
+}
+
+impl File for SimulatedFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.state().image.inodes[self.inode].cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (mut state, wanted) = (self.disk.state(), offset as usize..offset as usize + buffer.len());
+        state.reads += 1;
+        if let Some((inode, bad)) = &state.faults.unreadable
+            && (*inode == self.inode && bad.start < wanted.end && wanted.start < bad.end)
+        {
+            return Err(io::Error::other("input/output error"));
+        }
+        buffer.copy_from_slice(state.image.inodes[self.inode].cached.get(wanted).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.change(|image, faults| {
+            let free = faults.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(image.size()));
+            let (inode, start) = (Arc::make_mut(&mut image.inodes[self.inode]), offset as usize);
+            let end = (start + bytes.len()).min(inode.cached.len().saturating_add(free)).max(start);
+            inode.cached.resize(inode.cached.len().max(end), 0);
+            inode.cached[start..end].copy_from_slice(&bytes[..end - start]);
+            inode.dirty_sectors.extend(start / SECTOR..end.div_ceil(SECTOR));
+            if end - start == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        })
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.disk.change(|image, _| {
+            Arc::make_mut(&mut image.inodes[self.inode]).cached.resize(size as usize, 0);
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.change(|image, faults| {
+            let inode = Arc::make_mut(&mut image.inodes[self.inode]);
+            let outcome =
+                faults.attempt_sync().map(|()| inode.durable = inode.written_back(inode.cached.len(), || true));
+            inode.dirty_sectors.clear();
+            outcome
+        })
+    }
+}

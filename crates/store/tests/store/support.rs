@@ -1,0 +1,111 @@
+//! What the tests have in common.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::mpsc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tidewire_store::{Admission, Admissions, Config, Cursor, DiskError, Progress, Store};
+use tidewire_transaction::{Entry, Lifetime, Slice, Summary, Transaction, TransactionId};
+
+use crate::simulated::SimulatedDisk;
+
+pub const START_MS: u64 = 1_800_000_000_000;
+/// Segments end at 128 KiB, or after a second.
+pub const CONFIG: Config =
+    Config { max_size: Config::SIZE_MIN, lifetime: Lifetime { ttl_ms: 9_000, max_clock_error_ms: 1_000 } };
+pub const SPAN_MS: u64 = 10_000;
+
+pub fn seeded(seed: u64) -> StdRng {
+    StdRng::seed_from_u64(seed)
+}
+
+pub fn open(disk: &SimulatedDisk, now_ms: u64) -> Store {
+    Store::open_on(Box::new(disk.clone()), CONFIG, now_ms).unwrap()
+}
+
+/// A transaction of `size` bytes, or the few more that it takes to hold its serial number.
+pub fn transaction(created_ms: u64, serial: usize, size: usize) -> Transaction {
+    let mut payload = (serial as u32).to_be_bytes().to_vec();
+    payload.resize(size.saturating_sub(Transaction::size_of(0, 0)).max(4), 0xa5);
+    Transaction::new(created_ms, &[], &payload).unwrap()
+}
+
+/// Inserts so many transactions of one size, stamped a millisecond apart.
+pub fn fill(store: &mut Store, from_ms: u64, count: usize, size: usize) -> Vec<Transaction> {
+    let transactions: Vec<_> = (0..count).map(|serial| transaction(from_ms + serial as u64, serial, size)).collect();
+    for transaction in &transactions {
+        store.insert(transaction, from_ms);
+    }
+    transactions
+}
+
+pub fn floor_at(now_ms: u64) -> Slice {
+    Slice::containing(CONFIG.lifetime.oldest_alive_ms(now_ms))
+}
+
+pub fn alive_at(now_ms: u64, transactions: &[Transaction]) -> Vec<Transaction> {
+    transactions.iter().filter(|transaction| transaction.id().slice() >= floor_at(now_ms)).cloned().collect()
+}
+
+pub fn sync(store: &Store) -> Result<(), DiskError> {
+    let (sender, receiver) = mpsc::channel();
+    store.when_synced(move |answer| sender.send(answer).unwrap());
+    receiver.recv().unwrap()
+}
+
+pub fn drain(stream: &mut Admissions) -> Vec<Admission> {
+    let mut admissions = Vec::new();
+    while stream.read(&mut admissions) == Progress::More {}
+    admissions
+}
+
+pub fn admissions(store: &Store, after: Option<Cursor>) -> Vec<Admission> {
+    drain(&mut store.reader().admissions(after, NonZeroU64::MIN))
+}
+
+pub fn admitted(store: &Store, after: Option<Cursor>) -> Vec<Transaction> {
+    admissions(store, after).into_iter().map(|admission| admission.transaction).collect()
+}
+
+/// Every entry, in the order of their positions.
+pub fn all_entries(store: &Store) -> Vec<Entry> {
+    let (mut entries, mut next) = (Vec::new(), Slice(0));
+    while let Some(slice) = store.first_slice_from(next) {
+        store.entries(slice, &mut entries);
+        next = slice.next();
+    }
+    entries.sort_by_key(|entry| entry.position);
+    entries
+}
+
+/// Asks every question that the store answers, and expects exactly these transactions, in this order of admission.
+#[track_caller]
+pub fn assert_holds(store: &Store, expected: &[Transaction]) {
+    let reader = store.reader();
+    assert_eq!(admitted(store, None), expected);
+    let entries = all_entries(store);
+    assert_eq!(entries.len(), expected.len());
+    assert_eq!(reader.read(&entries), expected);
+
+    let mut slices: BTreeMap<Slice, Vec<[u8; 32]>> = BTreeMap::new();
+    for transaction in expected {
+        assert!(store.contains(transaction.id()));
+        assert!(!store.contains(&TransactionId { created_ms: transaction.id().created_ms ^ 1, ..*transaction.id() }));
+        assert_eq!(reader.get(transaction.id()).as_ref(), Some(transaction));
+        slices.entry(transaction.id().slice()).or_default().push(transaction.id().hash);
+    }
+    assert_eq!(store.first_slice_from(Slice(0)), slices.keys().next().copied());
+    for (slice, hashes) in &mut slices {
+        hashes.sort_unstable();
+        assert_eq!(store.summary(*slice), Summary::of_slice(&*hashes));
+    }
+
+    let mut ids: Vec<_> = expected.iter().map(|transaction| *transaction.id()).collect();
+    ids.sort_unstable();
+    assert_eq!(reader.ids(0..u64::MAX).collect::<Vec<_>>(), ids);
+    let stats = reader.stats();
+    assert_eq!(stats.transactions, expected.len() as u64);
+    assert_eq!(stats.body_bytes, expected.iter().map(|transaction| transaction.size() as u64).sum::<u64>());
+}
