@@ -1,9 +1,55 @@
-//! Tidewire's relay protocol.
+//! Tidewire's relay protocol: a flood that is cheap, fast and allowed to miss, and a repair that is exact.
+//!
+//! This crate cannot reach a socket, a disk, a clock or a source of entropy. A driver feeds a [`Relay`] with [`Input`]s
+//! and carries out its [`Output`]s; the node and the simulator are two such drivers. `docs/protocol.md` specifies what
+//! goes over the wire.
+//!
+//! Each concern is a small machine of its own, and `relay` only passes events between them:
+//!
+//! | Module      | Decides                                                                       |
+//! |-------------|-------------------------------------------------------------------------------|
+//! | `links`     | whom to dial, whom to let in, and when a link is dead                         |
+//! | `flood`     | which peers feed this node, and what it announces to whom                     |
+//! | `repair`    | where its pool differs from a peer's, and which differences to pay for        |
+//! | `downloads` | which one peer each transaction is coming from                                |
+//! | `uploads`   | in what order requested transactions leave                                    |
+//! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
+//! | `parents`   | when a parked child's parent has to be asked for                              |
+//! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |
 
+#![warn(clippy::iter_over_hash_type)]
+
+mod allowance;
+mod clock;
 mod config;
+mod context;
+mod downloads;
+mod flood;
+mod holdings;
+mod intake;
+mod io;
+mod links;
+mod memory_pool;
+mod parents;
 mod pool;
+mod relay;
+mod repair;
+mod short_id;
+mod status;
+mod stretch;
 mod time;
+mod uploads;
+pub mod wire;
 
 pub use config::Config;
+pub use io::{
+    Address, Busy, CloseReason, Connection, DIAL_TIMEOUT, Input, LinkId, NodeKey, Output, Parcel, Ticket, Verdict,
+};
+pub use memory_pool::MemoryPool;
 pub use pool::{Pool, Room};
+pub use relay::Relay;
+pub use short_id::{Salt, ShortId};
+pub use status::{Counters, Event, PeerStatus, Status, Traffic};
+pub use stretch::Stretch;
 pub use time::{Instant, Now};
+pub use wire::{MESSAGE_SIZE_MAX, Message, WireError};

@@ -1,0 +1,215 @@
+//! The one record of what is on its way.
+//!
+//! A body that comes twice costs as much as a hundred announcements. So the flood, the repair and the search for parents
+//! all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The losers
+//! are remembered as fallbacks, in case the winner does not deliver.
+//!
+//! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
+//! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
+//! trickles can therefore delay a transaction by one spell of patience, and no more.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::context::{Context, HashMap, Violation};
+use crate::links::Links;
+use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
+use crate::wire::{ExchangeId, Lane, SHORT_IDS_MAX};
+use crate::{Event, Instant, LinkId, Message, ShortId};
+
+/// Slower than this is a trickle.
+const BYTES_PER_SECOND_MIN: f64 = 64.0 * 1024.0;
+/// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
+const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
+/// Transactions on their way from all peers together. They cost 100 B each.
+const DOWNLOADS_MAX: usize = 4 * REQUESTED_MAX;
+
+/// Why something was requested.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Flood,
+    Trade(ExchangeId),
+}
+
+pub(crate) struct Downloads {
+    claims: HashMap<ShortId, Download>,
+    /// Only lanes with open requests.
+    lanes: BTreeMap<(LinkId, Lane), Queue>,
+    next_serial: u64,
+}
+
+struct Download {
+    /// The request that it is part of.
+    serial: u64,
+    /// Other peers that have it.
+    fallbacks: [Option<LinkId>; 2],
+}
+
+struct Queue {
+    requests: VecDeque<Request>,
+    /// `None` once the open requests have all been given up.
+    deadline: Option<Instant>,
+    patience: Duration,
+}
+
+/// The transactions that are asked of one peer in one message.
+pub(crate) struct Request {
+    link: LinkId,
+    serial: u64,
+    purpose: Purpose,
+    /// Emptied if the request is given up. It stays in its queue, since the peer will still end it.
+    short_ids: Vec<ShortId>,
+    /// How many more bodies the peer may send for it.
+    expected: usize,
+    sent_at: Instant,
+}
+
+impl Request {
+    pub fn len(&self) -> usize {
+        self.short_ids.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.short_ids.is_empty()
+    }
+}
+
+impl Downloads {
+    pub fn new(context: &mut Context) -> Self {
+        Self { claims: HashMap::with_hasher(context.new_hasher()), lanes: BTreeMap::new(), next_serial: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub fn is_on_its_way(&self, short_id: &ShortId) -> bool {
+        self.claims.contains_key(short_id)
+    }
+
+    /// Starts a request for up to `count` transactions, unless the peer or this node has too many open already.
+    pub fn begin(&mut self, now: Instant, link: LinkId, purpose: Purpose, count: usize) -> Option<Request> {
+        let open = self.lanes.range((link, Lane::Live)..=(link, Lane::Bulk)).flat_map(|(_, queue)| &queue.requests);
+        let (requests, expected) = open.fold((0, count), |(requests, sum), open| (requests + 1, sum + open.expected));
+        self.next_serial += 1;
+        (requests < REQUESTS_MAX && expected <= REQUESTED_MAX && self.claims.len() + count <= DOWNLOADS_MAX)
+            .then(|| Request { link, serial: self.next_serial, purpose, short_ids: vec![], expected: 0, sent_at: now })
+    }
+
+    /// Adds a transaction to the request and returns true, unless it is on its way already.
+    pub fn claim(&mut self, request: &mut Request, short_id: ShortId) -> bool {
+        let mut won = false;
+        let download = self.claims.entry(short_id).or_insert_with(|| {
+            won = true;
+            Download { serial: request.serial, fallbacks: [None; 2] }
+        });
+        if won {
+            request.short_ids.push(short_id);
+        } else if let Some(free) = download.fallbacks.iter_mut().find(|link| link.is_none_or(|it| it == request.link)) {
+            *free = Some(request.link);
+        }
+        won
+    }
+
+    /// Sends the message that asks for what was claimed, and starts waiting.
+    pub fn send(&mut self, context: &mut Context, links: &Links, mut request: Request, lane: Lane, message: Message) {
+        let patience = links.patience(request.link);
+        let queue = self.lanes.entry((request.link, lane));
+        let queue = queue.or_insert_with(|| Queue { requests: VecDeque::new(), deadline: None, patience });
+        queue.deadline.get_or_insert(context.now + patience);
+        request.expected = request.len();
+        context.send(request.link, message);
+        queue.requests.push_back(request);
+    }
+
+    /// Accounts for a parcel, and says what it was requested for. Report each transaction in it as [`Self::arrived`].
+    pub fn parcel(
+        &mut self,
+        now: Instant,
+        (link, lane): (LinkId, Lane),
+        count: usize,
+        bytes: usize,
+    ) -> Result<Purpose, Violation> {
+        let unrequested = Violation("transactions that were not requested");
+        let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return Err(unrequested) };
+        let Some(request) = queue.requests.front_mut() else { return Err(unrequested) };
+        request.expected = request.expected.checked_sub(count).ok_or(unrequested)?;
+        let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        queue.deadline = queue.deadline.map(|deadline| (deadline + earned).min(now + queue.patience));
+        Ok(request.purpose)
+    }
+
+    pub fn arrived(&mut self, short_id: &ShortId) {
+        self.claims.remove(short_id);
+    }
+
+    /// The peer has sent all that it will for the lane's oldest request.
+    pub fn end_request(&mut self, context: &mut Context, links: &Links, link: LinkId, lane: Lane) {
+        let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return };
+        let ended = queue.requests.pop_front();
+        queue.deadline = queue.deadline.map(|_| context.now + queue.patience);
+        if queue.requests.is_empty() {
+            self.lanes.remove(&(link, lane));
+        }
+        self.fall_back(context, links, ended.map(|request| (request.serial, request.short_ids)));
+    }
+
+    /// Gives up on the peers that are too slow, and returns them with the purposes of what they owed.
+    pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<(LinkId, Purpose)> {
+        let (mut stalled, mut given_up) = (Vec::new(), Vec::new());
+        for (&(link, lane), queue) in &mut self.lanes {
+            let oldest = queue.requests.iter().find(|request| !request.is_empty());
+            let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
+            if is_stale || queue.deadline.is_some_and(|deadline| deadline <= context.now) {
+                queue.deadline = None;
+                context.counters.count(Event::DownloadStalled, 1);
+                context.send(link, Message::Cancel(lane));
+                for request in &mut queue.requests {
+                    stalled.push((link, request.purpose));
+                    given_up.push((request.serial, std::mem::take(&mut request.short_ids)));
+                }
+            }
+        }
+        self.fall_back(context, links, given_up);
+        // A catch-up can leave the table a hundred times larger than the flood needs.
+        if self.claims.capacity() > SHORT_IDS_MAX && self.claims.len() < self.claims.capacity() / 16 {
+            self.claims.shrink_to(2 * self.claims.len());
+        }
+        stalled.dedup();
+        stalled
+    }
+
+    /// Call this after `links` has forgotten the link.
+    pub fn link_down(&mut self, context: &mut Context, links: &Links, link: LinkId) {
+        let queues = [Lane::Live, Lane::Bulk].map(|lane| self.lanes.remove(&(link, lane)));
+        let requests = queues.into_iter().flatten().flat_map(|queue| queue.requests);
+        self.fall_back(context, links, requests.map(|request| (request.serial, request.short_ids)));
+    }
+
+    /// Asks the next peer for whatever these requests did not bring. Where there is none, it is left to the repair.
+    fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = (u64, Vec<ShortId>)>) {
+        let mut by_link = BTreeMap::<LinkId, Vec<(ShortId, Option<LinkId>)>>::new();
+        for (serial, short_ids) in over {
+            for short_id in short_ids {
+                let Some(download) = self.claims.get(&short_id).filter(|it| it.serial == serial) else { continue };
+                let mut fallbacks = download.fallbacks.into_iter().flatten().filter(|&link| links.get(link).is_some());
+                if let Some(link) = fallbacks.next() {
+                    by_link.entry(link).or_default().push((short_id, fallbacks.next()));
+                }
+                self.claims.remove(&short_id);
+            }
+        }
+        for (link, mut wanted) in by_link {
+            wanted.sort_unstable();
+            for wanted in wanted.chunks(SHORT_IDS_MAX) {
+                let Some(mut request) = self.begin(context.now, link, Purpose::Flood, wanted.len()) else { break };
+                for &(short_id, last_resort) in wanted {
+                    self.claims.insert(short_id, Download { serial: request.serial, fallbacks: [last_resort, None] });
+                    request.short_ids.push(short_id);
+                }
+                let message = Message::Want(request.short_ids.clone());
+                self.send(context, links, request, Lane::Live, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The sending end of the flood: batches of announcements, and the memory of them that a bitmap needs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_transaction::Entry;
+
+use super::launch::Launch;
+use crate::context::{Context, Violation};
+use crate::holdings::Source;
+use crate::links::Links;
+use crate::uploads::Uploads;
+use crate::wire::{Audience, SHORT_IDS_MAX, Selection};
+use crate::{Instant, LinkId, Message};
+
+/// A batch with fewer transactions than this is mostly framing, so it waits three intervals for more.
+const BATCH_WORTHWHILE: usize = 48;
+/// A batch leaves at once when it reaches this size.
+const BATCH_MAX: usize = 4096;
+/// How long an announcement can be answered. All links share its batch, so the memory is 2.5 MB at the peak.
+const ANSWERABLE_FOR: Duration = Duration::from_secs(5);
+
+const _: () = assert!(BATCH_MAX <= SHORT_IDS_MAX, "a batch must fit a message");
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    subscribers: BTreeSet<LinkId>,
+    /// For the subscribers.
+    everything: Batch,
+    /// What clients submitted here, for the peers that `launch` picks.
+    submissions: Batch,
+    launch: Launch,
+    told: BTreeMap<LinkId, Told>,
+}
+
+#[derive(Default)]
+struct Batch {
+    items: Vec<Item>,
+    last_sent_at: Instant,
+}
+
+struct Item {
+    entry: Entry,
+    /// The peer that it came from, which need not be told.
+    sender: Option<LinkId>,
+}
+
+/// The announcements to one peer since the last that it answered.
+#[derive(Default)]
+struct Told {
+    /// How many of them are too old to be answered.
+    forgotten: u64,
+    recent: VecDeque<(Instant, Arc<[Item]>)>,
+}
+
+impl Announcer {
+    /// Takes a subscriber on, if there is room.
+    pub fn subscribe(&mut self, context: &mut Context, link: LinkId) {
+        if self.subscribers.len() < context.config.max_subscribers {
+            self.subscribers.insert(link);
+        } else if !self.is_subscriber(link) {
+            context.send(link, Message::Decline);
+        }
+    }
+
+    pub fn unsubscribe(&mut self, link: LinkId) {
+        self.subscribers.remove(&link);
+    }
+
+    pub fn is_subscriber(&self, link: LinkId) -> bool {
+        self.subscribers.contains(&link)
+    }
+
+    pub fn audience(&self, links: &Links) -> Audience {
+        let spreads = self.subscribers.iter().any(|&link| links.get(link).is_some_and(|peer| peer.hello.listens));
+        Audience { subscribers: self.subscribers.len().min(127) as u8, spreads }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.subscribers.remove(&link);
+        self.told.remove(&link);
+    }
+
+    /// Queues a transaction that has just been admitted.
+    pub fn admitted(&mut self, entry: Entry, source: Source) {
+        // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
+        if !matches!(source, Source::CatchUp(_)) && !self.subscribers.is_empty() {
+            self.everything.items.push(Item { entry, sender: source.link() });
+        }
+        if source == Source::Client {
+            self.submissions.items.push(Item { entry, sender: None });
+        }
+    }
+
+    /// Whether submissions are leaving this node so slowly that it should take no more.
+    pub fn is_congested(&self, now: Instant, links: &Links, uploads: &Uploads) -> bool {
+        self.launch.is_congested(now, links, uploads)
+    }
+
+    pub fn deadline(&self, context: &Context) -> Option<Instant> {
+        [&self.everything, &self.submissions].into_iter().filter_map(|batch| batch.due_at(context)).min()
+    }
+
+    /// Sends the batches that are due.
+    pub fn flush(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) {
+        while let Some(items) = self.everything.take_if_due(context) {
+            for &link in &self.subscribers {
+                self.told.entry(link).or_default().announce(context, links, link, &items);
+            }
+        }
+        while let Some(items) = self.submissions.take_if_due(context) {
+            for link in self.launch.targets(context, links, uploads, &self.subscribers) {
+                self.told.entry(link).or_default().announce(context, links, link, &items);
+            }
+        }
+    }
+
+    /// What a peer's bitmap asks for. Nothing, if it comes too late.
+    pub fn requested(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<Vec<Entry>, Violation> {
+        let told = self.told.entry(link).or_default();
+        let Some(at) = skipped.checked_sub(told.forgotten) else {
+            told.forgotten -= skipped + 1;
+            return Ok(Vec::new());
+        };
+        let at = usize::try_from(at).ok().filter(|&at| at < told.recent.len());
+        let at = at.ok_or(Violation("a request for an announcement that was never made"))?;
+        let entries = selection.apply(meant_for(link, &told.recent[at].1)).copied().collect();
+        told.recent.drain(..=at);
+        told.forgotten = 0;
+        Ok(entries)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        for told in self.told.values_mut() {
+            while told.recent.pop_front_if(|(sent_at, _)| now - *sent_at > ANSWERABLE_FOR).is_some() {
+                told.forgotten += 1;
+            }
+        }
+    }
+}
+
+impl Batch {
+    /// Counted from the batch before, so that the first transaction after a lull does not wait at all.
+    fn due_at(&self, context: &Context) -> Option<Instant> {
+        match self.items.len() {
+            0 => None,
+            1..BATCH_WORTHWHILE => Some(self.last_sent_at + 3 * context.config.batch_interval),
+            BATCH_WORTHWHILE..BATCH_MAX => Some(self.last_sent_at + context.config.batch_interval),
+            BATCH_MAX.. => Some(context.now),
+        }
+    }
+
+    fn take_if_due(&mut self, context: &Context) -> Option<Arc<[Item]>> {
+        self.due_at(context).filter(|&due_at| due_at <= context.now)?;
+        self.last_sent_at = context.now;
+        let count = self.items.len().min(BATCH_MAX);
+        self.items[..count].sort_by_key(|item| item.entry.id.slice());
+        Some(self.items.drain(..count).collect())
+    }
+}
+
+impl Told {
+    fn announce(&mut self, context: &mut Context, links: &Links, link: LinkId, items: &Arc<[Item]>) {
+        let Some(peer) = links.get(link) else { return };
+        let mut short_ids = Vec::with_capacity(items.len());
+        short_ids.extend(meant_for(link, items).map(|entry| peer.hello.naming.short_id(&entry.id)));
+        if !short_ids.is_empty() {
+            self.recent.push_back((context.now, items.clone()));
+            context.send(link, Message::Announce(short_ids));
+        }
+    }
+}
+
+fn meant_for(link: LinkId, items: &[Item]) -> impl Iterator<Item = &Entry> {
+    items.iter().filter(move |item| item.sender != Some(link)).map(|item| &item.entry)
+}

@@ -1,0 +1,214 @@
+//! The pool, with the views of it that the flood and the repair need, kept in step in one place.
+
+mod latecomers;
+mod recognition;
+mod tree;
+mod waiting;
+
+use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
+
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::wire::{Claim, Naming};
+use crate::{Instant, LinkId, Pool, Room, Salt, ShortId, Stretch};
+use latecomers::Latecomers;
+use recognition::Recognition;
+use tree::Tree;
+pub(crate) use waiting::Waiting;
+
+/// How a transaction reached this node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Client,
+    /// A peer announced it, or a child of it.
+    Flood(LinkId),
+    /// It was among the few that a trade found.
+    Repair(LinkId),
+    /// It was among the many that a trade found.
+    CatchUp(LinkId),
+}
+
+impl Source {
+    pub fn link(self) -> Option<LinkId> {
+        match self {
+            Self::Client => None,
+            Self::Flood(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
+        }
+    }
+}
+
+/// What is noted about a peer's transaction that waits for a parent.
+pub(crate) struct Parked {
+    pub source: Source,
+    /// How often its sender has been asked for its parents.
+    pub asked: u8,
+}
+
+/// Everything that this node has: admitted, or parked until a parent comes.
+pub(crate) struct Holdings<P> {
+    pub pool: P,
+    /// How this node has asked its peers to name transactions.
+    pub naming: Naming,
+    parked: Waiting<Parked>,
+    tree: Tree,
+    recognition: Recognition,
+    latecomers: Latecomers,
+    span: Stretch,
+}
+
+impl<P: Pool> Holdings<P> {
+    pub fn new(context: &mut Context, pool: P) -> Self {
+        let bits = context.config.short_id_bits.clamp(*Naming::BITS.start(), *Naming::BITS.end());
+        Self {
+            pool,
+            naming: Naming { salt: context.new_salt(), bits },
+            parked: Waiting::default(),
+            tree: Tree::default(),
+            recognition: Recognition::new(context.new_hasher()),
+            latecomers: Latecomers::default(),
+            span: Stretch::of_slice(Slice(0)),
+        }
+    }
+
+    /// The slices that may hold a transaction now. Its start never moves back, even if the clock does.
+    pub fn span(&self) -> Stretch {
+        self.span
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pool.room() == Room::Full
+    }
+
+    pub fn admit(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
+        let entry = self.pool.insert(transaction, now_ms);
+        self.tree.invalidate(entry.id.slice());
+        self.recognition.add(self.naming.short_id(&entry.id));
+        entry
+    }
+
+    /// Leaves an admitted transaction out of counts and offers for a while. See [`Latecomers`].
+    pub fn hold_back(&mut self, entry: &Entry, until: Instant) {
+        self.latecomers.add(entry, until);
+    }
+
+    pub fn parked(&self) -> &Waiting<Parked> {
+        &self.parked
+    }
+
+    pub fn park(&mut self, transaction: &Transaction, awaited: TransactionId, note: Parked, since: Instant) {
+        self.recognition.add(self.naming.short_id(transaction.id()));
+        self.parked.add(transaction, awaited, note, since);
+    }
+
+    /// For taking transactions out. Report each that is then neither admitted nor parked again as [`lost`](Self::lost).
+    pub fn parked_mut(&mut self) -> &mut Waiting<Parked> {
+        &mut self.parked
+    }
+
+    /// The node no longer has all that it had in this slice.
+    pub fn lost(&mut self, slice: Slice) {
+        self.tree.invalidate(slice);
+        self.recognition.forget(slice);
+    }
+
+    pub fn tick(&mut self, context: &Context, clock: &Clock) {
+        let lifetime = context.config.lifetime;
+        let start = self.span.start.max(Slice::containing(lifetime.oldest_alive_ms(clock.expiry_ms())));
+        let latest_ms = clock.unix_ms().saturating_add(lifetime.ttl_ms.max(lifetime.max_clock_error_ms));
+        self.span = Stretch { start, end: Slice::containing(latest_ms).next() };
+        self.pool.expire_before(start);
+        self.tree.expire_before(start);
+        self.recognition.tick(context.now);
+        self.latecomers.tick(context.now);
+    }
+
+    /// Whether the node has a transaction, admitted or parked.
+    pub fn has(&mut self, id: &TransactionId) -> bool {
+        self.pool.contains(id) || self.parked.contains(id)
+    }
+
+    /// Whether it has *some* transaction of that name.
+    pub fn recognises(&mut self, short_id: ShortId, now: Instant) -> bool {
+        if let Some(known) = self.recognition.lookup(short_id, now) {
+            return known;
+        }
+        let naming = self.naming;
+        let known = self.ids(Stretch::of_slice(short_id.slice)).map(|id| naming.short_id(&id).tag).collect();
+        self.recognition.load(short_id.slice, known, now);
+        self.recognition.lookup(short_id, now) == Some(true)
+    }
+
+    /// All that the node has in a stretch, admitted or parked.
+    pub fn ids(&mut self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
+        let admitted = self.entries(stretch).into_iter().map(|entry| entry.id);
+        admitted.chain(self.parked.ids_in(stretch))
+    }
+
+    /// All that is admitted in a stretch, slice by slice.
+    pub fn entries(&mut self, stretch: Stretch) -> Vec<Entry> {
+        let (mut entries, mut from) = (Vec::new(), stretch.start);
+        while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
+            self.pool.entries(slice, &mut entries);
+            from = slice.next();
+        }
+        entries
+    }
+
+    pub fn is_held_back(&self, entry: &Entry) -> bool {
+        self.latecomers.contains(entry)
+    }
+
+    /// Sums up a stretch, once for all links.
+    pub fn overview(&mut self, stretch: Stretch) -> Overview {
+        let summary = self.tree.summary(&mut self.pool, stretch);
+        Overview { admitted: summary.count, held_back: self.latecomers.count_in(stretch), digest: summary.digest }
+    }
+
+    /// How many more transactions a peer claims in a stretch than this node has, or `None` if there is nothing to gain.
+    pub fn gap(&mut self, stretch: Stretch, claim: Claim, salt: &Salt) -> Option<Gap> {
+        if claim.count == 0 {
+            return None;
+        }
+        let own = self.tree.summary(&mut self.pool, stretch);
+        (salt.hash(&own.digest) != claim.fingerprint).then(|| Gap {
+            theirs: claim.count,
+            ours: own.count + self.parked.ids_in(stretch).count() as u64,
+            peer_lags: claim.count + self.latecomers.count_in(stretch) < own.count,
+        })
+    }
+}
+
+/// What is admitted in a stretch.
+pub(crate) struct Overview {
+    pub admitted: u64,
+    held_back: u64,
+    digest: [u8; 32],
+}
+
+impl Overview {
+    /// What the peer that chose this salt is told.
+    pub fn claim(&self, salt: &Salt) -> Claim {
+        let count = self.admitted.saturating_sub(self.held_back);
+        Claim { count, fingerprint: if count > 0 { salt.hash(&self.digest) } else { 0 } }
+    }
+}
+
+/// The sizes of two sets that are known to differ.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Gap {
+    pub theirs: u64,
+    pub ours: u64,
+    /// The peer claims fewer than this node would.
+    pub peer_lags: bool,
+}
+
+impl Gap {
+    /// The least that this node would gain from an honest peer.
+    pub fn lacking(&self) -> u64 {
+        self.theirs.saturating_sub(self.ours)
+    }
+
+    pub fn larger(&self) -> u64 {
+        self.theirs.max(self.ours)
+    }
+}

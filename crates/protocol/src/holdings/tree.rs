@@ -1,0 +1,104 @@
+//! A hash tree over time, so that any stretch can be summed up from a few dozen digests.
+//!
+//! The leaves are the pool's summaries of its slices. Inner nodes are computed when first needed and dropped when
+//! anything below them changes, so admitting costs no hashing. Empty nodes do not exist. Every level is a SHA-256: a
+//! sum or an XOR would be cheaper to update, but anyone could then make two different sets look alike.
+
+use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
+use tidewire_transaction::{Slice, Summary};
+
+use crate::stretch::LEVEL_BITS;
+use crate::{Pool, Stretch};
+
+/// The level above the leaves at which the tree stops. Its nodes span 70 minutes.
+const TOP: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Tree {
+    /// For each level from 1 up, its nodes by their first slice. Two hours of traffic make 7,600, or 400 kB.
+    levels: [BTreeMap<Slice, Summary>; TOP],
+}
+
+impl Tree {
+    pub fn invalidate(&mut self, slice: Slice) {
+        for (level, nodes) in (1..).zip(&mut self.levels) {
+            nodes.remove(&node_around(slice, level).start);
+        }
+    }
+
+    pub fn expire_before(&mut self, floor: Slice) {
+        for nodes in &mut self.levels {
+            while nodes.first_entry().filter(|node| *node.key() < floor).map(|node| node.remove()).is_some() {}
+        }
+    }
+
+    pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Summary {
+        self.combine(pool, stretch, TOP)
+    }
+
+    /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.
+    fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Summary {
+        let (mut count, mut hasher, mut from) = (0, Sha256::new(), stretch.start);
+        while let Some(slice) = pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
+            let fits = |node: Stretch| stretch.start <= node.start && node.end <= stretch.end;
+            let level = (1..=highest).rfind(|&level| fits(node_around(slice, level))).unwrap_or(0);
+            let node = node_around(slice, level);
+            let summary = self.node(pool, node, level);
+            count += summary.count;
+            hasher.update([level as u8]);
+            hasher.update(summary.digest);
+            from = node.end;
+        }
+        Summary { count, digest: hasher.finalize().into() }
+    }
+
+    fn node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Summary {
+        if level == 0 {
+            return pool.summary(node.start);
+        }
+        if let Some(&summary) = self.levels[level - 1].get(&node.start) {
+            return summary;
+        }
+        let summary = self.combine(pool, node, level - 1);
+        self.levels[level - 1].insert(node.start, summary);
+        summary
+    }
+}
+
+fn node_around(slice: Slice, level: usize) -> Stretch {
+    let width = 1 << (LEVEL_BITS as usize * level);
+    let start = slice.0 / width * width;
+    Stretch { start: Slice(start), end: Slice(start + width) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryPool;
+    use proptest::prelude::*;
+    use tidewire_transaction::Transaction;
+
+    proptest! {
+        #[test]
+        fn a_tree_kept_up_agrees_with_a_fresh_one(steps in prop::collection::vec((0..9, 0..5000u64, 0..5000u64), 1..80)) {
+            let (mut pool, mut tree) = (MemoryPool::default(), Tree::default());
+            for (number, (kind, one, other)) in steps.into_iter().enumerate() {
+                if kind == 0 {
+                    pool.expire_before(Slice(one / 4));
+                    tree.expire_before(Slice(one / 4));
+                } else {
+                    pool.insert(&Transaction::new(Slice(one).start_ms(), &[], &number.to_le_bytes()).unwrap(), 0);
+                    tree.invalidate(Slice(one));
+                }
+                for stretch in [(0, 1 << 16), (one.min(other), one.max(other) + 1)] {
+                    let stretch = Stretch { start: Slice(stretch.0), end: Slice(stretch.1) };
+                    let inside = pool.admitted().iter().filter(|held| stretch.contains(held.id().slice())).count();
+                    let summary = tree.summary(&mut pool, stretch);
+                    prop_assert_eq!(summary, Tree::default().summary(&mut pool, stretch));
+                    prop_assert_eq!(summary.count, inside as u64);
+                }
+            }
+        }
+    }
+}

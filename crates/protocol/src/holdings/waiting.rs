@@ -1,0 +1,99 @@
+//! A room for transactions that came before a parent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::{Instant, Stretch};
+
+/// What the tables cost for each transaction, beside its bytes.
+const BOOKKEEPING_SIZE: usize = 320;
+
+/// Early children, each with a note of type `T`. Its owner bounds it, by [`size`](Self::size).
+///
+/// Each child is filed under just one of the parents that it lacks. When that one comes the child is taken out, and
+/// filed again if it lacks another. So a child with 64 parents takes no more room than one with a single parent.
+pub(crate) struct Waiting<T> {
+    children: BTreeMap<TransactionId, Child<T>>,
+    /// Pairs of a parent and a child.
+    awaited: BTreeSet<(TransactionId, TransactionId)>,
+    size: usize,
+}
+
+pub(crate) struct Child<T> {
+    pub transaction: Transaction,
+    pub note: T,
+    pub since: Instant,
+    awaited: TransactionId,
+}
+
+impl<T> Child<T> {
+    /// The memory that it takes.
+    pub fn size(&self) -> usize {
+        self.transaction.size() + BOOKKEEPING_SIZE
+    }
+}
+
+impl<T> Default for Waiting<T> {
+    fn default() -> Self {
+        Self { children: BTreeMap::new(), awaited: BTreeSet::new(), size: 0 }
+    }
+}
+
+impl<T> Waiting<T> {
+    /// The memory that it takes.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Files a child that is not yet waiting.
+    pub fn add(&mut self, transaction: &Transaction, awaited: TransactionId, note: T, since: Instant) {
+        let child = Child { transaction: transaction.detached(), note, since, awaited };
+        self.size += child.size();
+        self.awaited.insert((awaited, *transaction.id()));
+        self.children.insert(*transaction.id(), child);
+    }
+
+    pub fn remove(&mut self, id: &TransactionId) -> Option<Child<T>> {
+        let child = self.children.remove(id)?;
+        self.awaited.remove(&(child.awaited, *id));
+        self.size -= child.size();
+        Some(child)
+    }
+
+    /// Takes out the children that are filed under this parent.
+    pub fn remove_children_of(&mut self, parent: &TransactionId) -> Vec<Child<T>> {
+        let first = (*parent, TransactionId { created_ms: 0, hash: [0; 32] });
+        let next = || {
+            let &(_, child) = self.awaited.range(first..).next().filter(|(awaited, _)| awaited == parent)?;
+            self.remove(&child)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// The oldest parent that a child is filed under.
+    pub fn oldest_awaited(&self) -> Option<TransactionId> {
+        self.awaited.first().map(|&(parent, _)| parent)
+    }
+
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.children.contains_key(id)
+    }
+
+    pub fn get_mut(&mut self, id: &TransactionId) -> Option<&mut Child<T>> {
+        self.children.get_mut(id)
+    }
+
+    /// Every child, by stamp.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Child<T>> {
+        self.children.values()
+    }
+
+    /// The children that wait for a parent which is not itself waiting.
+    pub fn roots(&self) -> impl Iterator<Item = TransactionId> {
+        self.awaited.iter().filter(|(parent, _)| !self.contains(parent)).map(|&(_, child)| child)
+    }
+
+    pub fn ids_in(&self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
+        self.children.range(stretch.ids()).map(|(&id, _)| id)
+    }
+}

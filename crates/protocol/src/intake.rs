@@ -1,0 +1,275 @@
+//! Whether a transaction is admitted now, after its parents, or not at all.
+//!
+//! A client's child waits a few seconds, and is then handed back. A peer's child is **parked**, because throwing it away
+//! would only mean downloading it again. When parking runs short of room the node stops requesting from the peer that
+//! fills it, and only as a last resort drops the newest children, which the repair will fetch later.
+//!
+//! Whoever sent a child holds its parents. So a parent that is neither on its way nor in a stretch being repaired is
+//! asked of that peer, and a peer that does not supply it loses all that it has parked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewire_transaction::{Entry, Transaction, TransactionId};
+
+use crate::clock::Clock;
+use crate::context::{Context, Violation};
+use crate::holdings::{Holdings, Parked, Source, Waiting};
+use crate::{Busy, Event, Instant, LinkId, Output, Pool, Room, Ticket, Verdict};
+
+/// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
+const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
+/// Memory for submissions that wait: several full batches.
+const SUBMISSIONS_SIZE_MAX: usize = 24 << 20;
+/// Clients that wait on the very same transaction.
+const TICKETS_MAX: usize = 64;
+/// Memory for parked transactions: 6 s of the peak.
+const PARKED_SIZE_MAX: usize = 32 << 20;
+/// Beyond this a peer's announcements are ignored.
+const PARKED_SHARE: usize = PARKED_SIZE_MAX / 4;
+/// Twice as long as a heal may take.
+const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// A transaction that has entered the pool.
+pub(crate) struct Admission {
+    pub entry: Entry,
+    pub source: Source,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    submissions: Waiting<Vec<Ticket>>,
+    /// The peers that had more than their share parked at the last sweep.
+    crowding: BTreeSet<LinkId>,
+    /// For the relay to take and tell the other machines of.
+    pub admitted: Vec<Admission>,
+}
+
+/// What became of a peer's transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Receipt {
+    Admitted,
+    Parked,
+    /// The node had it already, or cannot keep it.
+    Useless,
+}
+
+/// The parts of the node that admitting touches.
+pub(crate) struct Desk<'a, P> {
+    pub context: &'a mut Context,
+    pub clock: &'a Clock,
+    pub holdings: &'a mut Holdings<P>,
+}
+
+impl Intake {
+    /// Why a new submission would be refused, the uplink aside.
+    pub fn busy(&self, room: Room) -> Option<Busy> {
+        (room != Room::Plenty).then_some(Busy::NoRoom)
+    }
+
+    pub fn is_crowding(&self, link: LinkId) -> bool {
+        self.crowding.contains(&link)
+    }
+
+    /// Whether catching up must now go strictly oldest first.
+    pub fn is_crowded(holdings: &Holdings<impl Pool>) -> bool {
+        holdings.parked().size() > PARKED_SIZE_MAX / 2
+    }
+
+    /// Judges a submission, in the order that the contract gives.
+    pub fn submit(&mut self, desk: &mut Desk<impl Pool>, ticket: Ticket, transaction: Transaction, busy: Option<Busy>) {
+        let (id, lifetime, now_ms) = (*transaction.id(), desk.context.config.lifetime, desk.clock.unix_ms());
+        let verdict = if let Err(invalid) = lifetime.check(&transaction) {
+            Verdict::Invalid(invalid)
+        } else if desk.holdings.pool.contains(&id) {
+            Verdict::Held
+        } else if id.created_ms.abs_diff(now_ms) > lifetime.max_clock_error_ms
+            || id.slice() < desk.holdings.span().start
+        {
+            Verdict::Clock(now_ms)
+        } else if let Some(busy) = busy {
+            Verdict::Busy(busy)
+        } else if let Some(parent) = desk.missing_for_client(&transaction).pop() {
+            let has_room = self.submissions.size() < SUBMISSIONS_SIZE_MAX;
+            match self.submissions.get_mut(&id).map(|waiting| &mut waiting.note) {
+                Some(tickets) if tickets.len() < TICKETS_MAX => return tickets.push(ticket),
+                None if has_room => {
+                    return self.submissions.add(&transaction, parent, vec![ticket], desk.context.now);
+                }
+                _ => Verdict::Busy(Busy::TooManyWaiting),
+            }
+        } else {
+            self.admit_with_descendants(desk, &transaction, Source::Client);
+            Verdict::Held
+        };
+        desk.context.output(Output::Answer { ticket, verdict });
+    }
+
+    /// Takes a transaction from a peer.
+    pub fn receive(
+        &mut self,
+        desk: &mut Desk<impl Pool>,
+        transaction: &Transaction,
+        source: Source,
+    ) -> Result<Receipt, Violation> {
+        desk.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
+        if !desk.is_alive(transaction.id()) || desk.holdings.is_full() || desk.holdings.has(transaction.id()) {
+            return Ok(Receipt::Useless);
+        }
+        let Some(parent) = desk.missing_for_peer(transaction).pop() else {
+            self.admit_with_descendants(desk, transaction, source);
+            return Ok(Receipt::Admitted);
+        };
+        desk.context.counters.count(Event::Parked, 1);
+        desk.holdings.park(transaction, parent, Parked { source, asked: 0 }, desk.context.now);
+        if desk.holdings.parked().size() > PARKED_SIZE_MAX {
+            desk.shed_parked();
+        }
+        Ok(Receipt::Parked)
+    }
+
+    /// Answers the clients that have waited long enough, and frees the parked children whose parent has expired.
+    pub fn sweep(&mut self, desk: &mut Desk<impl Pool>) {
+        let now = desk.context.now;
+        for id in overdue(&self.submissions, now, SUBMISSION_WAIT) {
+            let Some(child) = self.submissions.remove(&id) else { continue };
+            let verdict = match desk.holdings.pool.contains(&id) {
+                true => Verdict::Held,
+                false => Verdict::MissingParents(desk.missing_for_client(&child.transaction)),
+            };
+            desk.answer(&child.note, &verdict);
+        }
+        desk.drop_parked(overdue(desk.holdings.parked(), now, PARKED_AGE_MAX));
+        let oldest_alive_ms = desk.oldest_alive_ms();
+        while let Some(parent) = desk.holdings.parked().oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
+            self.release_descendants(desk, parent);
+        }
+        let shares = desk.parked_shares(|source| matches!(source, Source::Flood(_)));
+        self.crowding = shares.into_iter().filter(|&(_, size)| size > PARKED_SHARE).map(|(link, _)| link).collect();
+    }
+
+    fn admit_with_descendants(&mut self, desk: &mut Desk<impl Pool>, transaction: &Transaction, source: Source) {
+        self.admit(desk, transaction, source);
+        self.release_descendants(desk, *transaction.id());
+    }
+
+    fn admit(&mut self, desk: &mut Desk<impl Pool>, transaction: &Transaction, source: Source) {
+        let entry = desk.holdings.admit(transaction, desk.clock.unix_ms());
+        self.admitted.push(Admission { entry, source });
+    }
+
+    /// A loop and not a recursion, since a chain may be as long as the waiting rooms allow.
+    fn release_descendants(&mut self, desk: &mut Desk<impl Pool>, ancestor: TransactionId) {
+        let (mut next, mut later) = (Some(ancestor), Vec::new());
+        while let Some(parent) = next {
+            later.extend(self.release_parked(desk, &parent));
+            later.extend(self.release_submissions(desk, &parent));
+            next = later.pop();
+        }
+    }
+
+    /// Returns the children that were admitted.
+    fn release_parked(&mut self, desk: &mut Desk<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
+        let mut admitted = Vec::new();
+        for child in desk.holdings.parked_mut().remove_children_of(parent) {
+            let id = *child.transaction.id();
+            if let Some(other) = desk.missing_for_peer(&child.transaction).pop() {
+                desk.holdings.park(&child.transaction, other, child.note, child.since);
+            } else if !desk.is_alive(&id) || desk.holdings.is_full() {
+                desk.context.counters.count(Event::ParkedDropped, 1);
+                desk.holdings.lost(id.slice());
+            } else if !desk.holdings.pool.contains(&id) {
+                self.admit(desk, &child.transaction, child.note.source);
+                admitted.push(id);
+            }
+        }
+        admitted
+    }
+
+    /// Returns the children that were admitted.
+    fn release_submissions(&mut self, desk: &mut Desk<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
+        let mut admitted = Vec::new();
+        for child in self.submissions.remove_children_of(parent) {
+            let id = *child.transaction.id();
+            if desk.holdings.pool.contains(&id) {
+                desk.answer(&child.note, &Verdict::Held);
+            } else if let Some(other) = desk.missing_for_client(&child.transaction).pop() {
+                self.submissions.add(&child.transaction, other, child.note, child.since);
+            } else if id.created_ms < desk.oldest_alive_ms() {
+                desk.answer(&child.note, &Verdict::Clock(desk.clock.unix_ms()));
+            } else if let Some(busy) = self.busy(desk.holdings.pool.room()) {
+                desk.answer(&child.note, &Verdict::Busy(busy));
+            } else {
+                self.admit(desk, &child.transaction, Source::Client);
+                desk.answer(&child.note, &Verdict::Held);
+                admitted.push(id);
+            }
+        }
+        admitted
+    }
+}
+
+impl<P: Pool> Desk<'_, P> {
+    fn oldest_alive_ms(&self) -> u64 {
+        self.context.config.lifetime.oldest_alive_ms(self.clock.expiry_ms()).max(self.holdings.span().start.start_ms())
+    }
+
+    fn is_alive(&self, id: &TransactionId) -> bool {
+        let latest_ms = self.clock.unix_ms().saturating_add(self.context.config.lifetime.ttl_ms);
+        (self.oldest_alive_ms()..=latest_ms).contains(&id.created_ms)
+    }
+
+    fn missing_for_client(&mut self, child: &Transaction) -> Vec<TransactionId> {
+        child.parents().filter(|parent| !self.holdings.pool.contains(parent)).collect()
+    }
+
+    /// A parent that has expired is not waited for, or a new node could never catch up.
+    pub fn missing_for_peer(&mut self, child: &Transaction) -> Vec<TransactionId> {
+        let oldest_alive_ms = self.oldest_alive_ms();
+        let awaited = child.parents().filter(|parent| parent.created_ms >= oldest_alive_ms);
+        awaited.filter(|parent| !self.holdings.pool.contains(parent)).collect()
+    }
+
+    fn answer(&mut self, tickets: &[Ticket], verdict: &Verdict) {
+        tickets.iter().for_each(|&ticket| self.context.output(Output::Answer { ticket, verdict: verdict.clone() }));
+    }
+
+    fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {
+        let mut shares = BTreeMap::new();
+        for child in self.holdings.parked().iter().filter(|child| counts(child.note.source)) {
+            child.note.source.link().into_iter().for_each(|link| *shares.entry(link).or_default() += child.size());
+        }
+        shares
+    }
+
+    /// The last resort: the peer with the most parked loses the newer quarter of it.
+    fn shed_parked(&mut self) {
+        let Some((link, share)) = self.parked_shares(|_| true).into_iter().max_by_key(|&(_, share)| share) else {
+            return;
+        };
+        self.drop_parked_from(link, share / 4);
+    }
+
+    /// Drops a peer's parked children, the newest first, until so much memory is free.
+    pub fn drop_parked_from(&mut self, link: LinkId, size: usize) {
+        let mut freed = 0;
+        let its_own = self.holdings.parked().iter().rev().filter(|child| child.note.source.link() == Some(link));
+        let newest = its_own.take_while(|child| {
+            let is_needed = freed < size;
+            freed += child.size();
+            is_needed
+        });
+        self.drop_parked(newest.map(|child| *child.transaction.id()).collect());
+    }
+
+    fn drop_parked(&mut self, ids: Vec<TransactionId>) {
+        self.context.counters.count(Event::ParkedDropped, ids.len());
+        for id in ids {
+            self.holdings.parked_mut().remove(&id);
+            self.holdings.lost(id.slice());
+        }
+    }
+}
+
+fn overdue<T>(waiting: &Waiting<T>, now: Instant, limit: Duration) -> Vec<TransactionId> {
+    waiting.iter().filter(|child| now - child.since >= limit).map(|child| *child.transaction.id()).collect()
+}

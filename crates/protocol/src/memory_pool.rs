@@ -1,0 +1,74 @@
+//! The simplest pool there can be.
+
+use std::collections::BTreeMap;
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+
+use crate::{Pool, Room, Stretch};
+
+/// A pool that keeps everything in memory, for tests and for trying things out.
+#[derive(Debug, Clone)]
+pub struct MemoryPool {
+    held: BTreeMap<TransactionId, (u64, Transaction)>,
+    next_position: u64,
+    /// What [`Pool::room`] answers.
+    pub room: Room,
+}
+
+impl Default for MemoryPool {
+    fn default() -> Self {
+        Self { held: BTreeMap::new(), next_position: 0, room: Room::Plenty }
+    }
+}
+
+impl MemoryPool {
+    /// A held transaction.
+    pub fn get(&self, id: &TransactionId) -> Option<&Transaction> {
+        self.held.get(id).map(|(_, transaction)| transaction)
+    }
+
+    /// Everything held, in the order admitted.
+    pub fn admitted(&self) -> Vec<&Transaction> {
+        let by_position: BTreeMap<_, _> = self.held.values().map(|(position, held)| (position, held)).collect();
+        by_position.into_values().collect()
+    }
+
+    /// Loses a transaction, as a damaged disk might.
+    pub fn remove(&mut self, id: &TransactionId) {
+        self.held.remove(id);
+    }
+}
+
+impl Pool for MemoryPool {
+    fn contains(&mut self, id: &TransactionId) -> bool {
+        self.held.contains_key(id)
+    }
+
+    fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
+        let entry = Entry { id: *transaction.id(), position: self.next_position, size: transaction.size() as u32 };
+        let earlier = self.held.insert(entry.id, (entry.position, transaction.clone()));
+        assert!(earlier.is_none(), "{transaction:?} was admitted twice");
+        self.next_position += 1;
+        entry
+    }
+
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
+        let held = self.held.range(Stretch::of_slice(slice).ids());
+        entries.extend(held.map(|(&id, (position, held))| Entry { id, position: *position, size: held.size() as u32 }));
+    }
+
+    fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
+        self.held.range(Stretch::of_slice(slice).ids().start..).next().map(|(id, _)| id.slice())
+    }
+
+    fn summary(&mut self, slice: Slice) -> Summary {
+        Summary::of_slice(self.held.range(Stretch::of_slice(slice).ids()).map(|(id, _)| &id.hash))
+    }
+
+    fn expire_before(&mut self, slice: Slice) {
+        self.held = self.held.split_off(&Stretch::of_slice(slice).ids().start);
+    }
+
+    fn room(&self) -> Room {
+        self.room
+    }
+}

@@ -1,0 +1,59 @@
+//! Asking for the parents that nothing else is going to bring.
+
+use std::collections::BTreeMap;
+use tidewire_transaction::TransactionId;
+
+use crate::downloads::{Downloads, Purpose};
+use crate::intake::Desk;
+use crate::links::Links;
+use crate::repair::Seeker;
+use crate::wire::{Lane, PARENTS_MAX};
+use crate::{Event, LinkId, Message, Pool};
+
+/// An honest peer needs one request. But a parent that was on its way at that time may have failed to come since.
+const REQUESTS_PER_CHILD_MAX: u8 = 3;
+
+/// Requests the lost parents of these parked children from whoever sent them. Returns the peers that have been asked
+/// too often in vain, whose parked children are now gone.
+pub(crate) fn request_lost(
+    desk: &mut Desk<impl Pool>,
+    (links, downloads, seeker): (&Links, &mut Downloads, &Seeker),
+    children: impl IntoIterator<Item = TransactionId>,
+) -> Vec<LinkId> {
+    let (mut wanted, mut failed) = (BTreeMap::<LinkId, Vec<_>>::new(), Vec::new());
+    for id in children {
+        let Some(child) = desk.holdings.parked_mut().get_mut(&id) else { continue };
+        let (transaction, asked) = (child.transaction.clone(), child.note.asked);
+        // If its sender is gone, the repair will bring the parents.
+        let Some(link) = child.note.source.link().filter(|&link| links.get(link).is_some()) else { continue };
+        let mut lost = desk.missing_for_peer(&transaction);
+        lost.retain(|parent| {
+            !desk.holdings.parked().contains(parent)
+                && !downloads.is_on_its_way(&desk.holdings.naming.short_id(parent))
+                && !seeker.is_about_to_bring(parent.slice())
+        });
+        if asked >= REQUESTS_PER_CHILD_MAX {
+            // Clocks disagree, so the peer may have seen a parent expire that has not expired here yet.
+            let lifetime = desk.context.config.lifetime;
+            let oldest_certain_ms = desk.clock.expiry_ms().saturating_sub(lifetime.ttl_ms);
+            if lost.iter().any(|parent| parent.created_ms > oldest_certain_ms) {
+                desk.drop_parked_from(link, usize::MAX);
+                failed.push(link);
+            }
+        } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= PARENTS_MAX {
+            desk.holdings.parked_mut().get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
+            wanted.entry(link).or_default().extend(lost);
+        }
+    }
+    for (link, mut parents) in wanted {
+        let Some(mut request) = downloads.begin(desk.context.now, link, Purpose::Flood, parents.len()) else {
+            continue;
+        };
+        parents.retain(|parent| downloads.claim(&mut request, desk.holdings.naming.short_id(parent)));
+        if !parents.is_empty() {
+            desk.context.counters.count(Event::ParentRequested, parents.len());
+            downloads.send(desk.context, links, request, Lane::Live, Message::WantParents(parents));
+        }
+    }
+    failed
+}

@@ -1,0 +1,152 @@
+//! Stretches in which a peer is known to differ, and the order in which they are worth following.
+
+use rand::Rng;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::context::Context;
+use crate::holdings::Gap;
+use crate::wire::{Claim, SHORT_IDS_MAX, Zone};
+use crate::{Instant, LinkId, Stretch};
+
+/// Enough for a path down the tree with all the siblings along it. A peer's next probe brings back any that are dropped.
+const LEADS_PER_PEER_MAX: usize = 96;
+const SURE_LEAD_LIFE: Duration = Duration::from_secs(10);
+const DOUBTFUL_LEAD_LIFE: Duration = Duration::from_secs(3);
+/// A doubtful stretch is surveyed down to this size before it is traded. That is cheaper than hashing it, and often
+/// turns up a part in which the peer does hold more.
+const DOUBTFUL_TRADE_MAX: u64 = 512;
+/// A trade that gains this many has paid for itself.
+const GAIN_WORTHWHILE: u64 = 8;
+
+/// One peer's claim about one stretch, which does not match what this node has.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Lead {
+    pub link: LinkId,
+    pub stretch: Stretch,
+    pub claim: Claim,
+    pub gap: Gap,
+    /// The zone of the probe that it descends from.
+    pub zone: Zone,
+    /// Whether it is that whole zone.
+    pub is_whole_zone: bool,
+    /// The peer holds more than this node, and has been as good as its word. So following the lead must bring something.
+    pub is_sure: bool,
+    /// All of the stretch lies in the time that this node takes transactions from.
+    pub is_in_span: bool,
+    pub found_at: Instant,
+}
+
+impl Lead {
+    /// Whether the next step is a trade, or a survey.
+    pub fn calls_for_trade(&self) -> bool {
+        let size_max = if self.is_sure { SHORT_IDS_MAX as u64 } else { DOUBTFUL_TRADE_MAX };
+        self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
+    }
+
+    /// How many transactions a trade is sure to bring.
+    pub fn sure_gain(&self) -> u64 {
+        if self.is_sure && self.calls_for_trade() { self.gap.lacking().min(SHORT_IDS_MAX as u64) } else { 0 }
+    }
+
+    pub fn pays_for_itself(&self) -> bool {
+        self.sure_gain() >= GAIN_WORTHWHILE
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Leads {
+    /// Each peer's leads, by their first slice. They never overlap.
+    peers: BTreeMap<LinkId, BTreeMap<Slice, Lead>>,
+    /// Whose turn it is among the kinds of doubtful lead.
+    turn: usize,
+}
+
+impl Leads {
+    /// Forgets what was known about a peer in a stretch, since there is newer word.
+    pub fn forget(&mut self, link: LinkId, stretch: Stretch) {
+        self.peers.entry(link).and_modify(|leads| leads.retain(|_, lead| !lead.stretch.overlaps(&stretch)));
+    }
+
+    pub fn add(&mut self, lead: Lead) {
+        let leads = self.peers.entry(lead.link).or_default();
+        leads.insert(lead.stretch.start, lead);
+        if leads.len() > LEADS_PER_PEER_MAX {
+            let least =
+                leads.values().max_by_key(|lead| (!lead.is_sure, lead.zone != Zone::Newest, lead.stretch.start));
+            if let Some(start) = least.map(|lead| lead.stretch.start) {
+                leads.remove(&start);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, lead: &Lead) {
+        if let Some(leads) = self.peers.get_mut(&lead.link) {
+            leads.remove(&lead.stretch.start);
+        }
+    }
+
+    pub fn forget_peer(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+    }
+
+    /// Whether a zone has been narrowed down for a peer already. Starting again at the top would lose that work.
+    pub fn is_narrowed(&self, link: LinkId, zone: Zone) -> bool {
+        let mut leads = self.peers.get(&link).into_iter().flat_map(BTreeMap::values);
+        leads.any(|lead| lead.zone == zone && lead.is_sure && !lead.is_whole_zone)
+    }
+
+    /// Whether some peer is sure to hold a worthwhile amount in a stretch around this slice.
+    pub fn promise_around(&self, slice: Slice) -> bool {
+        let nearest = self.peers.values().filter_map(|leads| leads.range(..=slice).next_back());
+        nearest
+            .into_iter()
+            .any(|(_, lead)| lead.stretch.contains(slice) && lead.is_sure && lead.gap.lacking() >= GAIN_WORTHWHILE)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.peers.retain(|_, leads| {
+            leads
+                .retain(|_, lead| now - lead.found_at < if lead.is_sure { SURE_LEAD_LIFE } else { DOUBTFUL_LEAD_LIFE });
+            !leads.is_empty()
+        });
+    }
+
+    /// The sure leads, the most urgent first: the oldest, since parents are older than their children, and of those the
+    /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood has
+    /// just missed does not wait behind a backlog.
+    pub fn sure(&self, can_park: bool) -> Vec<Lead> {
+        let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
+        sure.sort_by_key(|lead| {
+            (!(can_park && lead.zone == Zone::Newest), lead.stretch.start, Reverse(lead.gap.lacking()))
+        });
+        sure
+    }
+
+    /// Draws a doubtful lead from those that `weight` gives any.
+    ///
+    /// Wrong clocks make an endless supply of them, so any fixed order would starve something. Instead the kinds take
+    /// turns: surveys of the newest zone, other surveys, and trades. Within a kind the narrowest go first, so that a
+    /// search is finished before the next begins.
+    pub fn draw_doubtful(&mut self, context: &mut Context, weight: impl Fn(&Lead) -> u32) -> Option<Lead> {
+        let mut best = [None::<(_, Lead)>; 3];
+        for lead in self.all().filter(|lead| !lead.is_sure) {
+            let weight = weight(lead);
+            let kind = if lead.calls_for_trade() { 2 } else { usize::from(lead.zone != Zone::Newest) };
+            let depth = if lead.is_whole_zone { u32::MAX } else { lead.stretch.width().ilog2() / 4 };
+            let rank = (Reverse(depth), u32::from(context.random.random::<u16>()) * weight);
+            if weight > 0 && best[kind].is_none_or(|(leader, _)| rank > leader) {
+                best[kind] = Some((rank, *lead));
+            }
+        }
+        let kind = (1..=best.len()).map(|step| (self.turn + step) % best.len()).find(|&kind| best[kind].is_some())?;
+        self.turn = kind;
+        best[kind].map(|(_, lead)| lead)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Lead> {
+        self.peers.values().flat_map(BTreeMap::values)
+    }
+}

@@ -1,0 +1,143 @@
+//! Sending probes, and holding a peer's probe until it can be compared fairly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::context::Context;
+use crate::holdings::Holdings;
+use crate::links::Links;
+use crate::stretch::BEAT;
+use crate::wire::{Audience, Probe};
+use crate::{Instant, LinkId, Message, Pool, Stretch};
+
+/// At this rate and above, a link carries a probe every second, and 120 links cost under 1.5 B a transaction.
+const BUSY_RATE: f32 = 3500.0;
+const INTERVAL_MAX_SECONDS: f32 = 4.0;
+/// The newest zone is about as wide as one survey can resolve into beats.
+const NEWEST_WIDTH: u64 = 15 * BEAT;
+/// Slices this close to expiry, or this little ahead of now, are left out, since good clocks differ by a little.
+const CLOCK_MARGIN: u64 = 2 * BEAT;
+/// A probe whose newest zone ends further beyond ours than this comes from another clock, not from a shorter delay.
+const LEAD_MAX: u64 = 5 * BEAT;
+/// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
+const STRAGGLERS_MAX: u64 = 500;
+
+/// Where the zones of a probe lie now.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Bounds([Stretch; 3]);
+
+impl Bounds {
+    pub fn new(span: Stretch, now_ms: u64, settling_delay: Duration) -> Self {
+        let settled = Slice::containing(now_ms.saturating_sub(settling_delay.as_millis() as u64)).0 / 4 * 4;
+        let mut previous = 0;
+        let mut border = |slice: u64| {
+            previous = slice.max(previous).min(Stretch::END_MAX.0);
+            Slice(previous)
+        };
+        let oldest = border((span.start.0 + CLOCK_MARGIN).next_multiple_of(BEAT));
+        let newest =
+            Stretch { start: border(settled.saturating_sub(NEWEST_WIDTH) / BEAT * BEAT), end: border(settled) };
+        let soonest = border((Slice::containing(now_ms).0 + CLOCK_MARGIN).next_multiple_of(BEAT));
+        let future = Stretch { start: soonest, end: border(span.end.0.saturating_sub(CLOCK_MARGIN) / BEAT * BEAT) };
+        Self([Stretch { start: oldest, end: newest.start }, newest, future])
+    }
+
+    /// The stretch around now that is left to the flood.
+    pub fn band(&self) -> Stretch {
+        Stretch { start: self.0[1].end, end: self.0[2].start }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Probes {
+    links: BTreeMap<LinkId, Probing>,
+    caught_up: bool,
+}
+
+#[derive(Default)]
+struct Probing {
+    send_at: Instant,
+    /// A probe that covers slices which have not settled here yet.
+    early: Option<Box<Probe>>,
+    /// What its last probe showed this node to lack.
+    backlog: Option<u64>,
+}
+
+impl Probes {
+    /// How often to probe at this many transactions a second. It does not depend on the number of links.
+    pub fn interval(rate: f32) -> Duration {
+        Duration::from_secs_f32((BUSY_RATE / rate.max(1.0)).clamp(1.0, INTERVAL_MAX_SECONDS))
+    }
+
+    pub fn link_up(&mut self, link: LinkId) {
+        self.links.insert(link, Probing::default());
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    /// Sends the probes that are due. They all share one look at the tree.
+    pub fn send_due(
+        &mut self,
+        context: &mut Context,
+        (links, holdings): (&Links, &mut Holdings<impl Pool>),
+        bounds: Bounds,
+        audience: Audience,
+    ) {
+        let mut overviews = None;
+        let interval = links.probe_interval;
+        for (&link, probing) in &mut self.links {
+            probing.send_at = probing.send_at.min(context.now + interval * 3 / 2);
+            let Some(peer) = links.get(link).filter(|_| probing.send_at <= context.now) else { continue };
+            let overviews = overviews.get_or_insert_with(|| bounds.0.map(|stretch| holdings.overview(stretch)));
+            let zones =
+                std::array::from_fn(|zone| (bounds.0[zone], overviews[zone].claim(&peer.hello.fingerprint_salt)));
+            context.send(link, Message::Probe(Probe { audience, zones }));
+            // A link's second probe comes at a random time, which spreads the links over the interval for good.
+            let is_first = probing.send_at == Instant::default();
+            probing.send_at = if is_first { context.after_about(interval) } else { context.now + interval };
+        }
+    }
+
+    /// Returns the probe if it can be compared now. Otherwise it, or one that is waiting already, comes out of
+    /// [`Self::take_ripe`]: comparing too early would mistake what the flood is still bringing for a miss.
+    pub fn received(&mut self, link: LinkId, probe: Probe, bounds: Bounds) -> Option<Probe> {
+        if !is_early(&probe, bounds) {
+            return Some(probe);
+        }
+        self.links.get_mut(&link)?.early.get_or_insert_with(|| Box::new(probe));
+        None
+    }
+
+    pub fn take_ripe(&mut self, bounds: Bounds) -> Vec<(LinkId, Probe)> {
+        let ripe = |probing: &mut Probing| probing.early.take_if(|probe| !is_early(probe, bounds));
+        self.links.iter_mut().filter_map(|(&link, probing)| Some((link, *ripe(probing)?))).collect()
+    }
+
+    pub fn compared(&mut self, link: LinkId, backlog: u64) {
+        self.links.entry(link).and_modify(|probing| probing.backlog = Some(backlog));
+    }
+
+    /// The median over the peers, so that neither a liar nor a laggard decides it.
+    pub fn backlog(&self) -> Option<u64> {
+        let mut backlogs: Vec<_> = self.links.values().filter_map(|probing| probing.backlog).collect();
+        let middle = backlogs.len() / 2;
+        (!backlogs.is_empty()).then(|| *backlogs.select_nth_unstable(middle).1)
+    }
+
+    pub fn review_readiness(&mut self, rate: f32) {
+        let allowed = if self.caught_up { STRAGGLERS_MAX + (rate as u64).min(10_000) } else { 0 };
+        self.caught_up = self.backlog().is_some_and(|backlog| backlog <= allowed);
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+}
+
+fn is_early(probe: &Probe, bounds: Bounds) -> bool {
+    let (theirs, ours) = (probe.zones[1].0.end, bounds.band().start);
+    theirs > ours && theirs.0 - ours.0 <= LEAD_MAX
+}

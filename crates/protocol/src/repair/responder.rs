@@ -1,0 +1,221 @@
+//! The answering end of exchanges, and of every other question that needs a search of the pool.
+//!
+//! When few nodes hold a backlog, everyone asks them at once, and a node that served them all would finish none for a
+//! long time. So it serves history to a few peers at a time and refuses the rest, who soon find it at those few.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewire_transaction::{Entry, Slice};
+
+use super::difference::{Decoder, Elements, Progress, prefix_of};
+use super::{EXCHANGES_PER_PEER_MAX, SMALL_OFFER_MAX};
+use crate::allowance::Allowance;
+use crate::context::{Context, Violation};
+use crate::holdings::Holdings;
+use crate::links::Peer;
+use crate::uploads::Uploads;
+use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, List, Question, SHORT_IDS_MAX};
+use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
+
+/// The peers that are served a backlog at one time.
+const CATCHING_UP_MAX: usize = 8;
+/// A peer that lacks more than this in one trade is catching up.
+const BACKLOG_MIN: usize = 1024;
+/// A trade whose next step does not come in this time is forgotten.
+const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+/// The entries that one peer may have this node look through in a second: about 2% of a core.
+const WORK_PER_SECOND: f64 = 400_000.0;
+/// What a survey's part, a slice that may have to be read from disk, and a syndrome to decode count as, in entries.
+const WORK_PER_PART: f64 = 50.0;
+const WORK_PER_SYNDROME: f64 = 100.0;
+
+#[derive(Default)]
+pub(crate) struct Responder {
+    trades: BTreeMap<(LinkId, ExchangeId), (Instant, Trade)>,
+    /// Only peers that have asked for something lately.
+    work: BTreeMap<LinkId, Allowance>,
+}
+
+/// A trade that waits for the asker.
+enum Trade {
+    Decoding(Snapshot, Box<Decoder>),
+    AwaitingList(Snapshot),
+    Offered(Vec<Entry>),
+}
+
+/// The stretch as it was when the trade opened. Sketches of a set that changed between rounds would not add up.
+struct Snapshot {
+    claim: Claim,
+    /// What may be offered, each with its element.
+    offerable: Vec<(Entry, u32)>,
+    /// Whether the asker seems to lack a backlog's worth of it.
+    is_backlog: bool,
+}
+
+/// The parts of the node that answering touches, and the peer that asks.
+pub(crate) struct Counter<'a, P> {
+    pub context: &'a mut Context,
+    pub holdings: &'a mut Holdings<P>,
+    pub uploads: &'a mut Uploads,
+    pub link: LinkId,
+    pub peer: &'a Peer,
+}
+
+impl Responder {
+    pub fn ask(
+        &mut self,
+        at: &mut Counter<impl Pool>,
+        exchange: ExchangeId,
+        question: Question,
+    ) -> Result<(), Violation> {
+        let trade = self.trades.remove(&(at.link, exchange)).map(|(_, trade)| trade);
+        let (answer, next) = match (question, trade) {
+            (Question::Take { lane, selection }, trade) => {
+                let offered = if let Some(Trade::Offered(offered)) = trade { offered } else { Vec::new() };
+                if lane == Lane::Live && offered.len() > SMALL_OFFER_MAX {
+                    return Err(Violation("a backlog requested in the live lane"));
+                }
+                return at.uploads.serve(at.context, at.link, lane, selection.apply(offered.into_iter()).collect());
+            }
+            (Question::Survey(stretch), _) if self.has_allowance(at) => (self.survey(at, stretch), None),
+            (Question::Trade { stretch, salt, description }, _) if self.has_allowance(at) => {
+                self.open(at, stretch, salt, description)
+            }
+            (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder))) => {
+                self.charge(at, syndromes.len() as f64 * WORK_PER_SYNDROME);
+                let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
+                proceed(at, snapshot, decoder, progress)
+            }
+            (Question::List(list), Some(Trade::AwaitingList(snapshot))) => offer_unlisted(at, snapshot, list),
+            _ => (Answer::Refusal, None),
+        };
+        self.trades.extend(next.map(|trade| ((at.link, exchange), (at.context.now, trade))));
+        at.context.send(at.link, Message::Reply { exchange, answer });
+        Ok(())
+    }
+
+    /// Serves the transactions that a peer names, in order, by some `key` of their entries.
+    pub fn look_up<K: Ord>(
+        &mut self,
+        at: &mut Counter<impl Pool>,
+        mut wanted: Vec<(Slice, K)>,
+        key: impl Fn(&Entry) -> K,
+    ) -> Result<(), Violation> {
+        wanted.sort_unstable();
+        let mut found = Vec::new();
+        for group in wanted.chunk_by(|one, next| one.0 == next.0) {
+            if !self.has_allowance(at) {
+                break;
+            }
+            let entries = at.holdings.entries(Stretch::of_slice(group[0].0));
+            self.charge(at, WORK_PER_PART + entries.len() as f64);
+            // One body for each name, and the latest if two share it: that is the one which was announced lately.
+            let mut matches = vec![None::<Entry>; group.len()];
+            for entry in entries {
+                let key = key(&entry);
+                let Ok(place) = group.binary_search_by(|(_, wanted)| wanted.cmp(&key)) else { continue };
+                if matches[place].is_none_or(|earlier| earlier.position < entry.position) {
+                    matches[place] = Some(entry);
+                }
+            }
+            found.extend(matches.into_iter().flatten());
+        }
+        at.uploads.serve(at.context, at.link, Lane::Live, found)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
+        self.work.retain(|_, work| work.level(now) < 1.0);
+    }
+
+    fn survey(&mut self, at: &mut Counter<impl Pool>, stretch: Stretch) -> Answer {
+        self.charge(at, stretch.parts().len() as f64 * WORK_PER_PART);
+        let salt = &at.peer.hello.fingerprint_salt;
+        Answer::Parts(stretch.parts().map(|part| at.holdings.overview(part).claim(salt)).collect())
+    }
+
+    fn open(&mut self, at: &mut Counter<impl Pool>, stretch: Stretch, salt: Salt, description: Description) -> Step {
+        let overview = at.holdings.overview(stretch);
+        let their_count = match &description {
+            Description::List(list) => (list.elements.len() as u64) << list.zero_bits,
+            Description::Sketch { count, .. } => *count,
+        };
+        let is_backlog = overview.admitted.saturating_sub(their_count) > BACKLOG_MIN as u64;
+        // The stretch may have grown since it was claimed, but a far larger one should have been surveyed first.
+        let is_too_wide = stretch.width() > 1 && overview.admitted > 2 * SHORT_IDS_MAX as u64;
+        // An asker that timed out has forgotten trades that are still remembered here.
+        let open = self.trades.range((at.link, ExchangeId(0))..=(at.link, ExchangeId(u16::MAX))).count();
+        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(at) {
+            return (Answer::Refusal, None);
+        }
+        let entries = at.holdings.entries(stretch);
+        self.charge(at, WORK_PER_PART + entries.len() as f64);
+        let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
+        let elements = offerable.iter().map(|&(_, element)| element).collect();
+        offerable.retain(|(entry, _)| !at.holdings.is_held_back(entry));
+        let snapshot = Snapshot { claim: overview.claim(&at.peer.hello.fingerprint_salt), offerable, is_backlog };
+        match description {
+            Description::List(list) => offer_unlisted(at, snapshot, list),
+            Description::Sketch { count, tallies, syndromes } => {
+                self.charge(at, syndromes.len() as f64 * WORK_PER_SYNDROME);
+                let (decoder, progress) = Decoder::start(Elements::new(elements), count, &tallies, &syndromes);
+                proceed(at, snapshot, Box::new(decoder), progress)
+            }
+        }
+    }
+
+    fn can_serve_backlog(&self, at: &Counter<impl Pool>) -> bool {
+        let about_to_be_served = self.trades.iter().filter(|(_, (_, trade))| match trade {
+            Trade::Decoding(snapshot, _) | Trade::AwaitingList(snapshot) => snapshot.is_backlog,
+            Trade::Offered(offered) => offered.len() > BACKLOG_MIN,
+        });
+        let served: BTreeSet<_> =
+            about_to_be_served.map(|(&(link, _), _)| link).chain(at.uploads.catching_up()).collect();
+        served.len() < CATCHING_UP_MAX || served.contains(&at.link)
+    }
+
+    fn has_allowance(&mut self, at: &Counter<impl Pool>) -> bool {
+        self.work.get_mut(&at.link).is_none_or(|work| work.level(at.context.now) > 0.0)
+    }
+
+    fn charge(&mut self, at: &Counter<impl Pool>, work: f64) {
+        let full = || Allowance::new(WORK_PER_SECOND, WORK_PER_SECOND, at.context.now);
+        self.work.entry(at.link).or_insert_with(full).spend(work);
+    }
+}
+
+/// What to answer, and what to remember if the trade goes on.
+type Step = (Answer, Option<Trade>);
+
+fn proceed(at: &mut Counter<impl Pool>, snapshot: Snapshot, mut decoder: Box<Decoder>, progress: Progress) -> Step {
+    at.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
+    match progress {
+        Progress::Found(difference) => offer(at, snapshot, |element| difference.binary_search(&element).is_ok()),
+        Progress::NeedSyndromes(requests) => {
+            (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)))
+        }
+        Progress::NeedList => (Answer::NeedList, Some(Trade::AwaitingList(snapshot))),
+    }
+}
+
+fn offer_unlisted(at: &mut Counter<impl Pool>, snapshot: Snapshot, mut list: List) -> Step {
+    at.context.counters.count(Event::ListFallback, 1);
+    list.elements.sort_unstable();
+    offer(at, snapshot, |element| {
+        prefix_of(element, list.zero_bits) == 0 && list.elements.binary_search(&element).is_err()
+    })
+}
+
+fn offer(at: &mut Counter<impl Pool>, snapshot: Snapshot, is_lacked: impl Fn(u32) -> bool) -> Step {
+    let lacked = snapshot.offerable.into_iter().filter(|&(_, element)| is_lacked(element));
+    let mut offered: Vec<_> = lacked.map(|(entry, _)| entry).collect();
+    if offered.len() > SHORT_IDS_MAX {
+        // Those admitted first, so that no child is offered without its parent.
+        offered.sort_unstable_by_key(|entry| entry.position);
+        offered.truncate(SHORT_IDS_MAX);
+        offered.sort_by_key(|entry| entry.id.slice());
+    }
+    offered.shrink_to_fit();
+    let short_ids = offered.iter().map(|entry| at.peer.hello.naming.short_id(&entry.id)).collect();
+    (Answer::Offer { claim: snapshot.claim, short_ids }, (!offered.is_empty()).then_some(Trade::Offered(offered)))
+}

@@ -1,0 +1,336 @@
+//! Which leads are followed, and at whose expense.
+//!
+//! Three rules keep the cost flat and make a storm impossible:
+//!
+//! - Each stretch is traded with **one peer at a time**.
+//! - Exchanges that bring nothing draw on **one budget for the whole node**, of a byte for each transaction admitted.
+//!   More links bring more leads, but no more spending. Doubtful leads may use only the upper half of the budget, so
+//!   noise never holds up a sure one.
+//! - Trades that are sure to pay for themselves need no budget, only room in a **window** of transactions on their way.
+//!
+//! A peer can make a lead look sure by lying about its count. When the lead comes to nothing, its word counts for
+//! nothing for a while, and for twice as long each time.
+
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::EXCHANGES_PER_PEER_MAX;
+use super::exchange::{Ending, Exchange};
+use super::leads::{Lead, Leads};
+use crate::allowance::Allowance;
+use crate::context::{Context, Violation};
+use crate::downloads::Downloads;
+use crate::holdings::Holdings;
+use crate::intake::Intake;
+use crate::links::Links;
+use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
+use crate::{Event, Instant, LinkId, Pool, ShortId, Stretch};
+
+const EXCHANGES_MAX: usize = 32;
+const DOUBTFUL_EXCHANGES_MAX: usize = 8;
+/// Several peers may be surveyed about one stretch at once, in case one is slow, but not all of them.
+const OVERLAPPING_SURVEYS_MAX: usize = 3;
+/// Transactions that all trades together may expect: seven seconds of the peak.
+const WINDOW: u64 = 50_000;
+
+/// The budget, in bytes: its cap, its income when nothing happens, and its income from each transaction admitted.
+const BUDGET_CAP: f64 = 128.0 * 1024.0;
+const BUDGET_PER_SECOND: f64 = 500.0;
+const BUDGET_PER_ADMISSION: f64 = 1.0;
+/// A repaired transaction earns the surveys that find the next, and excuses the trade that brought it.
+const BUDGET_PER_GAIN: f64 = 2.0;
+const BYTES_EXCUSED_PER_GAIN: u64 = 32;
+/// What encrypting an exchange's messages costs.
+const TRANSPORT_BYTES: usize = 40;
+
+const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
+const DISTRUST_MIN: Duration = Duration::from_secs(3);
+const LETDOWNS_MAX: u32 = 7;
+/// How often the probe of a peer that holds less is looked into. Usually that peer is about to catch up by itself.
+const CHANCE_FOR_LAGGARD: f64 = 1.0 / 8.0;
+
+pub(crate) struct Seeker {
+    leads: Leads,
+    exchanges: BTreeMap<ExchangeId, Exchange>,
+    last_id: u16,
+    budget: Allowance,
+    standings: BTreeMap<LinkId, Standing>,
+    /// Something has happened that may let another exchange start.
+    has_news: bool,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Standing {
+    letdowns: u32,
+    distrusted_until: Instant,
+    resting_until: Instant,
+}
+
+/// The parts of the node that seeking touches.
+pub(crate) struct Reach<'a, P> {
+    pub context: &'a mut Context,
+    pub links: &'a Links,
+    pub holdings: &'a mut Holdings<P>,
+    pub downloads: &'a mut Downloads,
+}
+
+impl Seeker {
+    pub fn new(now: Instant) -> Self {
+        let budget = Allowance::new(BUDGET_CAP, BUDGET_PER_SECOND, now);
+        let (leads, exchanges, standings) = Default::default();
+        Self { leads, exchanges, last_id: 0, budget, standings, has_news: false }
+    }
+
+    /// Compares a probe with what the node has. Returns how many transactions the node is sure to lack.
+    pub fn probed(&mut self, reach: &mut Reach<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
+        let mut backlog = 0;
+        for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
+            let lead = self.appraise(reach, link, zone, stretch, claim);
+            backlog += lead.filter(|lead| lead.is_in_span).map_or(0, |lead| lead.gap.lacking());
+            if lead.is_some() && self.leads.is_narrowed(link, zone) {
+                continue;
+            }
+            self.leads.forget(link, stretch);
+            let lead = lead.filter(|it| !it.gap.peer_lags || reach.context.random.random_bool(CHANCE_FOR_LAGGARD));
+            self.add(lead.map(|lead| Lead { is_whole_zone: true, ..lead }));
+        }
+        backlog
+    }
+
+    pub fn answered(
+        &mut self,
+        reach: &mut Reach<impl Pool>,
+        (link, id): (LinkId, ExchangeId),
+        answer: Answer,
+        size: usize,
+    ) -> Result<(), Violation> {
+        // An exchange that is unknown has timed out.
+        let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else { return Ok(()) };
+        exchange.spent += size;
+        if let Some(ending) = exchange.answered(reach, answer)? {
+            self.end(reach, id, ending);
+        }
+        Ok(())
+    }
+
+    /// The node has got a new transaction, from anywhere.
+    pub fn arrived(&mut self, short_id: ShortId) {
+        self.budget.earn(BUDGET_PER_ADMISSION);
+        let affected = self.exchanges.values_mut().filter(|exchange| exchange.lead.stretch.contains(short_id.slice));
+        affected.for_each(|exchange| exchange.arrived(short_id));
+    }
+
+    /// A trade has brought new transactions, and perhaps its last.
+    pub fn fetched(
+        &mut self,
+        reach: &mut Reach<impl Pool>,
+        (link, id): (LinkId, ExchangeId),
+        new: usize,
+        is_all: bool,
+    ) {
+        let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else { return };
+        exchange.gained += new as u64;
+        if let Some(ending) = exchange.fetched().filter(|_| is_all) {
+            self.end(reach, id, ending);
+        }
+    }
+
+    pub fn stalled(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId) {
+        self.end(reach, id, Ending::Stalled);
+    }
+
+    /// Whether the slice is being repaired, or about to be, so that asking for a parent in it would be wasted.
+    pub fn is_about_to_bring(&self, slice: Slice) -> bool {
+        self.exchanges.values().any(|exchange| exchange.lead.is_sure && exchange.lead.stretch.contains(slice))
+            || self.leads.promise_around(slice)
+    }
+
+    /// A peer has failed to back up its word.
+    pub fn distrust(&mut self, now: Instant, link: LinkId) {
+        let standing = self.standings.entry(link).or_default();
+        if standing.distrusted_until <= now {
+            standing.distrusted_until = now + DISTRUST_MIN * (1 << standing.letdowns);
+            standing.letdowns = LETDOWNS_MAX.min(standing.letdowns + 1);
+            self.leads.forget_peer(link);
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.exchanges.retain(|_, exchange| exchange.lead.link != link);
+        self.leads.forget_peer(link);
+        self.standings.remove(&link);
+    }
+
+    pub fn tick(&mut self, reach: &mut Reach<impl Pool>) {
+        let now = reach.context.now;
+        let overdue = self.exchanges.iter().filter(|(_, exchange)| exchange.is_overdue(now));
+        for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.end(reach, id, Ending::Stalled);
+        }
+        self.leads.tick(now);
+        self.has_news = true;
+    }
+
+    /// Starts whatever exchanges the rules allow.
+    pub fn pursue(&mut self, reach: &mut Reach<impl Pool>) {
+        if std::mem::take(&mut self.has_news) && !reach.holdings.is_full() {
+            self.pursue_sure(reach);
+            self.pursue_doubtful(reach);
+        }
+    }
+
+    fn pursue_sure(&mut self, reach: &mut Reach<impl Pool>) {
+        let (now, can_park) = (reach.context.now, !Intake::is_crowded(reach.holdings));
+        // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
+        let mut held_up = BTreeSet::new();
+        for lead in self.leads.sure(can_park) {
+            if held_up.contains(&lead.link) || self.is_in_hand(&lead) {
+                continue;
+            }
+            let has_room = self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
+            if !has_room {
+                held_up.insert(lead.link);
+            } else if lead.pays_for_itself() || self.budget.level(now) > 0.0 {
+                self.start(reach, lead);
+            }
+        }
+    }
+
+    fn pursue_doubtful(&mut self, reach: &mut Reach<impl Pool>) {
+        let now = reach.context.now;
+        let running = |seeker: &Self| seeker.exchanges.values().filter(|exchange| !exchange.lead.is_sure).count();
+        while self.budget.level(now) > 0.5 && running(self) < DOUBTFUL_EXCHANGES_MAX {
+            let mut leads = std::mem::take(&mut self.leads);
+            let drawn = leads.draw_doubtful(reach.context, |lead| {
+                if !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead) {
+                    return 0;
+                }
+                let is_outbound = reach.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
+                1 + u32::from(is_outbound) + u32::from(self.standing(lead.link).distrusted_until <= now)
+            });
+            self.leads = leads;
+            let Some(lead) = drawn else { return };
+            self.start(reach, lead);
+        }
+    }
+
+    /// Whether the exchanges under way already see to what this lead promises.
+    fn is_in_hand(&self, lead: &Lead) -> bool {
+        let overlapping = || self.exchanges.values().filter(|exchange| exchange.lead.stretch.overlaps(&lead.stretch));
+        if lead.calls_for_trade() {
+            return overlapping().any(Exchange::is_trade);
+        }
+        let promised: u64 = overlapping().map(|exchange| exchange.lead.sure_gain()).sum();
+        let surveys = overlapping().filter(|exchange| !exchange.is_trade() && exchange.lead.is_sure);
+        promised >= lead.gap.lacking() || surveys.count() >= OVERLAPPING_SURVEYS_MAX
+    }
+
+    fn has_room_for(&self, lead: &Lead, now: Instant) -> bool {
+        self.exchanges.len() < EXCHANGES_MAX
+            && self.standing(lead.link).resting_until <= now
+            && self.exchanges.values().filter(|it| it.lead.link == lead.link).count() < EXCHANGES_PER_PEER_MAX
+    }
+
+    /// With no room to park, a large trade must be the oldest under way: only that one is sure to free some.
+    fn fits_window(&self, lead: &Lead, can_park: bool) -> bool {
+        let mut large = self.exchanges.values().map(|exchange| &exchange.lead).filter(|it| it.pays_for_itself());
+        match (lead.pays_for_itself(), can_park) {
+            (false, _) => true,
+            (true, true) => large.map(Lead::sure_gain).sum::<u64>() + lead.sure_gain() <= WINDOW,
+            (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
+        }
+    }
+
+    fn start(&mut self, reach: &mut Reach<impl Pool>, lead: Lead) {
+        self.leads.remove(&lead);
+        // The node may have gained since the lead was found. If that has changed what it calls for, it queues again.
+        let Some(fresh) = self.appraise(reach, lead.link, lead.zone, lead.stretch, lead.claim) else { return };
+        let fresh = Lead { is_whole_zone: lead.is_whole_zone, found_at: lead.found_at, ..fresh };
+        if fresh.is_sure != lead.is_sure {
+            return;
+        }
+        if (fresh.calls_for_trade(), fresh.pays_for_itself()) != (lead.calls_for_trade(), lead.pays_for_itself()) {
+            return self.add(Some(fresh));
+        }
+        while self.exchanges.contains_key(&ExchangeId(self.last_id.wrapping_add(1))) {
+            self.last_id = self.last_id.wrapping_add(1);
+        }
+        self.last_id = self.last_id.wrapping_add(1);
+        self.exchanges.insert(ExchangeId(self.last_id), Exchange::start(reach, ExchangeId(self.last_id), fresh));
+    }
+
+    fn end(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId, ending: Ending) {
+        let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
+        self.has_news = true;
+        self.budget.spend(((spent + TRANSPORT_BYTES) as u64).saturating_sub(gained * BYTES_EXCUSED_PER_GAIN) as f64);
+        self.budget.earn(gained as f64 * BUDGET_PER_GAIN);
+        match ending {
+            Ending::Surveyed(claims) => self.surveyed(reach, lead, &claims),
+            Ending::Traded { claim, shown } => self.traded(reach, lead, claim, (shown, gained)),
+            Ending::Stalled => self.distrust(reach.context.now, lead.link),
+            Ending::Refused => {
+                reach.context.counters.count(Event::TradeRefused, 1);
+                self.standings.entry(lead.link).or_default().resting_until =
+                    reach.context.after_about(REST_AFTER_REFUSAL);
+                self.add(Some(lead).filter(|lead| lead.is_sure));
+            }
+        }
+    }
+
+    fn surveyed(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claims: &[Claim]) {
+        self.leads.forget(lead.link, lead.stretch);
+        for (part, &claim) in lead.stretch.parts().zip(claims) {
+            let narrower = self.appraise(reach, lead.link, lead.zone, part, claim);
+            self.add(narrower);
+        }
+        let total: u64 = claims.iter().map(|claim| claim.count).sum();
+        if lead.is_sure && total <= lead.gap.ours && lead.stretch.start >= reach.holdings.span().start {
+            self.distrust(reach.context.now, lead.link);
+        }
+    }
+
+    fn traded(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claim: Claim, (shown, gained): (u64, u64)) {
+        reach.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
+        // A list of a huge slice shows only a share of what is lacking, so a small part of the promise will do.
+        if shown * 16 < lead.sure_gain() && !reach.holdings.is_full() {
+            return self.distrust(reach.context.now, lead.link);
+        }
+        if gained > 0 {
+            let standing = self.standings.entry(lead.link).or_default();
+            (standing.letdowns, standing.distrusted_until) = (standing.letdowns.saturating_sub(1), reach.context.now);
+            // The confirmation: if the digests still differ, by a collision or a cut-off offer, try the next salt.
+            let rest = self.appraise(reach, lead.link, lead.zone, lead.stretch, claim);
+            self.leads.forget(lead.link, lead.stretch);
+            self.add(rest.filter(|rest| rest.is_sure && shown == gained));
+        }
+    }
+
+    /// The lead that a claim gives, if it differs from what the node has now.
+    fn appraise(
+        &self,
+        reach: &mut Reach<impl Pool>,
+        link: LinkId,
+        zone: Zone,
+        stretch: Stretch,
+        claim: Claim,
+    ) -> Option<Lead> {
+        let (now, span) = (reach.context.now, reach.holdings.span());
+        let salt =
+            reach.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?.link.fingerprint_salt;
+        let gap = reach.holdings.gap(stretch, claim, &salt)?;
+        let is_in_span = span.start <= stretch.start && stretch.end <= span.end;
+        let is_sure = gap.lacking() > 0 && is_in_span && self.standing(link).distrusted_until <= now;
+        Some(Lead { link, stretch, claim, gap, zone, is_whole_zone: false, is_sure, is_in_span, found_at: now })
+    }
+
+    fn add(&mut self, lead: Option<Lead>) {
+        self.has_news |= lead.is_some();
+        lead.into_iter().for_each(|lead| self.leads.add(lead));
+    }
+
+    fn standing(&self, link: LinkId) -> Standing {
+        self.standings.get(&link).copied().unwrap_or_default()
+    }
+}

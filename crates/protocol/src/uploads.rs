@@ -1,0 +1,125 @@
+//! Answering requests for transactions, at the pace of each link.
+//!
+//! Requests queue here as entries, not bodies, and leave in parcels as the driver reports the earlier ones gone. So a
+//! peer that reads slowly ties up little memory and slows nobody else. Bulk parcels are let out only a couple at a time,
+//! which keeps a catch-up from queueing ahead of live traffic on the same link.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::{Entry, Transaction};
+
+use crate::context::{Context, Violation};
+use crate::wire::Lane;
+use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
+
+/// A parcel is closed once it holds this many bytes.
+const PARCEL_SIZE: usize = 60 * 1024;
+/// How many parcels may be with the driver for a link before the next of each lane must wait.
+const LIVE_PARCELS_MAX: usize = 8;
+const BULK_PARCELS_MAX: usize = 2;
+/// The most requests that a peer may have open, and the most transactions in them. They cost at most 3.7 MB a link.
+pub(crate) const REQUESTS_MAX: usize = 1024;
+pub(crate) const REQUESTED_MAX: usize = 65_536;
+
+const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    /// Only links with something to send.
+    links: BTreeMap<LinkId, Upload>,
+}
+
+#[derive(Default)]
+struct Upload {
+    lanes: [VecDeque<Request>; 2],
+    requested: usize,
+    /// For each parcel that is with the driver, when it was requested if it is live.
+    leaving: VecDeque<Option<Instant>>,
+}
+
+struct Request {
+    entries: VecDeque<Entry>,
+    since: Instant,
+}
+
+impl Uploads {
+    /// Answers one request, even if with nothing.
+    pub fn serve(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: Lane,
+        mut entries: Vec<Entry>,
+    ) -> Result<(), Violation> {
+        let upload = self.links.entry(link).or_default();
+        upload.requested += entries.len();
+        if upload.requested > REQUESTED_MAX || upload.lanes.iter().map(VecDeque::len).sum::<usize>() >= REQUESTS_MAX {
+            return Err(Violation("too many open requests"));
+        }
+        entries.sort_unstable_by_key(|entry| entry.position);
+        upload.lanes[lane as usize].push_back(Request { entries: entries.into(), since: context.now });
+        upload.dispatch(context, link);
+        Ok(())
+    }
+
+    /// Empties the lane's requests. Each is still ended in its turn, so that both ends keep count.
+    pub fn cancel(&mut self, link: LinkId, lane: Lane) {
+        let Some(upload) = self.links.get_mut(&link) else { return };
+        for request in &mut upload.lanes[lane as usize] {
+            upload.requested -= std::mem::take(&mut request.entries).len();
+        }
+    }
+
+    pub fn served(&mut self, context: &mut Context, link: LinkId) {
+        let Some(upload) = self.links.get_mut(&link) else { return };
+        upload.leaving.pop_front();
+        upload.dispatch(context, link);
+        if upload.leaving.is_empty() {
+            self.links.remove(&link);
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    /// How long the oldest live request on a link has been waiting to leave.
+    pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
+        let oldest = self.links.get(&link).and_then(|upload| {
+            let queued = upload.lanes[Lane::Live as usize].front().map(|request| request.since);
+            upload.leaving.iter().find_map(|&since| since).or(queued)
+        });
+        oldest.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The links that have bulk requests waiting.
+    pub fn catching_up(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(|(_, upload)| !upload.lanes[Lane::Bulk as usize].is_empty()).map(|(&link, _)| link)
+    }
+}
+
+impl Upload {
+    fn dispatch(&mut self, context: &mut Context, link: LinkId) {
+        for (lane, parcels_max) in [(Lane::Live, LIVE_PARCELS_MAX), (Lane::Bulk, BULK_PARCELS_MAX)] {
+            let requests = &mut self.lanes[lane as usize];
+            while self.leaving.len() < parcels_max
+                && let Some(request) = requests.front_mut()
+            {
+                let mut size = 0;
+                let fitting = request.entries.iter().take_while(|entry| {
+                    let has_room = size < PARCEL_SIZE;
+                    size += entry.size as usize;
+                    has_room
+                });
+                let entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
+                let ends_request = request.entries.is_empty();
+                self.requested -= entries.len();
+                self.leaving.push_back((lane == Lane::Live).then_some(request.since));
+                if ends_request {
+                    requests.pop_front();
+                }
+                context.output(Output::Serve { link, parcel: Parcel { entries, lane, ends_request } });
+            }
+        }
+    }
+}

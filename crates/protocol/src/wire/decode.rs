@@ -1,0 +1,245 @@
+//! From a peer's bytes to messages.
+//!
+//! Nothing is allocated for a count that the peer merely states, and every number that later code does arithmetic on is
+//! checked here.
+
+use bytes::{Buf, Bytes, BytesMut};
+use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
+
+use super::{
+    Answer, Audience, Claim, Description, ExchangeId, Hello, Lane, List, MESSAGE_SIZE_MAX, Message, Naming,
+    PARENTS_MAX, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
+};
+use crate::{Salt, ShortId, Stretch};
+
+type Result<T> = std::result::Result<T, WireError>;
+
+/// No pool comes near it, and sums of many such counts still fit a signed number.
+const COUNT_MAX: u64 = 1 << 48;
+
+impl Message {
+    /// Takes the next message off a stream, or leaves the stream alone if that has not all come yet.
+    ///
+    /// The transactions in a message are hashed here, and share the stream's buffer.
+    pub fn decode(stream: &mut BytesMut) -> Result<Option<Self>> {
+        let mut rest = &stream[..];
+        let size = match number(&mut rest) {
+            Err(WireError::Truncated) => return Ok(None),
+            Ok(size) if size > MESSAGE_SIZE_MAX as u64 => return Err(WireError::TooLarge(size)),
+            size => size? as usize,
+        };
+        if rest.len() < size {
+            return Ok(None);
+        }
+        stream.advance(stream.len() - rest.len());
+        let mut reader = Reader(stream.split_to(size).freeze());
+        let message = reader.message()?;
+        if reader.0.is_empty() { Ok(Some(message)) } else { Err(WireError::TrailingBytes) }
+    }
+}
+
+fn number(bytes: &mut impl Buf) -> Result<u64> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = bytes.try_get_u8().map_err(|_| WireError::Truncated)?;
+        let bits = u64::from(byte & 0x7f);
+        require(bits << shift >> shift == bits, "number")?;
+        number |= bits << shift;
+        if byte < 0x80 {
+            return Ok(number);
+        }
+    }
+    Err(WireError::OutOfRange("number"))
+}
+
+fn require(condition: bool, field: &'static str) -> Result<()> {
+    condition.then_some(()).ok_or(WireError::OutOfRange(field))
+}
+
+/// What is left of one message.
+struct Reader(Bytes);
+
+impl Reader {
+    fn message(&mut self) -> Result<Message> {
+        Ok(match self.byte()? {
+            tag::HELLO => Message::Hello(self.hello()?),
+            tag::PROBE => Message::Probe(self.probe()?),
+            tag::SUBSCRIBE => Message::Subscribe,
+            tag::UNSUBSCRIBE => Message::Unsubscribe,
+            tag::DECLINE => Message::Decline,
+            tag::ANNOUNCE => Message::Announce(self.short_ids()?),
+            tag::REQUEST => Message::Request { skipped: self.count()?, selection: self.selection()? },
+            tag::WANT => Message::Want(self.short_ids()?),
+            tag::WANT_PARENTS => {
+                require(self.0.len() <= PARENTS_MAX * TransactionId::SIZE, "number of parents")?;
+                Message::WantParents(self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))?)
+            }
+            tag::CANCEL => Message::Cancel(self.lane()?),
+            tag @ tag::BODIES..=tag::BODIES_LAST => Message::Bodies {
+                lane: if tag & 2 == 0 { Lane::Live } else { Lane::Bulk },
+                ends_request: tag & 1 == 1,
+                transactions: self.until_end(Self::transaction)?,
+            },
+            tag @ tag::SURVEY..=tag::TAKE => Message::Ask { exchange: self.exchange()?, question: self.question(tag)? },
+            tag @ tag::PARTS..=tag::REFUSAL => Message::Reply { exchange: self.exchange()?, answer: self.answer(tag)? },
+            tag => return Err(WireError::UnknownType(tag)),
+        })
+    }
+
+    fn hello(&mut self) -> Result<Hello> {
+        let version = self.number()?;
+        if version != VERSION {
+            return Err(WireError::Version(version));
+        }
+        let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
+        let [flags, bits] = self.array()?;
+        require(Naming::BITS.contains(&bits), "width of short IDs")?;
+        let (naming, fingerprint_salt) = (Naming { salt: Salt(self.array()?), bits }, Salt(self.array()?));
+        let hello = Hello { lifetime, listens: flags & 1 == 1, naming, fingerprint_salt, audience: self.audience()? };
+        // Room for later releases to add fields without a new version.
+        self.0.clear();
+        Ok(hello)
+    }
+
+    fn probe(&mut self) -> Result<Probe> {
+        let audience = self.audience()?;
+        let mut previous_end = Slice(0);
+        let mut zone = || -> Result<_> {
+            let start = self.slice_after(previous_end)?;
+            previous_end = self.slice_after(start)?;
+            Ok((Stretch { start, end: previous_end }, self.claim()?))
+        };
+        Ok(Probe { audience, zones: [zone()?, zone()?, zone()?] })
+    }
+
+    fn question(&mut self, tag: u8) -> Result<Question> {
+        Ok(match tag {
+            tag::SURVEY => Question::Survey(self.stretch()?),
+            tag::SYNDROMES => Question::Syndromes(self.words()?),
+            tag::LIST => Question::List(self.list()?),
+            tag::TAKE => Question::Take { lane: self.lane()?, selection: self.selection()? },
+            _ => Question::Trade {
+                stretch: self.stretch()?,
+                salt: Salt(self.array()?),
+                description: match tag {
+                    tag::TRADE_BY_LIST => Description::List(self.list()?),
+                    _ => Description::Sketch { count: self.count()?, tallies: self.array()?, syndromes: self.words()? },
+                },
+            },
+        })
+    }
+
+    fn answer(&mut self, tag: u8) -> Result<Answer> {
+        Ok(match tag {
+            tag::PARTS => Answer::Parts(self.until_end(Self::claim)?),
+            tag::NEED_SYNDROMES => Answer::NeedSyndromes(self.until_end(Self::syndrome_request)?),
+            tag::NEED_LIST => Answer::NeedList,
+            tag::OFFER => Answer::Offer { claim: self.claim()?, short_ids: self.short_ids()? },
+            _ => Answer::Refusal,
+        })
+    }
+
+    fn syndrome_request(&mut self) -> Result<SyndromeRequest> {
+        let (marked, [from, to]) = (self.number()?, self.array()?);
+        require((1..1 << 17).contains(&marked), "prefix")?;
+        require(from < to, "range of syndromes")?;
+        let bits = marked.ilog2();
+        Ok(SyndromeRequest { bits: bits as u8, prefix: (marked ^ 1 << bits) as u16, from, to })
+    }
+
+    fn transaction(&mut self) -> Result<Transaction> {
+        let size = self.number()?;
+        if size > self.0.len() as u64 {
+            return Err(WireError::Truncated);
+        }
+        Ok(Transaction::parse(self.0.split_to(size as usize))?)
+    }
+
+    fn short_ids(&mut self) -> Result<Vec<ShortId>> {
+        let mut short_ids = Vec::with_capacity((self.0.len() / 4).min(SHORT_IDS_MAX));
+        let mut slice = Slice(0);
+        while !self.0.is_empty() {
+            slice = self.slice_after(slice)?;
+            let count = self.count()?;
+            require(count > 0 && short_ids.len() as u64 + count <= SHORT_IDS_MAX as u64, "number of short IDs")?;
+            for _ in 0..count {
+                short_ids.push(ShortId { slice, tag: self.word()? });
+            }
+        }
+        Ok(short_ids)
+    }
+
+    fn list(&mut self) -> Result<List> {
+        let zero_bits = self.byte()?;
+        require(zero_bits <= 16, "share of a list")?;
+        Ok(List { zero_bits, elements: self.words()? })
+    }
+
+    fn selection(&mut self) -> Result<Selection> {
+        require(self.0.len() <= SHORT_IDS_MAX / 8, "bitmap")?;
+        Ok(Selection(std::mem::take(&mut self.0).to_vec()))
+    }
+
+    fn stretch(&mut self) -> Result<Stretch> {
+        let start = self.slice_after(Slice(0))?;
+        let stretch = Stretch { start, end: self.slice_after(start)? };
+        require(stretch.width() > 0, "stretch")?;
+        Ok(stretch)
+    }
+
+    fn slice_after(&mut self, base: Slice) -> Result<Slice> {
+        let slice = Slice(base.0.saturating_add(self.number()?));
+        require(slice <= Stretch::END_MAX, "slice")?;
+        Ok(slice)
+    }
+
+    fn claim(&mut self) -> Result<Claim> {
+        let count = self.count()?;
+        Ok(Claim { count, fingerprint: if count > 0 { self.word()? } else { 0 } })
+    }
+
+    fn audience(&mut self) -> Result<Audience> {
+        let byte = self.byte()?;
+        Ok(Audience { subscribers: byte & 127, spreads: byte >= 128 })
+    }
+
+    fn lane(&mut self) -> Result<Lane> {
+        [Lane::Live, Lane::Bulk].get(usize::from(self.byte()?)).copied().ok_or(WireError::OutOfRange("lane"))
+    }
+
+    fn exchange(&mut self) -> Result<ExchangeId> {
+        Ok(ExchangeId(u16::from_le_bytes(self.array()?)))
+    }
+
+    fn until_end<T>(&mut self, mut read: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(self))).collect()
+    }
+
+    fn words(&mut self) -> Result<Vec<u32>> {
+        self.until_end(Self::word)
+    }
+
+    fn word(&mut self) -> Result<u32> {
+        self.array().map(u32::from_le_bytes)
+    }
+
+    fn count(&mut self) -> Result<u64> {
+        let count = self.number()?;
+        require(count <= COUNT_MAX, "count")?;
+        Ok(count)
+    }
+
+    fn number(&mut self) -> Result<u64> {
+        number(&mut self.0)
+    }
+
+    fn byte(&mut self) -> Result<u8> {
+        self.array().map(|[byte]| byte)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let array = *self.0.first_chunk().ok_or(WireError::Truncated)?;
+        self.0.advance(N);
+        Ok(array)
+    }
+}

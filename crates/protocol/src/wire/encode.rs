@@ -1,0 +1,214 @@
+//! From messages to bytes.
+
+use super::{Answer, Audience, Claim, Description, Hello, Lane, List, Message, Probe, Question, VERSION, tag};
+use crate::{ShortId, Stretch};
+
+impl Message {
+    /// Appends the message, behind its length, to a stream.
+    pub fn encode(&self, stream: &mut Vec<u8>) {
+        let size = self.content_size();
+        stream.reserve(size + 3);
+        stream.number(size as u64);
+        stream.message(self);
+    }
+
+    /// How many bytes [`encode`](Self::encode) appends.
+    pub fn encoded_size(&self) -> usize {
+        let mut size = Size(self.content_size());
+        size.number(size.0 as u64);
+        size.0
+    }
+
+    fn content_size(&self) -> usize {
+        let mut size = Size(0);
+        size.message(self);
+        size.0
+    }
+}
+
+/// Measures what is written to it, so that sizes cannot drift from the encoding.
+struct Size(usize);
+
+impl Writer for Size {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len();
+    }
+}
+
+impl Writer for Vec<u8> {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+}
+
+trait Writer {
+    fn bytes(&mut self, bytes: &[u8]);
+
+    fn message(&mut self, message: &Message) {
+        match message {
+            Message::Hello(hello) => self.hello(hello),
+            Message::Probe(probe) => self.probe(probe),
+            Message::Subscribe => self.byte(tag::SUBSCRIBE),
+            Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
+            Message::Decline => self.byte(tag::DECLINE),
+            Message::Announce(short_ids) => {
+                self.byte(tag::ANNOUNCE);
+                self.short_ids(short_ids);
+            }
+            Message::Request { skipped, selection } => {
+                self.byte(tag::REQUEST);
+                self.number(*skipped);
+                self.bytes(&selection.0);
+            }
+            Message::Want(short_ids) => {
+                self.byte(tag::WANT);
+                self.short_ids(short_ids);
+            }
+            Message::WantParents(ids) => {
+                self.byte(tag::WANT_PARENTS);
+                ids.iter().for_each(|id| self.bytes(&id.to_bytes()));
+            }
+            Message::Cancel(lane) => self.bytes(&[tag::CANCEL, *lane as u8]),
+            Message::Bodies { lane, ends_request, transactions } => {
+                self.byte(tag::BODIES + u8::from(*ends_request) + 2 * u8::from(*lane == Lane::Bulk));
+                for transaction in transactions {
+                    self.number(transaction.size() as u64);
+                    self.bytes(transaction.bytes());
+                }
+            }
+            Message::Ask { exchange, question } => self.question(exchange.0.to_le_bytes(), question),
+            Message::Reply { exchange, answer } => self.answer(exchange.0.to_le_bytes(), answer),
+        }
+    }
+
+    fn hello(&mut self, hello: &Hello) {
+        self.byte(tag::HELLO);
+        self.number(VERSION);
+        self.number(hello.lifetime.ttl_ms);
+        self.number(hello.lifetime.max_clock_error_ms);
+        self.bytes(&[hello.listens.into(), hello.naming.bits]);
+        self.bytes(&hello.naming.salt.0);
+        self.bytes(&hello.fingerprint_salt.0);
+        self.audience(hello.audience);
+    }
+
+    fn probe(&mut self, probe: &Probe) {
+        self.byte(tag::PROBE);
+        self.audience(probe.audience);
+        let mut previous_end = 0;
+        for (stretch, claim) in &probe.zones {
+            self.number(stretch.start.0 - previous_end);
+            self.number(stretch.width());
+            self.claim(claim);
+            previous_end = stretch.end.0;
+        }
+    }
+
+    fn question(&mut self, [low, high]: [u8; 2], question: &Question) {
+        match question {
+            Question::Survey(stretch) => {
+                self.bytes(&[tag::SURVEY, low, high]);
+                self.stretch(stretch);
+            }
+            Question::Trade { stretch, salt, description } => {
+                let by_list = matches!(description, Description::List(_));
+                self.bytes(&[if by_list { tag::TRADE_BY_LIST } else { tag::TRADE_BY_SKETCH }, low, high]);
+                self.stretch(stretch);
+                self.bytes(&salt.0);
+                match description {
+                    Description::List(list) => self.list(list),
+                    Description::Sketch { count, tallies, syndromes } => {
+                        self.number(*count);
+                        self.bytes(tallies);
+                        self.words(syndromes);
+                    }
+                }
+            }
+            Question::Syndromes(syndromes) => {
+                self.bytes(&[tag::SYNDROMES, low, high]);
+                self.words(syndromes);
+            }
+            Question::List(list) => {
+                self.bytes(&[tag::LIST, low, high]);
+                self.list(list);
+            }
+            Question::Take { lane, selection } => {
+                self.bytes(&[tag::TAKE, low, high, *lane as u8]);
+                self.bytes(&selection.0);
+            }
+        }
+    }
+
+    fn answer(&mut self, [low, high]: [u8; 2], answer: &Answer) {
+        match answer {
+            Answer::Parts(claims) => {
+                self.bytes(&[tag::PARTS, low, high]);
+                claims.iter().for_each(|claim| self.claim(claim));
+            }
+            Answer::NeedSyndromes(requests) => {
+                self.bytes(&[tag::NEED_SYNDROMES, low, high]);
+                for request in requests {
+                    // The leading one marks how many bits the prefix has.
+                    self.number(1 << request.bits | u64::from(request.prefix));
+                    self.bytes(&[request.from, request.to]);
+                }
+            }
+            Answer::NeedList => self.bytes(&[tag::NEED_LIST, low, high]),
+            Answer::Offer { claim, short_ids } => {
+                self.bytes(&[tag::OFFER, low, high]);
+                self.claim(claim);
+                self.short_ids(short_ids);
+            }
+            Answer::Refusal => self.bytes(&[tag::REFUSAL, low, high]),
+        }
+    }
+
+    /// In groups that share a slice, each giving its distance from the one before.
+    fn short_ids(&mut self, short_ids: &[ShortId]) {
+        let mut previous = 0;
+        for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
+            self.number(group[0].slice.0 - previous);
+            self.number(group.len() as u64);
+            group.iter().for_each(|short_id| self.bytes(&short_id.tag.to_le_bytes()));
+            previous = group[0].slice.0;
+        }
+    }
+
+    fn list(&mut self, list: &List) {
+        self.byte(list.zero_bits);
+        self.words(&list.elements);
+    }
+
+    fn stretch(&mut self, stretch: &Stretch) {
+        self.number(stretch.start.0);
+        self.number(stretch.width());
+    }
+
+    fn claim(&mut self, claim: &Claim) {
+        self.number(claim.count);
+        if claim.count > 0 {
+            self.bytes(&claim.fingerprint.to_le_bytes());
+        }
+    }
+
+    fn audience(&mut self, audience: Audience) {
+        self.byte(audience.subscribers.min(127) | u8::from(audience.spreads) << 7);
+    }
+
+    fn words(&mut self, words: &[u32]) {
+        words.iter().for_each(|word| self.bytes(&word.to_le_bytes()));
+    }
+
+    /// Seven bits to a byte, the lowest first. The top bit says that more follow.
+    fn number(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.byte(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.byte(number as u8);
+    }
+
+    fn byte(&mut self, byte: u8) {
+        self.bytes(&[byte]);
+    }
+}
