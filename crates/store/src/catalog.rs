@@ -5,11 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewire_transaction::{Slice, Summary};
+use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::Stats;
+use crate::filter::Filter;
 use crate::segment::Segment;
 use crate::table::{Listing, Share};
+
+/// The newest segments keep their filters: enough for the four minutes that wrong clocks span, at 7,000 tx/s.
+const FILTER_BYTES_MAX: usize = 3 << 20;
 
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
@@ -28,6 +32,7 @@ pub(crate) struct Filed {
     pub segment: Arc<Segment>,
     pub usage: Usage,
     pub damaged: bool,
+    filter: Option<Filter>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -87,7 +92,7 @@ impl Catalog {
         let (number, sealed) = (segment.number(), segment.is_sealed());
         let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0 };
         self.stats.disk_bytes += usage.size;
-        self.segments.insert(number, Filed { segment, usage, damaged: false });
+        self.segments.insert(number, Filed { segment, usage, damaged: false, filter: None });
         for listing in listings {
             usage = self.account(number, listing);
         }
@@ -160,6 +165,16 @@ impl Catalog {
         }
     }
 
+    /// Gives a segment its filter, and takes theirs from any that are too old to keep one.
+    pub fn set_filter(&mut self, number: u64, filter: Filter) {
+        self.filed_mut(number).filter = Some(filter);
+        let mut bytes = 0;
+        for filed in self.segments.values_mut().rev() {
+            bytes += filed.filter.as_ref().map_or(0, Filter::size);
+            filed.filter.take_if(|_| bytes > FILTER_BYTES_MAX);
+        }
+    }
+
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
     pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
         let Some(filed) = self.segments.get_mut(&segment.number()) else { return false };
@@ -198,6 +213,14 @@ impl Catalog {
     pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
         let Some(contents) = self.slices.get(&slice) else { return (Vec::new(), 0) };
         (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
+    }
+
+    /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
+    pub fn candidates(&self, id: &TransactionId) -> Vec<Arc<Segment>> {
+        let shares = self.slices.get(&id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
+        let holders = shares.map(|(number, _)| &self.segments[number]);
+        let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));
+        candidates.map(|filed| filed.segment.clone()).collect()
     }
 
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {

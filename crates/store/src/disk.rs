@@ -54,11 +54,9 @@ impl Directory {
             TryLockError::WouldBlock => OpenError::Locked,
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
-        if fs::read_dir(&path)?.next().is_none() {
-            // Any of the folders above may be new too. One that we cannot open or sync was not made for us just now.
-            for ancestor in path.ancestors().skip(1) {
-                let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
-            }
+        // Any of the folders above may be new too. One that we cannot open or sync was not made for us just now.
+        for ancestor in path.ancestors().skip(1) {
+            let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
         }
         Ok(Self { path, handle })
     }

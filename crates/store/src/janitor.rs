@@ -84,7 +84,10 @@ impl Janitor {
         let listings = segment.rows().listings();
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
-        self.shared.catalog().seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
+        let filter = segment.rows().filter();
+        let mut catalog = self.shared.catalog();
+        catalog.seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
+        catalog.set_filter(segment.number(), filter);
         Ok(())
     }
 
@@ -94,15 +97,16 @@ impl Janitor {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
-            Ok((table, listings))
+            Ok((table, listings, rows.filter()))
         });
         // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let (table, listings) = written.inspect_err(|_| drop(folder.remove_draft()))?;
+        let (table, listings, filter) = written.inspect_err(|_| drop(folder.remove_draft()))?;
         // Else the damaged original could come back after what it lost had been fetched and stored again.
         folder.sync().map_err(DiskError::failed)?;
 
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
         let lost = self.shared.catalog().replace(rewritten, &listings);
+        self.shared.catalog().set_filter(segment.number(), filter);
         if lost > 0 {
             tracing::error!(segment = segment.number(), lost, "dropped damaged transactions, to fetch them from peers");
         }

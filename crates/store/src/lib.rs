@@ -15,6 +15,7 @@ mod admissions;
 mod catalog;
 mod disk;
 mod error;
+mod filter;
 mod folder;
 mod janitor;
 mod limits;

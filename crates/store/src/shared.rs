@@ -49,10 +49,9 @@ impl Shared {
         self.tail.lock().expect(POISONED)
     }
 
-    /// Looks in the newest segment first, where a parent most likely is.
     pub fn find(&self, id: &TransactionId) -> Option<(Arc<Segment>, Place)> {
-        let (holders, _) = self.catalog().holders(id.slice());
-        holders.into_iter().rev().find_map(|segment| {
+        let candidates = self.catalog().candidates(id);
+        candidates.into_iter().find_map(|segment| {
             let mut found = None;
             segment.visit(Key(*id)..=Key(*id), |held, place| found = (held == *id).then_some(place));
             self.check_index(&segment);

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use bytes::{Buf, BufMut};
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
+use crate::filter::Filter;
 use crate::record::{Checksum, HEADER_SIZE, Record};
 use crate::{DiskError, File};
 
@@ -132,6 +133,10 @@ impl Rows {
 
     pub fn visit(&self, keys: RangeInclusive<Key>, visit: &mut impl FnMut(TransactionId, Place)) {
         self.rows.range(keys).for_each(|(key, place)| visit(key.0, *place));
+    }
+
+    pub fn filter(&self) -> Filter {
+        Filter::new(self.rows.keys().map(|key| &key.0))
     }
 
     /// One for each slice, in order, without summaries.

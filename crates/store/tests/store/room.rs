@@ -147,3 +147,18 @@ fn reopening_and_summarising_read_a_segment_twice_and_serving_it_once() {
     assert_eq!(store.reader().read(&entries), held);
     assert!(disk.reads() - before <= segments);
 }
+
+#[test]
+fn looking_for_a_new_transaction_seldom_reads_the_segments_that_share_its_slice() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    for serial in 0..3_000 {
+        store.insert(&transaction(START_MS, serial, 400), START_MS);
+    }
+    store.tidy().unwrap();
+    assert!(disk.segments().len() > 10);
+
+    let before = disk.reads();
+    assert!((3_000..4_000).all(|serial| !store.contains(transaction(START_MS, serial, 400).id())));
+    assert!(disk.reads() - before < 200, "{} reads", disk.reads() - before);
+}
