@@ -1,0 +1,165 @@
+//! The requests.
+
+use bytes::{BufMut, Bytes};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::http::uri::Authority;
+use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::Deserialize;
+use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::{Admissions, AdmissionsQuery, Answer, Digest, Error, Readiness, Status};
+
+/// The most transactions in one batch.
+pub const BATCH_LENGTH_MAX: usize = 1000;
+/// The most bytes in one batch, counting four for the length of each transaction.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+/// The longest honest reply is to a full batch in which every transaction misses 64 parents: under 6 MB.
+const REPLY_BYTES_MAX: usize = 16 << 20;
+/// A burst of requests opens many connections, which should not outlast it for long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client for one node. Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Client {
+    address: Authority,
+    http: legacy::Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Client {
+    /// A client for the node whose API is at `HOST:PORT`. It connects when it is first used.
+    pub fn new(address: &str) -> Result<Self, Error> {
+        let address = address.parse().map_err(|_| Error::Address(address.into()))?;
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let mut builder = legacy::Client::builder(TokioExecutor::new());
+        Ok(Self {
+            address,
+            http: builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector),
+        })
+    }
+
+    /// Submits a transaction. If the node lacks a parent, the answer may take ten seconds.
+    pub async fn submit(&self, transaction: &Transaction) -> Result<Answer, Error> {
+        let response = self.send(Method::POST, "/v1/transactions", transaction.bytes().clone()).await?;
+        let (status, body) = (response.status(), read(response).await?);
+        answer(status, &body)
+    }
+
+    /// Submits up to [`BATCH_LENGTH_MAX`] transactions in any order, and returns an answer for each.
+    ///
+    /// The answers come together, when the slowest is ready. A refusal of the whole batch is repeated for each member.
+    pub async fn submit_batch(&self, transactions: &[Transaction]) -> Result<Vec<Answer>, Error> {
+        #[derive(Deserialize)]
+        struct Batch {
+            results: Vec<Answer>,
+        }
+        let mut framed = Vec::with_capacity(transactions.iter().map(|transaction| 4 + transaction.size()).sum());
+        for transaction in transactions {
+            framed.put_u32(transaction.size() as u32);
+            framed.put_slice(transaction.bytes());
+        }
+        let response = self.send(Method::POST, "/v1/batches", framed.into()).await?;
+        let (status, body) = (response.status(), read(response).await?);
+        if status != StatusCode::OK {
+            return Ok(vec![answer(status, &body)?; transactions.len()]);
+        }
+        let Batch { results } = serde_json::from_slice(&body)?;
+        if results.len() != transactions.len() {
+            return Err(Error::Malformed(format!("{} answers to {} transactions", results.len(), transactions.len())));
+        }
+        Ok(results)
+    }
+
+    /// The transaction with this ID, if the node holds it. Its bytes are checked against the ID.
+    pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Error> {
+        match self.get(&format!("/v1/transactions/{id}")).await {
+            Ok(response) => match Transaction::parse(read(response).await?) {
+                Ok(transaction) if transaction.id() == id => Ok(Some(transaction)),
+                _ => Err(Error::Malformed(format!("the bytes served as {id} do not match it"))),
+            },
+            Err(Error::Refused { status: 404, .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The transactions that the node holds, in the order that it admitted them.
+    pub async fn admissions(&self, query: &AdmissionsQuery) -> Result<Admissions, Error> {
+        Ok(Admissions::new(self.get(&query.path()).await?.into_body()))
+    }
+
+    /// A summary of the transactions held that are stamped from `from_ms` up to, but not including, `to_ms`.
+    pub async fn digest(&self, from_ms: u64, to_ms: u64) -> Result<Digest, Error> {
+        let response = self.get(&format!("/v1/digest?from_ms={from_ms}&to_ms={to_ms}")).await?;
+        Ok(serde_json::from_slice(&read(response).await?)?)
+    }
+
+    /// The state of the node.
+    pub async fn status(&self) -> Result<Status, Error> {
+        Ok(serde_json::from_slice(&read(self.get("/v1/status").await?).await?)?)
+    }
+
+    /// Succeeds if the node's API answers.
+    pub async fn health(&self) -> Result<(), Error> {
+        read(self.get("/healthz").await?).await.map(drop)
+    }
+
+    /// Whether the node is fit to be used.
+    pub async fn readiness(&self) -> Result<Readiness, Error> {
+        match self.get("/readyz").await {
+            Ok(response) => read(response).await.map(|_| Readiness::Ready),
+            Err(Error::Refused { status: 503, detail }) => Ok(Readiness::NotReady(detail)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The node's metrics, in Prometheus's text format.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&read(self.get("/metrics").await?).await?).into_owned())
+    }
+
+    async fn get(&self, path: &str) -> Result<Response<Incoming>, Error> {
+        let response = self.send(Method::GET, path, Bytes::new()).await?;
+        match response.status() {
+            StatusCode::OK => Ok(response),
+            status => Err(refusal(status, &read(response).await?)),
+        }
+    }
+
+    async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>, Error> {
+        let mut request = Request::builder().uri(format!("http://{}{path}", self.address));
+        if method == Method::POST {
+            request = request.header(header::CONTENT_TYPE, "application/octet-stream");
+        }
+        let request = request.method(method).body(Full::new(body)).map_err(|error| Error::Connection(error.into()))?;
+        self.http.request(request).await.map_err(|error| Error::Connection(error.into()))
+    }
+}
+
+async fn read(response: Response<Incoming>) -> Result<Bytes, Error> {
+    Ok(Limited::new(response.into_body(), REPLY_BYTES_MAX).collect().await.map_err(Error::Connection)?.to_bytes())
+}
+
+fn answer(status: StatusCode, body: &[u8]) -> Result<Answer, Error> {
+    match serde_json::from_slice(body) {
+        Ok(Answer::Accepted { .. }) if status != StatusCode::OK => {
+            Err(Error::Malformed(format!("an OK under {status}")))
+        }
+        Ok(answer) => Ok(answer),
+        Err(error) if status == StatusCode::OK => Err(error.into()),
+        Err(_) => Err(refusal(status, body)),
+    }
+}
+
+fn refusal(status: StatusCode, body: &[u8]) -> Error {
+    #[derive(Deserialize)]
+    struct Problem {
+        detail: String,
+    }
+    let plain = |_| String::from_utf8_lossy(body).trim().to_owned();
+    let detail = serde_json::from_slice(body).map_or_else(plain, |problem: Problem| problem.detail);
+    Error::Refused { status: status.as_u16(), detail }
+}

@@ -1,0 +1,115 @@
+//! What a node answers, and how asking can fail.
+
+use serde::Deserialize;
+use serde::de::{Deserializer, Error as _};
+use tidewire_transaction::TransactionId;
+
+/// A node's answer to a submission. Only [`Answer::Accepted`] is a promise.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(tag = "code", rename_all = "snake_case")]
+pub enum Answer {
+    /// The transaction and its ancestors are synced to the node's disk.
+    Accepted {
+        /// Its full ID.
+        #[serde(deserialize_with = "id")]
+        id: TransactionId,
+        /// When every node will drop it.
+        expires_at_ms: u64,
+    },
+    /// The node is full or overloaded. Send the same bytes later, or elsewhere.
+    Busy {
+        /// Why.
+        detail: String,
+    },
+    /// The node waited for parents that did not come. The transaction may be sent again.
+    MissingParents {
+        /// Which.
+        #[serde(deserialize_with = "ids")]
+        missing: Vec<TransactionId>,
+    },
+    /// The stamp is too far from the node's clock. Wrap the payload anew.
+    Clock {
+        /// The node's time.
+        time_ms: u64,
+    },
+    /// No node will ever take these bytes.
+    Invalid {
+        /// The rule that they break.
+        detail: String,
+    },
+}
+
+/// The state of a node.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Status {
+    /// Its clock, to stamp transactions by.
+    pub time_ms: u64,
+    /// How many transactions it holds.
+    pub transactions: u64,
+    /// Its links.
+    pub peers: Peers,
+}
+
+/// How many links a node has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+pub struct Peers {
+    /// Those that it dialled.
+    pub outbound: usize,
+    /// Those that it accepted.
+    pub inbound: usize,
+}
+
+/// A summary of the transactions that a node holds from some stretch of time.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Digest {
+    /// How many there are.
+    pub count: u64,
+    /// The SHA-256 of their IDs in ascending order, in hex.
+    pub sha256: String,
+}
+
+/// Whether a node has a peer, has caught up and has room.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Readiness {
+    /// It has.
+    Ready,
+    /// It has not, and says why.
+    NotReady(String),
+}
+
+/// Why a call has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The text given for a node's address is not one.
+    #[error("{0:?} is not an address like 127.0.0.1:7401")]
+    Address(String),
+    /// The node could not be reached, or the connection broke. A submission may still have been taken.
+    #[error("the connection to the node failed")]
+    Connection(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The node turned the request down.
+    #[error("the node answered {status}: {detail}")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// The node's explanation.
+        detail: String,
+    },
+    /// The reply is not one that the API allows.
+    #[error("the node's reply makes no sense: {0}")]
+    Malformed(String),
+}
+
+impl From<serde_json::Error> for Error {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+/// Reads an ID from its text. Hex needs no escapes, so the text can always be borrowed.
+pub(crate) fn id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TransactionId, D::Error> {
+    <&str>::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+}
+
+fn ids<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TransactionId>, D::Error> {
+    Vec::<&str>::deserialize(deserializer)?.iter().map(|text| text.parse().map_err(D::Error::custom)).collect()
+}
