@@ -1,0 +1,65 @@
+//! Runs a scenario on real node processes on this machine, without root.
+//!
+//! Everything is done to the nodes from outside. They dial each other through SOCKS5 ports of this process, where
+//! latency, caps and partitions are applied and bytes are counted; clients use their HTTP API; and faults are signals.
+#![cfg(unix)]
+
+mod counters;
+mod load;
+mod machine;
+mod node;
+mod ports;
+mod progress;
+mod run;
+mod wan;
+mod watch;
+
+use anyhow::{Context, Result};
+use std::path::PathBuf;
+use std::sync::Arc;
+use tidewire_scenario::{Plan, Report};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// What a run needs to know about this machine.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The `tidewire` that the nodes run.
+    pub binary: PathBuf,
+    /// Where to make the run's folder.
+    pub data_dir: PathBuf,
+    /// Leave that folder behind, with each node's data, log and last metrics.
+    pub keep: bool,
+}
+
+/// Runs a plan, showing progress on standard error. Returns `None` if a signal interrupts it.
+///
+/// However it ends, the nodes are stopped and their folders removed.
+pub fn run(plan: Plan, options: &Options) -> Result<Option<Report>> {
+    machine::check_room(&plan, &options.data_dir)?;
+    let folder =
+        tempfile::Builder::new().prefix("tidewire-").disable_cleanup(options.keep).tempdir_in(&options.data_dir);
+    let folder = folder.with_context(|| format!("cannot make a folder in {}", options.data_dir.display()))?;
+    if options.keep {
+        eprintln!("The nodes' folders and logs will stay in {}", folder.path().display());
+    }
+    // The wires have threads of their own, so that a burst of checking cannot delay a message. Both runtimes are dropped
+    // before the folder is, and the nodes with them.
+    let (wires, harness) = (runtime("wan")?, runtime("harness")?);
+    harness.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut hang_up = signal(SignalKind::hangup())?;
+        tokio::select! {
+            report = run::run(Arc::new(plan), &options.binary, folder.path(), wires.handle()) => report.map(Some),
+            _ = interrupt.recv() => Ok(None),
+            _ = terminate.recv() => Ok(None),
+            _ = hang_up.recv() => Ok(None),
+        }
+    })
+}
+
+fn runtime(name: &str) -> std::io::Result<Runtime> {
+    let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 8);
+    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+}

@@ -1,0 +1,120 @@
+//! Carrying the clients' submissions to the nodes, and the answers back.
+//!
+//! A batch is answered when its slowest member is, and a late OK would flatter the time from OK to delivery. So only
+//! transactions without parents share batches, and each child goes alone for as long as there are connections to spare.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_client::{self as api, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, Submission};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::run::Run;
+
+const TICK: Duration = Duration::from_millis(5);
+/// Requests in flight beyond which children are batched too: to one node, and to all.
+const NODE_REQUESTS_MAX: usize = 512;
+pub(crate) const REQUESTS_MAX: usize = 3000;
+
+/// The submissions to one node, with parents or without.
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<Submission>,
+    singles: usize,
+    batches: u32,
+    last_batch_at: Duration,
+}
+
+impl Lane {
+    /// The next batch. The more are unanswered the longer it waits, so a frozen node ties up 70 connections at most.
+    fn take_batch(&mut self, now: Duration) -> Option<Vec<Submission>> {
+        let mut bytes = 0;
+        let fitting = self.waiting.iter().take(BATCH_LENGTH_MAX).take_while(|submission| {
+            bytes += 4 + submission.transaction.size();
+            bytes <= BATCH_BYTES_MAX
+        });
+        let length = fitting.count();
+        let is_full = length < self.waiting.len();
+        if length == 0 || (!is_full && now < self.last_batch_at + TICK * self.batches) {
+            return None;
+        }
+        self.batches += 1;
+        self.last_batch_at = now;
+        Some(self.waiting.drain(..length).collect())
+    }
+}
+
+/// A request that has been answered, or has failed.
+struct Exchange {
+    lane: usize,
+    is_batch: bool,
+    ended_at: Duration,
+    answers: Vec<(Submission, Answer)>,
+}
+
+/// Sends the whole load, and returns when the last client has had its last answer.
+pub(crate) async fn send(run: Arc<Run>) {
+    let mut clients = Clients::new(run.checker.clone());
+    let mut lanes: Vec<_> = (0..2 * run.nodes.len()).map(|_| Lane::default()).collect();
+    let mut requests = JoinSet::new();
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    while !clients.are_done() {
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                let now = run.now();
+                while let Some(submission) = clients.poll(now) {
+                    let has_parents = submission.transaction.parents().len() > 0;
+                    lanes[2 * submission.node + usize::from(has_parents)].waiting.push_back(submission);
+                }
+                lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(&run, index, lane, &mut requests));
+            }
+            Some(Ok(Exchange { lane, is_batch, ended_at, answers })) = requests.join_next() => {
+                if is_batch { lanes[lane].batches -= 1 } else { lanes[lane].singles -= 1 }
+                answers.into_iter().for_each(|(submission, answer)| clients.answered(ended_at, submission, answer));
+            }
+        }
+    }
+}
+
+fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSet<Exchange>) {
+    let carries_children = index % 2 == 1;
+    while carries_children && lane.singles < NODE_REQUESTS_MAX && requests.len() < REQUESTS_MAX {
+        let Some(child) = lane.waiting.pop_front() else { return };
+        lane.singles += 1;
+        requests.spawn(exchange(run.clone(), index, false, vec![child]));
+    }
+    while let Some(batch) = lane.take_batch(run.now()) {
+        requests.spawn(exchange(run.clone(), index, true, batch));
+    }
+}
+
+async fn exchange(run: Arc<Run>, lane: usize, is_batch: bool, submissions: Vec<Submission>) -> Exchange {
+    let request = request(&run.nodes[lane / 2].client, is_batch, &submissions);
+    let answers = match timeout(ANSWER_TIMEOUT, request).await {
+        Ok(Ok(answers)) => answers.iter().zip(&submissions).map(|(answer, sent)| understand(answer, sent)).collect(),
+        Err(_) | Ok(Err(api::Error::Connection(_))) => vec![Answer::None; submissions.len()],
+        Ok(Err(_)) => vec![Answer::Malformed; submissions.len()],
+    };
+    Exchange { lane, is_batch, ended_at: run.now(), answers: submissions.into_iter().zip(answers).collect() }
+}
+
+async fn request(client: &Client, is_batch: bool, submissions: &[Submission]) -> Result<Vec<api::Answer>, api::Error> {
+    let transactions: Vec<_> = submissions.iter().map(|submission| submission.transaction.clone()).collect();
+    if is_batch { client.submit_batch(&transactions).await } else { Ok(vec![client.submit(&transactions[0]).await?]) }
+}
+
+fn understand(answer: &api::Answer, sent: &Submission) -> Answer {
+    let is_parent = |id: &_| sent.transaction.parents().any(|parent| parent == *id);
+    match answer {
+        api::Answer::Accepted { id, .. } if id == sent.transaction.id() => Answer::Accepted,
+        api::Answer::MissingParents { missing } if missing.iter().all(is_parent) => Answer::MissingParents,
+        api::Answer::Accepted { .. } | api::Answer::MissingParents { .. } => Answer::Malformed,
+        api::Answer::Busy { .. } => Answer::Busy,
+        api::Answer::Clock { .. } => Answer::Clock,
+        api::Answer::Invalid { .. } => Answer::Invalid,
+    }
+}

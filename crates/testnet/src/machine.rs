@@ -1,0 +1,148 @@
+//! This machine: whether a run will fit, what the nodes use of it, and whether it kept up.
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+use tidewire_scenario::report::Spread;
+use tidewire_scenario::{Measurements, Plan, Usage};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until};
+
+use crate::node::Node;
+
+/// What a node's folder takes for each byte of transactions.
+const DISK_FACTOR: f64 = 1.2;
+/// Timers that are later than this at p99 add to every hop about what the distance does.
+const LATENESS_MAX: Duration = Duration::from_millis(50);
+/// If the cores are busier than this for [`BUSY_READINGS`] in a row, the nodes are waiting for each other's.
+const BUSY_PERCENT_MAX: f64 = 92.0;
+const BUSY_READINGS: usize = 5;
+const PULSE: Duration = Duration::from_millis(10);
+
+/// Refuses a run for which there is too little disk, or there are too few file descriptors.
+pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
+    let scenario = &plan.scenario;
+    let share_alive =
+        (scenario.node.ttl + scenario.node.max_clock_error).div_duration_f64(scenario.load_end()).min(1.0);
+    let pool = scenario.expected_transactions() * share_alive * scenario.load.mean_size as f64 * DISK_FACTOR;
+    let pool = (pool as u64).min(scenario.node.max_pool_size.map_or(u64::MAX, |size| size.as_u64()));
+    let needed = ByteSize(pool.saturating_mul(plan.topology.nodes() as u64));
+    let disk = rustix::fs::statvfs(data_dir).with_context(|| format!("cannot use {}", data_dir.display()))?;
+    let free = ByteSize(disk.f_bavail.saturating_mul(disk.f_frsize));
+    ensure!(
+        needed <= free,
+        "the nodes will store about {needed}, and {} has {free} free. Choose another place with --data-dir, \
+         or lower the nodes, the rate or the duration",
+        data_dir.display()
+    );
+
+    let requests = (scenario.load.rate as usize).min(crate::load::REQUESTS_MAX);
+    let needed = (2 * plan.links_possible() + 8 * plan.topology.nodes() + requests) as u64;
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(needed <= allowed, "this run needs {needed} open files, and `ulimit -n` allows {allowed}");
+    Ok(())
+}
+
+/// Readings of the machine, taken about once a second.
+pub(crate) struct Gauges {
+    system: System,
+    /// The nodes, and last this process.
+    meters: Vec<Meter>,
+    measured: Duration,
+    read_at: Instant,
+    busy_percents: Vec<f64>,
+    /// How late the timers of each runtime have been, in seconds.
+    pulses: Vec<(&'static str, Arc<Mutex<Vec<f64>>>)>,
+}
+
+#[derive(Default, Clone)]
+struct Meter {
+    usage: Usage,
+    /// The process at the last reading, and the milliseconds of CPU that it had used.
+    last: Option<(Pid, u64)>,
+}
+
+impl Gauges {
+    /// Starts feeling the pulse of some runtimes.
+    pub fn new(nodes: usize, runtimes: [(&'static str, &Handle); 2]) -> Self {
+        let pulses = runtimes.map(|(name, runtime)| {
+            let lateness = Arc::default();
+            runtime.spawn(feel_pulse(Arc::clone(&lateness)));
+            (name, lateness)
+        });
+        let mut system = System::new();
+        system.refresh_cpu_usage();
+        let (meters, read_at) = (vec![Meter::default(); nodes + 1], Instant::now());
+        Self { system, meters, measured: Duration::ZERO, read_at, busy_percents: Vec::new(), pulses: pulses.into() }
+    }
+
+    /// Takes a reading. CPU time counts if the time since the last one `is_measured`.
+    pub fn read(&mut self, nodes: &[Arc<Node>], is_measured: bool) {
+        let ids = nodes.iter().map(|node| node.process_id()).chain([Some(std::process::id())]);
+        let ids: Vec<_> = ids.map(|id| id.map(Pid::from_u32)).collect();
+        let running: Vec<_> = ids.iter().flatten().copied().collect();
+        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&running), true, wanted);
+        for (meter, id) in self.meters.iter_mut().zip(ids) {
+            let Some(process) = id.and_then(|id| self.system.process(id)) else { continue };
+            let (id, cpu_ms) = (process.pid(), process.accumulated_cpu_time());
+            let before_ms = meter.last.replace((id, cpu_ms)).filter(|last| last.0 == id).map_or(0, |last| last.1);
+            if is_measured {
+                meter.usage.cpu += Duration::from_millis(cpu_ms.saturating_sub(before_ms));
+            }
+            meter.usage.peak_memory = meter.usage.peak_memory.max(high_water_mark(id).unwrap_or(process.memory()));
+        }
+        self.system.refresh_cpu_usage();
+        self.busy_percents.push(self.system.global_cpu_usage().into());
+        let last_read_at = std::mem::replace(&mut self.read_at, Instant::now());
+        if is_measured {
+            self.measured += self.read_at - last_read_at;
+        }
+    }
+
+    /// What the nodes used, and whether the machine kept up.
+    pub fn finish(mut self) -> Measurements {
+        let own = self.meters.pop().unwrap_or_default().usage;
+        let usage = self.meters.iter().map(|meter| meter.usage).collect();
+        let mut measurements = Measurements { usage, ..Measurements::default() };
+        let Measurements { driver, overloads, .. } = &mut measurements;
+        driver.insert("cores used".into(), own.cpu.div_duration_f64(self.measured));
+
+        let stretches = self.busy_percents.windows(BUSY_READINGS);
+        let busiest = stretches.map(|percents| percents.iter().sum::<f64>() / BUSY_READINGS as f64).fold(0.0, f64::max);
+        driver.insert("machine at its busiest, %".into(), busiest);
+        if busiest > BUSY_PERCENT_MAX {
+            overloads.push(format!("the machine's cores were {busiest:.0}% busy for {BUSY_READINGS} s"));
+        }
+        for (name, lateness) in self.pulses {
+            let late = Duration::from_secs_f64(Spread::of(std::mem::take(&mut lateness.lock())).p99);
+            driver.insert(format!("{name} late at p99, ms"), late.as_secs_f64() * 1e3);
+            if late > LATENESS_MAX {
+                overloads.push(format!("the {name} ran {late:.0?} late at p99"));
+            }
+        }
+        measurements
+    }
+}
+
+async fn feel_pulse(lateness: Arc<Mutex<Vec<f64>>>) {
+    let mut due = Instant::now();
+    // Beats that a stall has swallowed are each counted, or a long stall would weigh no more than a short one.
+    while Arc::strong_count(&lateness) > 1 {
+        due += PULSE;
+        sleep_until(due).await;
+        lateness.lock().push(due.elapsed().as_secs_f64());
+    }
+}
+
+/// The most memory that a process ever had resident, on a system that says.
+fn high_water_mark(process: Pid) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}

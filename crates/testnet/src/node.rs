@@ -1,0 +1,171 @@
+//! One node's process.
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+use tidewire_client::Client;
+use tidewire_scenario::NodeSettings;
+use tokio::time::{sleep, timeout};
+
+/// Long enough to recover a large pool on a machine that is starting a hundred others.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_LINES_SHOWN: usize = 3;
+
+/// The addresses of one node.
+pub(crate) struct Addresses {
+    pub api: SocketAddr,
+    pub listen: Option<SocketAddr>,
+    pub proxy: SocketAddr,
+}
+
+/// A node, running or not. Dropping it kills it.
+pub(crate) struct Node {
+    pub index: usize,
+    pub client: Client,
+    /// Its files are this path and others that differ from it in their extensions.
+    data_dir: PathBuf,
+    command: Mutex<Command>,
+    process: Mutex<Option<Child>>,
+}
+
+impl Node {
+    /// Prepares a node that finds its seeds, and keeps its files, in `folder`.
+    pub fn new(
+        index: usize,
+        binary: &Path,
+        folder: &Path,
+        addresses: &Addresses,
+        settings: &NodeSettings,
+    ) -> Result<Self> {
+        let data_dir = folder.join(format!("node-{index}"));
+        let mut command = Command::new(binary);
+        command.arg("node").arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
+        command.args(flags(addresses, settings)).args(&settings.extra_flags);
+        // In a group of its own, it does not get the Ctrl-C that is meant for us.
+        command.stdin(Stdio::null()).process_group(0);
+        #[cfg(target_os = "linux")]
+        die_with_parent(&mut command);
+        let client = Client::new(&addresses.api.to_string())?;
+        Ok(Self { index, client, data_dir, command: Mutex::new(command), process: Mutex::default() })
+    }
+
+    /// Starts the process, and waits until its API answers.
+    pub async fn start(&self) -> Result<()> {
+        self.spawn()?;
+        let answering = async {
+            while self.client.health().await.is_err() {
+                if let Some(how) = self.has_exited() {
+                    bail!(how);
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        };
+        timeout(START_TIMEOUT, answering).await.with_context(|| format!("did not answer within {START_TIMEOUT:?}"))?
+    }
+
+    fn spawn(&self) -> Result<()> {
+        let log = File::options().create(true).append(true).open(self.file("log")).context("cannot open its log")?;
+        let mut command = self.command.lock();
+        let process = command.stdout(log.try_clone()?).stderr(log).spawn();
+        *self.process.lock() =
+            Some(process.with_context(|| format!("cannot run {}", command.get_program().display()))?);
+        Ok(())
+    }
+
+    /// Sends a signal, if it is running.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(process) = &*self.process.lock() {
+            // It has not been waited for, so its ID is still its own, and the call cannot fail.
+            _ = kill_process(Pid::from_child(process), signal);
+        }
+    }
+
+    /// Kills it without warning, and waits until it is gone.
+    pub fn kill(&self) {
+        self.signal(Signal::KILL);
+        let process = self.process.lock().take();
+        _ = process.map(|mut process| process.wait());
+    }
+
+    /// Deletes everything that it has stored.
+    pub fn wipe(&self) -> Result<()> {
+        fs::remove_dir_all(&self.data_dir).context("cannot be wiped")
+    }
+
+    /// The ID of its process, if it is running.
+    pub fn process_id(&self) -> Option<u32> {
+        self.process.lock().as_ref().map(Child::id)
+    }
+
+    /// Says once how the process ended, if it has done so by itself.
+    pub fn has_exited(&self) -> Option<String> {
+        let mut process = self.process.lock();
+        let status = process.as_mut()?.try_wait().ok()??;
+        *process = None;
+        let log = fs::read_to_string(self.file("log")).unwrap_or_default();
+        let lines: Vec<_> = log.lines().filter(|line| !line.is_empty()).collect();
+        let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        Some(format!("ended with {status}. Its log ends:\n    {last_words}"))
+    }
+
+    /// A file about this node, beside its folder.
+    pub fn file(&self, extension: &str) -> PathBuf {
+        self.data_dir.with_extension(extension)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// Where the nodes of a run find the listeners' addresses.
+pub(crate) fn seeds_file(folder: &Path) -> PathBuf {
+    folder.join("seeds.txt")
+}
+
+fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item = String> {
+    fn text(value: impl ToString) -> String {
+        value.to_string()
+    }
+    let time = |time: Duration| format!("{}us", time.as_micros());
+    let flags = [
+        ("api", Some(text(addresses.api))),
+        ("listen", addresses.listen.map(text)),
+        ("proxy", Some(text(addresses.proxy))),
+        ("outbound", Some(text(settings.outbound))),
+        ("max-inbound", Some(text(settings.max_inbound))),
+        ("ttl", Some(time(settings.ttl))),
+        ("max-clock-error", Some(time(settings.max_clock_error))),
+        ("max-pool-size", settings.max_pool_size.map(|size| format!("{}B", size.as_u64()))),
+        ("feeds", settings.feeds.map(text)),
+        ("max-subscribers", settings.max_subscribers.map(text)),
+        ("first-announcements", settings.first_announcements.map(text)),
+        ("batch-interval", settings.batch_interval.map(time)),
+        ("short-id-bits", settings.short_id_bits.map(text)),
+    ];
+    flags.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)))
+}
+
+/// Has the kernel kill the node when the thread that started it ends, so that not even SIGKILL leaves orphans.
+/// Nodes are therefore started only from threads that last as long as the run.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "there is no safe way to act between fork and exec")]
+fn die_with_parent(command: &mut Command) {
+    let parent = rustix::process::getpid();
+    let in_child = move || {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The parent may have died just before that.
+        if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(in_child) };
+}

@@ -1,0 +1,42 @@
+//! The line that shows how a run is going.
+
+use std::io::{IsTerminal, Write};
+use tidewire_scenario::report::Backlog;
+
+use crate::run::Run;
+
+/// A log gets one line in so many seconds. A terminal gets one line, rewritten.
+const LOG_EVERY: u64 = 5;
+
+pub(crate) fn show(run: &Run, backlog: &Backlog) {
+    let (scenario, now) = (&run.plan.scenario, run.now());
+    let fault = run.plan.episodes.iter().find(|episode| (episode.from..episode.until).contains(&now));
+    let phase = match fault {
+        Some(episode) => episode.kind.name(),
+        None if now < scenario.warm_up => "warming up",
+        None if now < scenario.load_end() => "measuring",
+        None => "draining",
+    };
+    let (answers, links) = (run.checker.answers(), run.wan.links_held());
+    let (seconds, end) = (now.as_secs(), scenario.load_end().as_secs());
+    let line = format!(
+        "{seconds:>4} of {end} s  {phase:<10}  {links} links  {} accepted  {} busy  backlog {:.0}, at worst {}",
+        answers.accepted, answers.busy, backlog.mean, backlog.worst
+    );
+    if std::io::stderr().is_terminal() {
+        write(&format!("\r\x1b[K{line}"));
+    } else if seconds.is_multiple_of(LOG_EVERY) {
+        write(&format!("{line}\n"));
+    }
+}
+
+/// Shows a line that stays.
+pub(crate) fn say(line: &str) {
+    let clear = if std::io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
+    write(&format!("{clear}{line}\n"));
+}
+
+/// A closed pipe must not panic us out of cleaning up.
+fn write(text: &str) {
+    _ = std::io::stderr().write_all(text.as_bytes());
+}

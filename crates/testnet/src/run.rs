@@ -1,0 +1,174 @@
+//! One run, from starting the nodes to the report.
+
+use anyhow::{Context, Result};
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+use tidewire_scenario::{Checker, Measurements, Plan, Report};
+use tokio::runtime::Handle;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use crate::counters::Scrape;
+use crate::machine::Gauges;
+use crate::node::{self, Addresses, Node};
+use crate::ports::Ports;
+use crate::wan::Wan;
+use crate::watch::Watch;
+use crate::{load, progress};
+
+/// The load starts when all links are up, or their number has not risen for this long.
+const LINKING_PATIENCE: Duration = Duration::from_secs(8);
+/// About how many bodies are read back from each node. One node is read in full.
+const BODIES_AUDITED: u64 = 5000;
+
+/// What the tasks of a run share once the load has begun.
+pub(crate) struct Run {
+    pub plan: Arc<Plan>,
+    pub checker: Arc<Checker>,
+    pub wan: Arc<Wan>,
+    pub nodes: Vec<Arc<Node>>,
+    /// How many nodes a fault has stopped and that are not back yet. The run waits for them.
+    pub nodes_away: AtomicUsize,
+    began_at: Instant,
+}
+
+pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &Handle) -> Result<Report> {
+    progress::say(&format!("{}\nStarting the nodes", plan.scenario));
+    let mut ports = Ports::default();
+    let (wan, nodes) = lay_out(&plan, binary, folder, &mut ports, wires)?;
+    start(&wan, &nodes).await?;
+    await_links(&wan, plan.links_possible()).await;
+
+    let epoch_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let checker = Arc::new(Checker::new(plan.clone(), epoch_ms));
+    let run = Arc::new(Run { plan, checker, wan, nodes, nodes_away: AtomicUsize::new(0), began_at: Instant::now() });
+    let mut tasks: JoinSet<_> = run.watches().map(Watch::keep).collect();
+    tasks.spawn(run.clone().partition());
+    let measurements = run.measure(wires).await?;
+    let ended_at = run.now();
+    tasks.shutdown().await;
+
+    progress::say("Reading bodies back");
+    let sample = (run.checker.answers().accepted / BODIES_AUDITED).max(1) as u32;
+    let in_full = run.plan.seed as usize % run.nodes.len();
+    let audits = run.watches().enumerate().map(|(node, watch)| watch.audit(if node == in_full { 1 } else { sample }));
+    audits.collect::<JoinSet<_>>().join_all().await;
+    // All at once, since a process with much to unmap takes a while to die.
+    run.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::KILL));
+    Ok(run.checker.report(ended_at, measurements))
+}
+
+fn lay_out(
+    plan: &Arc<Plan>,
+    binary: &Path,
+    folder: &Path,
+    ports: &mut Ports,
+    wires: &Handle,
+) -> Result<(Arc<Wan>, Vec<Arc<Node>>)> {
+    let listeners =
+        plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<HashMap<_, _>>>()?;
+    let seeds: String = plan.topology.listeners().map(|node| format!("{}\n", listeners[&node])).collect();
+    std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
+    let wan = Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect());
+    let node = |index| {
+        let proxy = wan.open_proxy(index, wires).context("cannot open a port to dial through")?;
+        let addresses = Addresses { api: ports.take()?, listen: listeners.get(&index).copied(), proxy };
+        Node::new(index, binary, folder, &addresses, &plan.scenario.node).map(Arc::new)
+    };
+    let nodes = (0..plan.topology.nodes()).map(node).collect::<Result<_>>()?;
+    Ok((wan, nodes))
+}
+
+/// Starts all nodes before any can be reached, or the first listeners would get more than their share of the links.
+async fn start(wan: &Wan, nodes: &[Arc<Node>]) -> Result<()> {
+    nodes.iter().for_each(|node| wan.set_unplugged(node.index, true));
+    let start = |node: Arc<Node>| async move { node.start().await.with_context(|| format!("node {}", node.index)) };
+    nodes.iter().cloned().map(start).collect::<JoinSet<_>>().join_all().await.into_iter().collect::<Result<()>>()?;
+    nodes.iter().for_each(|node| wan.set_unplugged(node.index, false));
+    Ok(())
+}
+
+async fn await_links(wan: &Wan, possible: usize) {
+    let (mut most, mut rose_at) = (0, Instant::now());
+    while most < possible && rose_at.elapsed() < LINKING_PATIENCE {
+        if wan.links_held() > most {
+            (most, rose_at) = (wan.links_held(), Instant::now());
+        }
+        // Also gives the last links time for their greetings.
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+impl Run {
+    /// The time since the load began.
+    pub fn now(&self) -> Duration {
+        self.began_at.elapsed()
+    }
+
+    pub async fn sleep_until(&self, time: Duration) {
+        tokio::time::sleep_until(self.began_at + time).await;
+    }
+
+    fn watches(self: &Arc<Self>) -> impl Iterator<Item = Watch> {
+        self.nodes.iter().map(|node| Watch::new(self.clone(), node.clone()))
+    }
+
+    /// Begins and ends the partitions. The other faults are each node's [`Watch`]'s to carry out.
+    async fn partition(self: Arc<Self>) {
+        for step in self.plan.steps().iter().filter(|step| self.plan.episodes[step.episode].kind.is_partition()) {
+            self.sleep_until(step.at).await;
+            self.wan.set_partition(step.episode, step.begins);
+        }
+    }
+
+    /// Sends the load, and takes samples until it is everywhere or time is up.
+    async fn measure(self: &Arc<Self>, wires: &Handle) -> Result<Measurements> {
+        let scenario = &self.plan.scenario;
+        let (from, until) = (scenario.warm_up, self.checker.measured_until().unwrap_or(Duration::MAX));
+        let mut gauges = Gauges::new(self.nodes.len(), [("wires", wires), ("clients", &Handle::current())]);
+        let scrape = || tokio::spawn(Scrape::take(self.nodes.clone()));
+        let (mut first_scrape, mut last_scrape, mut links_held) = (None, None, 0);
+        let mut load = JoinSet::from_iter([load::send(self.clone())]);
+
+        let seconds = (0..=scenario.deadline().as_secs()).map(Duration::from_secs);
+        for time in seconds.chain([from, scenario.load_end()]).collect::<BTreeSet<_>>() {
+            self.sleep_until(time).await;
+            let is_sent = load.try_join_next().is_some() || load.is_empty();
+            let backlog = self.checker.sample(self.now(), |node| self.wan.traffic(node));
+            first_scrape = first_scrape.or_else(|| (time == from).then(scrape));
+            last_scrape = last_scrape.or_else(|| (time == until).then(scrape));
+            if time == scenario.load_end() {
+                links_held = self.wan.links_held();
+            }
+            gauges = self.read(gauges, from < time && time <= until).await?;
+            progress::show(self, &backlog);
+            if time >= scenario.load_end() && is_sent && backlog.worst == 0 && self.nodes_away.load(Relaxed) == 0 {
+                break;
+            }
+        }
+
+        let mut measurements = Measurements { links_held, ..gauges.finish() };
+        let first_scrape = first_scrape.context("the measured time never began")?.await?;
+        last_scrape.unwrap_or_else(scrape).await?.add_rise_since(&first_scrape, &mut measurements);
+        if let failures @ 1.. = self.wan.failures() {
+            measurements.overloads.push(format!("{failures} dials failed for want of files, ports or memory"));
+        }
+        Ok(measurements)
+    }
+
+    /// Looks at the processes, on a thread that may block.
+    async fn read(self: &Arc<Self>, mut gauges: Gauges, is_measured: bool) -> Result<Gauges> {
+        let run = self.clone();
+        let reading = spawn_blocking(move || {
+            for node in &run.nodes {
+                node.has_exited().into_iter().for_each(|how| run.checker.failed(run.now(), node.index, how));
+            }
+            gauges.read(&run.nodes, is_measured);
+            gauges
+        });
+        Ok(reading.await?)
+    }
+}

@@ -1,0 +1,215 @@
+//! The wide-area network between the nodes.
+//!
+//! Each node dials through a SOCKS5 port of its own, so both ends of every link are known. A dial takes a round trip,
+//! and each direction of a link is a [`pipe`]. A partition tells nobody: what would cross it, closes and dials too, is
+//! tried again at doubling intervals as TCP would, so a link that was kept through it stays silent well past the heal.
+
+mod pipe;
+mod socks;
+#[cfg(test)]
+mod tests;
+
+use parking_lot::{Mutex, RwLock};
+use socket2::SockRef;
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tidewire_scenario::{Plan, Traffic};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use pipe::{Cap, Pipe};
+
+/// Whatever the kernel buffers is a queue that no real network would have.
+const SOCKET_BUFFER: usize = 64 << 10;
+/// Loopback's own segments are as large as those buffers, which makes TCP stall.
+const SEGMENT_SIZE: u32 = 16_000;
+const DIAL_RETRY: Duration = Duration::from_secs(1);
+const RETRY_MAX: Duration = Duration::from_secs(120);
+
+/// The network.
+pub(crate) struct Wan {
+    plan: Arc<Plan>,
+    hosts: Vec<Host>,
+    listeners: HashMap<SocketAddr, usize>,
+    /// The partitions in force, by their places in the plan.
+    partitions: RwLock<BTreeSet<usize>>,
+    links_held: AtomicUsize,
+    /// Dials that failed through our own fault, such as a lack of file descriptors.
+    failures: AtomicU64,
+}
+
+/// One node's connection to the network.
+struct Host {
+    uplink: Cap,
+    downlink: Cap,
+    sent: AtomicU64,
+    received: AtomicU64,
+    is_unplugged: AtomicBool,
+}
+
+impl Wan {
+    /// A network in which nodes can be dialled at these addresses.
+    pub fn new(plan: Arc<Plan>, listeners: HashMap<SocketAddr, usize>) -> Arc<Self> {
+        let host = |node| Host {
+            uplink: Cap::new(plan.topology.bandwidth(node)),
+            downlink: Cap::new(plan.topology.bandwidth(node)),
+            sent: AtomicU64::new(0),
+            received: AtomicU64::new(0),
+            is_unplugged: AtomicBool::new(false),
+        };
+        let hosts = (0..plan.topology.nodes()).map(host).collect();
+        let (partitions, links_held, failures) = Default::default();
+        Arc::new(Self { plan, hosts, listeners, partitions, links_held, failures })
+    }
+
+    /// Opens the port that a node dials through, and serves it on `runtime`.
+    pub fn open_proxy(self: &Arc<Self>, node: usize, runtime: &Handle) -> io::Result<SocketAddr> {
+        let _entered = runtime.enter();
+        let socket = tight_socket()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = socket.listen(1024)?;
+        let address = listener.local_addr()?;
+        runtime.spawn(self.clone().serve(node, listener));
+        Ok(address)
+    }
+
+    /// Begins or ends the partition that is this episode of the plan.
+    pub fn set_partition(&self, episode: usize, is_in_force: bool) {
+        let mut partitions = self.partitions.write();
+        _ = if is_in_force { partitions.insert(episode) } else { partitions.remove(&episode) };
+    }
+
+    /// Cuts one node off from all others, or ends that.
+    pub fn set_unplugged(&self, node: usize, is_unplugged: bool) {
+        self.hosts[node].is_unplugged.store(is_unplugged, Relaxed);
+    }
+
+    /// The bytes of streams that a node has sent and been handed, without TCP's or IP's headers.
+    pub fn traffic(&self, node: usize) -> Traffic {
+        Traffic { received: self.hosts[node].received.load(Relaxed), sent: self.hosts[node].sent.load(Relaxed) }
+    }
+
+    /// The links between two different nodes on which the listener has answered and that neither end has closed.
+    pub fn links_held(&self) -> usize {
+        self.links_held.load(Relaxed)
+    }
+
+    /// How many dials failed through no fault of a node's.
+    pub fn failures(&self) -> u64 {
+        self.failures.load(Relaxed)
+    }
+
+    async fn serve(self: Arc<Self>, node: usize, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                // A dialler that goes away half-way is its own affair.
+                Ok((stream, _)) => drop(tokio::spawn(self.clone().dial(node, stream))),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(_) => {
+                    self.failures.fetch_add(1, Relaxed);
+                    sleep(DIAL_RETRY).await;
+                }
+            }
+        }
+    }
+
+    async fn dial(self: Arc<Self>, from: usize, mut dialler: TcpStream) -> io::Result<()> {
+        dialler.set_nodelay(true)?;
+        let address = socks::read_request(&mut dialler).await?;
+        let Some((address, &to)) = address.and_then(|address| Some((address, self.listeners.get(&address)?))) else {
+            return socks::reply(&mut dialler, socks::UNREACHABLE).await;
+        };
+        let handshake = async {
+            retry_while(|| self.is_cut(from, to) || self.is_cut(to, from), DIAL_RETRY).await;
+            sleep(self.plan.topology.round_trip(from, to)).await;
+            tight_socket()?.connect(address).await
+        };
+        let listener = tokio::select! {
+            listener = handshake => listener,
+            // A dialler is silent until it has our reply, so this is its giving up.
+            _ = dialler.read_u8() => return Ok(()),
+        };
+        let mut listener = match listener {
+            Ok(listener) => listener,
+            Err(error) => {
+                let is_down = matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset);
+                self.failures.fetch_add(u64::from(!is_down && error.kind() != io::ErrorKind::TimedOut), Relaxed);
+                return socks::reply(&mut dialler, socks::REFUSED).await;
+            }
+        };
+        socks::reply(&mut dialler, socks::CONNECTED).await?;
+        self.carry(from, dialler.split(), to, listener.split()).await;
+        Ok(())
+    }
+
+    /// Carries a link until both of its directions have ended.
+    async fn carry<R, W>(&self, from: usize, dialler: (R, W), to: usize, listener: (R, W))
+    where
+        R: AsyncRead + Unpin,
+        W: AsyncWrite + Unpin,
+    {
+        let link = Link { wan: self, stage: Mutex::new(if from == to { Stage::Over } else { Stage::Dialled }) };
+        let (there, back) = (Pipe::new(self, from, to), Pipe::new(self, to, from));
+        tokio::join!(
+            there.run(dialler.0, listener.1, || {}, || link.advance(Stage::Over)),
+            back.run(listener.0, dialler.1, || link.advance(Stage::Answered), || link.advance(Stage::Over)),
+        );
+    }
+
+    fn is_cut(&self, from: usize, to: usize) -> bool {
+        let is_unplugged = |node: usize| self.hosts[node].is_unplugged.load(Relaxed);
+        let cuts = |&episode: &usize| self.plan.episodes[episode].cuts(from, to);
+        is_unplugged(from) || is_unplugged(to) || self.partitions.read().iter().any(cuts)
+    }
+}
+
+/// Keeps the count of links held.
+struct Link<'a> {
+    wan: &'a Wan,
+    stage: Mutex<Stage>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Dialled,
+    Answered,
+    Over,
+}
+
+impl Link<'_> {
+    fn advance(&self, next: Stage) {
+        let mut stage = self.stage.lock();
+        match (*stage, next) {
+            (Stage::Dialled, Stage::Answered) => _ = self.wan.links_held.fetch_add(1, Relaxed),
+            (Stage::Answered, Stage::Over) => _ = self.wan.links_held.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+        *stage = next.max(*stage);
+    }
+}
+
+/// Waits as TCP does for a packet to get through, doubling the pause after each one that is lost.
+async fn retry_while(is_lost: impl Fn() -> bool, mut pause: Duration) {
+    while is_lost() {
+        sleep(pause).await;
+        pause = (2 * pause).min(RETRY_MAX);
+    }
+}
+
+/// A socket that holds little back.
+fn tight_socket() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_nodelay(true)?;
+    options.set_recv_buffer_size(SOCKET_BUFFER)?;
+    options.set_send_buffer_size(SOCKET_BUFFER)?;
+    // Some systems allow this only once connected, and have smaller segments anyway.
+    _ = options.set_tcp_mss(SEGMENT_SIZE);
+    Ok(socket)
+}
