@@ -1,0 +1,231 @@
+//! Shares connections and memory among HTTP clients, so that slow, idle and half-finished ones starve nobody.
+//!
+//! There are no quotas for each client: behind a proxy they all look alike. Anyone may use what is free, and when
+//! nothing is, whoever has been making the node wait is hung up on.
+//!
+//! - A new connection always gets in, at the expense of the one that has been quiet longest.
+//! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
+//!   after a short grace. If that frees too little, the node really is busy, and says so.
+
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
+
+/// Each costs about 20 kB. 7,000 single requests a second, answered in 50 ms, need 350.
+const CONNECTIONS_MAX: usize = 2048;
+/// How long a client may take over a body before others can have its memory.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// What memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Submitting,
+    Reading,
+}
+
+impl Purpose {
+    const fn memory_max(self) -> usize {
+        match self {
+            // Six of the largest batches, or 37 of the usual 1,000 x 400 B.
+            Self::Submitting => 24 << 20,
+            Self::Reading => 8 << 20,
+        }
+    }
+}
+
+/// Everyone who is connected.
+#[derive(Clone, Default)]
+pub(super) struct Crowd(Arc<Mutex<Ledger>>);
+
+#[derive(Default)]
+struct Ledger {
+    /// Numbers connections, loans and activity alike, in the order that they happen.
+    sequence: u64,
+    seats: BTreeMap<u64, Seat>,
+    loans: BTreeMap<u64, Debt>,
+    /// By purpose.
+    lent: [usize; 2],
+}
+
+struct Seat {
+    last_active: u64,
+    hang_up: Arc<Notify>,
+}
+
+struct Debt {
+    seat: u64,
+    purpose: Purpose,
+    bytes: usize,
+    /// `None` while it is the node that the memory waits for.
+    callable_at: Option<Instant>,
+}
+
+/// One connection, as the handlers of its requests see it.
+#[derive(Clone)]
+pub(super) struct Client {
+    crowd: Crowd,
+    seat: u64,
+}
+
+/// Memory in use for a client, until this is dropped.
+pub(crate) struct Loan {
+    crowd: Crowd,
+    number: u64,
+}
+
+impl Crowd {
+    /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
+    pub fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
+        let hang_up = Arc::new(Notify::new());
+        let mut ledger = self.lock();
+        if ledger.seats.len() >= CONNECTIONS_MAX {
+            let quietest = ledger.seats.iter().min_by_key(|(_, seat)| seat.last_active).map(|(&seat, _)| seat);
+            quietest.into_iter().for_each(|seat| ledger.hang_up(seat));
+        }
+        let seat = ledger.next_number();
+        ledger.seats.insert(seat, Seat { last_active: seat, hang_up: hang_up.clone() });
+        let crowd = self.clone();
+        async move {
+            tokio::select! {
+                _ = serve(Client { crowd: crowd.clone(), seat }) => {}
+                () = hang_up.notified() => {}
+            }
+            crowd.lock().seats.remove(&seat);
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Ledger> {
+        self.0.lock().expect("no holder of the ledger panics")
+    }
+}
+
+impl Ledger {
+    fn next_number(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    fn hang_up(&mut self, seat: u64) {
+        if let Some(seat) = self.seats.remove(&seat) {
+            seat.hang_up.notify_one();
+        }
+    }
+
+    fn make_room(&mut self, purpose: Purpose, now: Instant) -> bool {
+        let is_overdue = |debt: &Debt| debt.purpose == purpose && debt.callable_at.is_some_and(|at| at <= now);
+        while self.lent[purpose as usize] > purpose.memory_max() {
+            let Some((_, debt)) = self.loans.extract_if(.., |_, debt| is_overdue(debt)).next() else { return false };
+            self.lent[purpose as usize] -= debt.bytes;
+            self.hang_up(debt.seat);
+        }
+        true
+    }
+}
+
+impl Client {
+    /// Whether there is memory for more work, if need be after hanging up on those who have been sitting on it.
+    pub fn make_room(&self, purpose: Purpose) -> bool {
+        self.crowd.lock().make_room(purpose, Instant::now())
+    }
+
+    pub async fn wait_for_room(&self, purpose: Purpose) {
+        while !self.make_room(purpose) {
+            tokio::time::sleep(GRACE / 20).await;
+        }
+    }
+
+    /// Makes this the last connection to lose its seat.
+    pub fn note_activity(&self) {
+        let mut ledger = self.crowd.lock();
+        let number = ledger.next_number();
+        ledger.seats.entry(self.seat).and_modify(|seat| seat.last_active = number);
+    }
+
+    /// Accounts for memory that is held until the client has sent, or read, something more.
+    pub fn lend(&self, purpose: Purpose, bytes: usize) -> Loan {
+        let mut ledger = self.crowd.lock();
+        let (number, callable_at) = (ledger.next_number(), Some(Instant::now() + GRACE));
+        ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at });
+        ledger.lent[purpose as usize] += bytes;
+        Loan { crowd: self.crowd.clone(), number }
+    }
+
+    /// Accounts for part of an answer, until it has been written to the socket.
+    pub fn lend_until_sent(&self, purpose: Purpose, body: Vec<u8>) -> Bytes {
+        Bytes::from_owner(Unsent { _loan: self.lend(purpose, body.capacity()), body })
+    }
+}
+
+impl Loan {
+    pub fn grow(&mut self, bytes: usize) {
+        let ledger = &mut *self.crowd.lock();
+        if let Some(debt) = ledger.loans.get_mut(&self.number) {
+            ledger.lent[debt.purpose as usize] += bytes;
+            debt.bytes += bytes;
+        }
+    }
+
+    /// The client has done its part. However long the node takes from here, the loan will not be called in.
+    pub fn secure(self) -> Self {
+        self.crowd.lock().loans.entry(self.number).and_modify(|debt| debt.callable_at = None);
+        self
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let mut ledger = self.crowd.lock();
+        if let Some(debt) = ledger.loans.remove(&self.number) {
+            ledger.lent[debt.purpose as usize] -= debt.bytes;
+        }
+    }
+}
+
+struct Unsent {
+    body: Vec<u8>,
+    _loan: Loan,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Purpose::{Reading, Submitting};
+    use super::*;
+    use futures_util::FutureExt;
+
+    /// A client that stays until it is hung up on, and a way to ask whether it has been.
+    fn connect(crowd: &Crowd) -> (Client, impl FnOnce() -> bool + use<>) {
+        let connection = crowd.seat(|_| std::future::pending::<()>());
+        (Client { crowd: crowd.clone(), seat: crowd.lock().sequence }, || connection.now_or_never().is_some())
+    }
+
+    #[test]
+    fn a_newcomer_takes_the_seat_of_the_quietest() {
+        let crowd = Crowd::default();
+        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd)).collect();
+        connections[0].0.note_activity();
+        connections.push(connect(&crowd));
+        let gone: Vec<_> = (0..).zip(connections).filter_map(|(at, (_, is_gone))| is_gone().then_some(at)).collect();
+        assert_eq!(gone, [1]);
+    }
+
+    #[test]
+    fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_node() {
+        let (crowd, start) = (Crowd::default(), Instant::now());
+        let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&crowd), connect(&crowd)];
+        let loans = (waiting.lend(Submitting, Submitting.memory_max()).secure(), stalled.lend(Submitting, 1));
+        assert!(!crowd.lock().make_room(Submitting, start));
+        assert!(crowd.lock().make_room(Reading, start));
+        assert!(crowd.lock().make_room(Submitting, Instant::now() + GRACE));
+        assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
+        drop(loans);
+        assert_eq!(crowd.lock().lent, [0, 0]);
+    }
+}

@@ -1,0 +1,123 @@
+//! The HTTP API.
+
+mod admissions;
+mod answer;
+mod crowd;
+mod health;
+mod metrics;
+mod read;
+mod submit;
+
+use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::{Method, StatusCode, Uri, request::Parts};
+use axum::routing::{get, post};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_protocol::NodeKey;
+use tidewire_store::Reader;
+use tidewire_transaction::Lifetime;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::driver::Request;
+use crate::link::Meter;
+use crate::{WallClock, socket};
+use answer::{Code, Problem};
+pub(crate) use crowd::Loan;
+use crowd::{Client, Crowd};
+
+/// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Limits a request's head, and each read of its body.
+const BUFFER_SIZE: usize = 32 << 10;
+/// How long the unread rest of a refused request is swallowed.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// What the handlers share.
+pub(crate) struct Api {
+    pub driver: mpsc::Sender<Request>,
+    pub pool: Reader,
+    pub clock: Arc<dyn WallClock>,
+    pub lifetime: Lifetime,
+    pub key: NodeKey,
+    pub advertised: Option<String>,
+    pub meter: Arc<Meter>,
+    pub submissions: metrics::Submissions,
+}
+
+type Shared = axum::extract::State<Arc<Api>>;
+
+impl Api {
+    /// Serves everyone who connects.
+    pub async fn serve(self, listener: TcpListener) {
+        let routes = Router::new()
+            .route("/v1/transactions", post(submit::one))
+            .route("/v1/batches", post(submit::batch))
+            .route("/v1/transactions/{id}", get(read::transaction))
+            .route("/v1/digest", get(read::digest))
+            .route("/v1/admissions", get(admissions::stream))
+            .route("/v1/status", get(health::status))
+            .route("/healthz", get(async || "ok\n"))
+            .route("/readyz", get(health::ready))
+            .route("/metrics", get(metrics::scrape))
+            .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
+            .method_not_allowed_fallback(async |method: Method| {
+                Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
+            })
+            .with_state(Arc::new(self));
+        let crowd = Crowd::default();
+        loop {
+            let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
+            tokio::spawn(crowd.seat(|client| converse(stream, client, routes)));
+        }
+    }
+
+    /// Sends the driver a request, and waits for its reply.
+    async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Result<T, Problem> {
+        let (reply, replied) = oneshot::channel();
+        self.driver.send(request(reply)).await.map_err(|_| stopping())?;
+        replied.await.map_err(|_| stopping())
+    }
+}
+
+async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        client.note_activity();
+        request.extensions_mut().insert(client.clone());
+        routes.call(request)
+    });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE);
+    // Whatever went wrong is the client's business, and hyper has told it if it could.
+    let _ = http.serve_connection(TokioIo::new(&mut stream), service).await;
+    // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
+    let _ = stream.shutdown().await;
+    let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}
+
+/// Runs something that may wait for the disk, without holding up other clients.
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| stopping())
+}
+
+fn stopping() -> Problem {
+    Problem::busy("the node is stopping")
+}
+
+/// A query string. One that does not parse gets a problem document.
+struct Query<T>(T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
+        axum::extract::Query::try_from_uri(&request.uri).map(|query| Self(query.0)).map_err(Problem::invalid)
+    }
+}

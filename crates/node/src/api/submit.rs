@@ -1,0 +1,146 @@
+//! `POST /v1/transactions` and `POST /v1/batches`. The first is a batch of one.
+
+use axum::Extension;
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
+use serde::Serialize;
+use std::time::Duration;
+use tidewire_protocol::Verdict;
+use tidewire_store::Shortage;
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::timeout;
+
+use super::answer::{Answer, Code, JSON, Problem, respond, to_json};
+use super::crowd::{Client, Loan, Purpose};
+use super::{Api, Shared, stopping};
+use crate::driver::{Judgement, Request, SYNC_PATIENCE};
+
+const BATCH_MEMBERS_MAX: usize = 1000;
+const BATCH_SIZE_MAX: usize = 4 << 20;
+/// About what a member takes in memory beside its bytes: its ID, its verdict and its answer.
+const MEMBER_COST: usize = 256;
+/// How long a body may take to arrive: the largest batch at 600 kbit/s.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) async fn one(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
+    let answer = match receive(&client, body, "transaction", Transaction::SIZE_MAX).await {
+        Ok((bytes, loan)) => api.submit(&client, vec![bytes], loan).await.map(|mut answers| answers.remove(0)),
+        Err(problem) => Err(problem),
+    };
+    let answer = answer.unwrap_or_else(Answer::from);
+    api.submissions.count(answer.code());
+    match answer {
+        Answer::Refused(problem) => problem.into_response(),
+        accepted => respond(JSON, to_json(&accepted)),
+    }
+}
+
+pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
+    #[derive(Serialize)]
+    struct Results {
+        results: Vec<Answer>,
+    }
+
+    let answers = async {
+        let (bytes, loan) = receive(&client, body, "batch", BATCH_SIZE_MAX).await?;
+        api.submit(&client, split_batch(bytes)?, loan).await
+    };
+    match answers.await {
+        Ok(results) => {
+            results.iter().for_each(|answer| api.submissions.count(answer.code()));
+            respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Results { results })))
+        }
+        Err(problem) => {
+            api.submissions.count(problem.code());
+            problem.into_response()
+        }
+    }
+}
+
+impl Api {
+    /// One answer for each member, in order. By then all that are accepted are on the disk.
+    async fn submit(&self, client: &Client, members: Vec<Bytes>, bodies: Loan) -> Result<Vec<Answer>, Problem> {
+        let _answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
+        let mut transactions = Vec::with_capacity(members.len());
+        let parse = |bytes| Transaction::parse(bytes).map(|transaction| transactions.push(transaction));
+        let parsed: Vec<_> = members.into_iter().map(parse).collect();
+
+        let Judgement { verdicts, synced } = self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
+        let durable = match synced {
+            Some(synced) => match timeout(SYNC_PATIENCE, synced).await {
+                Ok(Ok(outcome)) => outcome.map_err(Problem::busy),
+                Ok(Err(_)) => Err(stopping()),
+                Err(_) => Err(Problem::busy(Shortage::DiskSlow)),
+            },
+            None => Ok(()),
+        };
+        let mut judged = verdicts.into_iter().map(|(id, verdict)| self.answer(id, verdict, &durable));
+        let answers = parsed.into_iter().filter_map(|parsed| match parsed {
+            Ok(()) => judged.next(),
+            Err(rule) => Some(Problem::from(rule).into()),
+        });
+        Ok(answers.collect())
+    }
+
+    fn answer(&self, id: TransactionId, verdict: Verdict, durable: &Result<(), Problem>) -> Answer {
+        Answer::from(match (verdict, durable) {
+            (Verdict::Held, Ok(())) => return Answer::accepted(id, self.lifetime.expires_at_ms(id.created_ms)),
+            (Verdict::Held, Err(problem)) => problem.clone(),
+            (Verdict::Invalid(rule), _) => rule.into(),
+            (Verdict::Clock(time_ms), _) => Problem::clock(id.created_ms, time_ms),
+            (Verdict::Busy(reason), _) => Problem::busy(reason),
+            (Verdict::MissingParents(missing), _) => Problem::missing_parents(missing),
+        })
+    }
+}
+
+/// Reads a body, borrowing memory as it comes: a length that is only promised costs nothing.
+async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -> Result<(Bytes, Loan), Problem> {
+    let too_large = || Problem::too_large(format_args!("a {what} may be at most {size_max} bytes long"));
+    if body.size_hint().lower() > size_max as u64 {
+        return Err(too_large());
+    }
+    // Without room the body is still read, and thrown away, so that the connection stays fit for the next try.
+    let (mut kept, mut size) = (Some((Vec::new(), client.lend(Purpose::Submitting, 0))), 0);
+    let read = async {
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| Problem::invalid(format_args!("the body is broken: {error}")))?;
+            let chunk = frame.into_data().unwrap_or_default();
+            size += chunk.len();
+            if size > size_max {
+                return Err(too_large());
+            }
+            kept.take_if(|_| !client.make_room(Purpose::Submitting));
+            if let Some((bytes, loan)) = &mut kept {
+                bytes.extend_from_slice(&chunk);
+                loan.grow(chunk.len());
+            }
+        }
+        Ok(())
+    };
+    let too_slow = |_| Problem::new(Code::Invalid, StatusCode::REQUEST_TIMEOUT, "the body did not arrive in time");
+    timeout(BODY_TIMEOUT, read).await.map_err(too_slow)??;
+    let (bytes, loan) = kept.ok_or_else(|| Problem::busy("too many submissions are under way"))?;
+    Ok((bytes.into(), loan.secure()))
+}
+
+/// The members share the batch's bytes.
+fn split_batch(mut batch: Bytes) -> Result<Vec<Bytes>, Problem> {
+    let mut members = Vec::new();
+    while !batch.is_empty() {
+        if members.len() == BATCH_MEMBERS_MAX {
+            return Err(Problem::too_large(format_args!("a batch may hold at most {BATCH_MEMBERS_MAX} transactions")));
+        }
+        let Some(size) = batch.try_get_u32().ok().map(|size| size as usize).filter(|&size| size <= batch.len()) else {
+            let number = members.len() + 1;
+            let detail = format!("the batch ends within transaction {number}; each follows a 4-byte big-endian length");
+            return Err(Problem::invalid(detail));
+        };
+        members.push(batch.split_to(size));
+    }
+    Ok(members)
+}

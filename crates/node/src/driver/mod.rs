@@ -1,0 +1,227 @@
+//! The loop that feeds the protocol what happens, and does what it says.
+//!
+//! The driver owns the [`Relay`], and through it the store. It never waits for a socket or a write: links have queues,
+//! and syncs are awaited by the API.
+
+mod batches;
+mod pool;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_protocol::{Address, CloseReason, Connection, Counters, Input, LinkId, Now, Output, Relay, Status};
+use tidewire_store::{DiskError, Shortage, Store};
+use tidewire_transaction::Transaction;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+use tracing::{debug, warn};
+
+use crate::api::Loan;
+use crate::link::{Channel, Network, News, Outbox, Outgoing};
+use crate::{RelayConfig, WallClock};
+use batches::Batches;
+pub(crate) use batches::Judgement;
+use pool::DiskPool;
+pub(crate) use pool::SYNC_PATIENCE;
+
+/// News from links that may wait for the driver. It is also the most that one turn takes.
+pub(crate) const INBOX_SIZE: usize = 32;
+
+/// What the API asks of the driver.
+pub(crate) enum Request {
+    /// Submit these. The loan covers their bytes, and ends once the protocol has seen them.
+    Submit(Vec<Transaction>, Loan, oneshot::Sender<Judgement>),
+    /// Describe the node.
+    Inspect(oneshot::Sender<Snapshot>),
+}
+
+/// The node at one moment.
+pub(crate) struct Snapshot {
+    pub status: Status,
+    pub counters: Counters,
+    pub shortage: Option<Shortage>,
+}
+
+pub(crate) struct Driver {
+    relay: Relay<DiskPool>,
+    network: Network,
+    links: BTreeMap<LinkId, Link>,
+    next_link: u64,
+    batches: Batches,
+    clocks: Clocks,
+    shortage_warnings: Throttle,
+    damage_warnings: Throttle,
+    peer_warnings: Throttle,
+}
+
+struct Link {
+    outbox: Outbox,
+    dialled: Option<Address>,
+}
+
+impl Driver {
+    pub fn new(config: RelayConfig, store: Store, network: Network, wall: Arc<dyn WallClock>) -> Self {
+        let clocks = Clocks { start: Instant::now(), wall };
+        Self {
+            relay: Relay::new(config, network.identity.key, rand::random(), DiskPool::new(store), clocks.now()),
+            network,
+            links: BTreeMap::new(),
+            next_link: 0,
+            batches: Batches::default(),
+            clocks,
+            shortage_warnings: Throttle::default(),
+            damage_warnings: Throttle::default(),
+            peer_warnings: Throttle::default(),
+        }
+    }
+
+    /// Runs until the API has gone or the disk has failed, and then closes the store.
+    pub async fn run(
+        mut self,
+        seeds: Vec<Address>,
+        mut inbox: mpsc::Receiver<News>,
+        mut requests: mpsc::Receiver<Request>,
+    ) -> Result<(), DiskError> {
+        // All of them first, or the protocol would dial the first few rather than choose.
+        let now = self.clocks.now();
+        seeds.into_iter().for_each(|seed| self.relay.handle(now, Input::Seed(seed)));
+        self.handle(now, Input::Tick);
+
+        let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut arrivals = Vec::with_capacity(INBOX_SIZE);
+        loop {
+            let deadline = self.clocks.start + self.relay.deadline().since_start();
+            if deadline != alarm.deadline() || alarm.is_elapsed() {
+                alarm.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                _ = inbox.recv_many(&mut arrivals, INBOX_SIZE) => arrivals.drain(..).for_each(|news| self.hear(news)),
+                request = requests.recv() => match request {
+                    Some(request) => self.serve(request),
+                    None => return self.relay.into_pool().store.close(),
+                },
+                () = &mut alarm => self.tick()?,
+            }
+            // Links and timers run only while the driver rests, and a stream of batches must not keep it from that.
+            if !requests.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn hear(&mut self, news: News) {
+        let input = match news {
+            News::Connected { channel, dialled } => Input::Connected(self.open(*channel, dialled)),
+            News::DialFailed(address) => Input::DialFailed(address),
+            News::OnLink(link, _) if !self.links.contains_key(&link) => return,
+            News::OnLink(_, input) => input,
+        };
+        if let Input::Closed(link) = &input {
+            self.links.remove(link);
+        }
+        self.handle(self.clocks.now(), input);
+    }
+
+    fn serve(&mut self, request: Request) {
+        let now = self.clocks.now();
+        self.relay.pool_mut().check_syncs();
+        match request {
+            Request::Submit(transactions, _loan, reply) => {
+                let tickets = self.batches.open(&transactions, reply);
+                for (ticket, transaction) in tickets.zip(transactions) {
+                    self.handle(now, Input::Submitted { ticket, transaction });
+                }
+            }
+            Request::Inspect(reply) => {
+                let (status, counters) = (self.relay.status(now), self.relay.counters().clone());
+                let _ = reply.send(Snapshot { status, counters, shortage: self.relay.pool().shortage() });
+            }
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), DiskError> {
+        let (now, pool) = (self.clocks.now(), self.relay.pool_mut());
+        if let Some(failure) = pool.store.failure() {
+            return Err(failure);
+        }
+        pool.check_syncs();
+        if let Some(reason) = pool.shortage().filter(|_| self.shortage_warnings.allows()) {
+            warn!(%reason, "refusing submissions");
+        }
+        let damaged = pool.store.take_damaged_slices();
+        if !damaged.is_empty() && self.damage_warnings.allows() {
+            warn!("found damage on the disk; what was lost will be fetched again from peers");
+        }
+        damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
+        self.handle(now, Input::Tick);
+        Ok(())
+    }
+
+    fn handle(&mut self, now: Now, input: Input) {
+        self.relay.handle(now, input);
+        while let Some(output) = self.relay.poll_output() {
+            match output {
+                Output::Answer { ticket, verdict } => self.batches.judge(ticket, verdict, self.relay.pool_mut()),
+                Output::Dial(address) => drop(tokio::spawn(self.network.clone().dial(address))),
+                Output::Send { link, message } => self.send(now, link, Outgoing::Message(message)),
+                Output::Serve { link, parcel } => self.send(now, link, Outgoing::Parcel(parcel)),
+                Output::Close { link, reason } => self.close(link, reason),
+            }
+        }
+    }
+
+    fn open(&mut self, channel: Channel, dialled: Option<Address>) -> Connection {
+        let (link, key, round_trip) = (LinkId(self.next_link), channel.session.peer, channel.session.round_trip);
+        self.next_link += 1;
+        debug!(link = link.0, dialled = dialled.as_ref().map(|address| &*address.0), ?round_trip, "linked");
+        self.links.insert(link, Link { outbox: self.network.open(link, channel), dialled: dialled.clone() });
+        Connection { link, dialled, key, round_trip }
+    }
+
+    fn send(&mut self, now: Now, link: LinkId, item: Outgoing) {
+        if self.links.get(&link).is_some_and(|open| open.outbox.push(item).is_err()) {
+            debug!(link = link.0, "closing a link whose peer does not keep up");
+            self.links.remove(&link);
+            self.relay.handle(now, Input::Closed(link));
+        }
+    }
+
+    fn close(&mut self, link: LinkId, reason: CloseReason) {
+        debug!(link = link.0, %reason, "closing a link");
+        // Anyone may dial in. But a listener that we chose, and cannot work with, may mean that we are misconfigured.
+        if let Some(Link { dialled: Some(address), .. }) = self.links.remove(&link)
+            && matches!(reason, CloseReason::Incompatible(_) | CloseReason::Violation(_))
+            && self.peer_warnings.allows()
+        {
+            warn!(address = &*address.0, %reason, "gave up a link");
+        }
+    }
+}
+
+struct Clocks {
+    start: Instant,
+    wall: Arc<dyn WallClock>,
+}
+
+impl Clocks {
+    fn now(&self) -> Now {
+        Now { instant: tidewire_protocol::Instant::from_start(self.start.elapsed()), unix_ms: self.wall.unix_ms() }
+    }
+}
+
+/// Lets one kind of warning through once a minute, so that no peer and no lasting fault can flood the log.
+#[derive(Default)]
+struct Throttle {
+    last: Option<Instant>,
+}
+
+impl Throttle {
+    fn allows(&mut self) -> bool {
+        let due = self.last.is_none_or(|last| last.elapsed() >= Duration::from_secs(60));
+        if due {
+            self.last = Some(Instant::now());
+        }
+        due
+    }
+}

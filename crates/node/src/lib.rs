@@ -1,0 +1,27 @@
+//! A Tidewire node: the protocol and the store, joined to real sockets and clocks. It holds no protocol rules.
+//!
+//! ```text
+//!            "api" thread                        "relay" thread
+//! clients ── HTTP, parsing, JSON ── a batch ──▶  driver ◀──▶ links ── peers
+//!              │        ▲       ◀── verdicts ──  (protocol)    │
+//!         reads│        └────────── synced ───── store ◀───────┘ reads
+//!              └───────────────────────────────────▲
+//! ```
+//!
+//! Everything that relays shares one thread, so a message from a peer costs one wake-up. The API has another, so that
+//! no client can delay relay. Reads that may wait for the disk go to a few more, which exist only while they are used.
+
+mod api;
+mod clock;
+mod config;
+mod driver;
+mod identity;
+mod link;
+mod node;
+mod socket;
+
+pub use clock::{SystemClock, WallClock};
+pub use config::{Config, MalformedAddress, parse_address};
+pub use node::{Node, StartError};
+pub use tidewire_protocol::{Address, Config as RelayConfig};
+pub use tidewire_store::{Directory, Disk, DiskError, File, OpenError};

@@ -1,0 +1,59 @@
+//! Outbound connections.
+
+use rand::seq::SliceRandom;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use tidewire_protocol::{Address, DIAL_TIMEOUT};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio_socks::tcp::Socks5Stream;
+use tracing::debug;
+
+use super::handshake::Role;
+use super::{LinkError, Network, News};
+use crate::socket;
+
+/// A look-up blocks a thread and cannot be cancelled. A dead name server may tie up this many, and no more.
+pub(crate) const LOOKUPS_MAX: usize = 2;
+static LOOKUPS: Semaphore = Semaphore::const_new(LOOKUPS_MAX);
+
+impl Network {
+    /// Dials a listener, and reports [`News::Connected`] or [`News::DialFailed`].
+    pub async fn dial(self, address: Address) {
+        let attempt = async {
+            let stream = tokio::time::timeout(DIAL_TIMEOUT, connect(&address.0, self.proxy)).await??;
+            socket::tune(&stream)?;
+            self.shake_hands(stream, Role::Dialler).await
+        };
+        match attempt.await {
+            Ok(channel) => self.report(News::Connected { channel, dialled: Some(address) }).await,
+            Err(error) => {
+                debug!(address = &*address.0, %error, "cannot dial");
+                self.report(News::DialFailed(address)).await;
+            }
+        }
+    }
+}
+
+async fn connect(address: &str, proxy: Option<SocketAddr>) -> Result<TcpStream, LinkError> {
+    Ok(match proxy {
+        // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
+        Some(proxy) => Socks5Stream::connect(proxy, address).await?.into_inner(),
+        None => TcpStream::connect(&resolve(address).await?[..]).await?,
+    })
+}
+
+async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(literal) = address.parse() {
+        return Ok(vec![literal]);
+    }
+    let (address, permit) = (address.to_owned(), LOOKUPS.acquire().await);
+    let look_up = move || {
+        let _permit = permit;
+        address.to_socket_addrs()
+    };
+    let mut found: Vec<_> = tokio::task::spawn_blocking(look_up).await??.collect();
+    // One that does not answer uses up the whole attempt, so it must not always come first.
+    found.shuffle(&mut rand::rng());
+    Ok(found)
+}

@@ -1,0 +1,106 @@
+//! Noise XX: three messages, after which each end knows the other's key and how far away it is.
+
+use snow::{HandshakeState, StatelessTransportState};
+use std::time::{Duration, Instant};
+use tidewire_protocol::NodeKey;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::frame::LENGTH_SIZE;
+use super::{LinkError, Meter};
+use crate::identity::Identity;
+
+const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
+/// Both ends mix this into their keys, so a handshake with any other protocol fails.
+const PROLOGUE: &[u8] = b"tidewire transport 1";
+/// Ours are 32, 96 and 64 bytes long. The rest is room for payloads, which this version ignores.
+const MESSAGE_SIZE_MAX: usize = 256;
+/// Enough for a round trip and a half to anywhere, with a packet or two lost.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Which end of the connection this is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Dialler,
+    Listener,
+}
+
+/// What a handshake established.
+pub(crate) struct Session {
+    pub peer: NodeKey,
+    pub round_trip: Duration,
+    pub(super) keys: StatelessTransportState,
+}
+
+/// Runs the handshake, reading nothing beyond it.
+pub(super) async fn perform(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    role: Role,
+    identity: &Identity,
+    meter: &Meter,
+) -> Result<Session, LinkError> {
+    let builder = snow::Builder::new(PATTERN.parse()?).prologue(PROLOGUE)?.local_private_key(&identity.secret)?;
+    let noise = match role {
+        Role::Dialler => builder.build_initiator()?,
+        Role::Listener => builder.build_responder()?,
+    };
+    tokio::time::timeout(TIMEOUT, take_turns(stream, noise, meter)).await?
+}
+
+async fn take_turns(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    mut noise: HandshakeState,
+    meter: &Meter,
+) -> Result<Session, LinkError> {
+    let mut buffer = [0; LENGTH_SIZE + MESSAGE_SIZE_MAX];
+    // At either end, the last message read is the answer to one of ours.
+    let (mut written_at, mut round_trip) = (Instant::now(), Duration::ZERO);
+    while !noise.is_handshake_finished() {
+        if noise.is_my_turn() {
+            let size = noise.write_message(&[], &mut buffer[LENGTH_SIZE..])?;
+            buffer[..LENGTH_SIZE].copy_from_slice(&(size as u16).to_be_bytes());
+            written_at = Instant::now();
+            stream.write_all(&buffer[..LENGTH_SIZE + size]).await?;
+            meter.count_sent(LENGTH_SIZE + size);
+        } else {
+            let size = usize::from(stream.read_u16().await?);
+            if size > MESSAGE_SIZE_MAX {
+                return Err(LinkError::Stranger);
+            }
+            stream.read_exact(&mut buffer[..size]).await?;
+            round_trip = written_at.elapsed();
+            meter.count_transport_received(LENGTH_SIZE + size);
+            noise.read_message(&buffer[..size], &mut [0; MESSAGE_SIZE_MAX])?;
+        }
+    }
+    let peer = noise.get_remote_static().and_then(|key| key.try_into().ok()).ok_or(LinkError::Stranger)?;
+    Ok(Session { peer: NodeKey(peer), round_trip, keys: noise.into_stateless_transport_mode()? })
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// The sessions of the dialler and the listener, whose secrets are all ones and all twos.
+    pub async fn shake_hands() -> (Session, Session) {
+        let (near, far) = tokio::io::duplex(1024);
+        let end = async |mut stream, role, secret| {
+            perform(&mut stream, role, &Identity::from_secret([secret; 32]), &Meter::default()).await.unwrap()
+        };
+        tokio::join!(end(near, Role::Dialler, 1), end(far, Role::Listener, 2))
+    }
+
+    #[tokio::test]
+    async fn each_end_learns_the_key_of_the_other() {
+        let (dialler, listener) = shake_hands().await;
+        assert_eq!(dialler.peer, Identity::from_secret([2; 32]).key);
+        assert_eq!(listener.peer, Identity::from_secret([1; 32]).key);
+    }
+
+    #[tokio::test]
+    async fn a_web_browser_is_turned_away_at_once() {
+        let (mut browser, mut stream) = tokio::io::duplex(1024);
+        browser.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+        let outcome = perform(&mut stream, Role::Listener, &Identity::from_secret([1; 32]), &Meter::default()).await;
+        assert!(matches!(outcome, Err(LinkError::Stranger)));
+    }
+}

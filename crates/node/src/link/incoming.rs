@@ -1,0 +1,66 @@
+//! From a socket to the driver.
+
+use bytes::BytesMut;
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use tidewire_protocol::{Input, LinkId, Message};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::ReadHalf;
+
+use super::frame::{self, Opener};
+use super::{LinkError, Network, News};
+
+/// The most that one link reads before the others get a turn.
+const READ_SIZE: usize = 128 << 10;
+
+thread_local! {
+    /// All links read into one buffer, so that an idle link holds none.
+    static RECEIVED: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_SIZE]);
+}
+
+impl Network {
+    /// Reports each message that arrives, until the link breaks.
+    pub(super) async fn receive(
+        &self,
+        link: LinkId,
+        mut socket: ReadHalf<'_>,
+        mut opener: Opener,
+    ) -> Result<Infallible, LinkError> {
+        let mut plain = BytesMut::new();
+        loop {
+            let size = poll_fn(|context| self.poll_frames(context, &mut socket, &mut opener, &mut plain)).await?;
+            while let Some(message) = Message::decode(&mut plain)? {
+                self.report(News::OnLink(link, Input::Received { link, message })).await;
+            }
+            if plain.is_empty() {
+                plain = BytesMut::new();
+            }
+            if size == READ_SIZE {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Reads once, decrypts onto the end of `plain`, and says how much was read.
+    fn poll_frames(
+        &self,
+        context: &mut Context<'_>,
+        socket: &mut ReadHalf<'_>,
+        opener: &mut Opener,
+        plain: &mut BytesMut,
+    ) -> Poll<Result<usize, LinkError>> {
+        RECEIVED.with_borrow_mut(|buffer| {
+            let mut received = ReadBuf::new(buffer);
+            ready!(Pin::new(socket).poll_read(context, &mut received))?;
+            if received.filled().is_empty() {
+                return Poll::Ready(Err(LinkError::HungUp));
+            }
+            let frames = opener.open(received.filled(), plain)?;
+            self.meter.count_transport_received(frames * frame::OVERHEAD);
+            Poll::Ready(Ok(received.filled().len()))
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Encrypted TCP links to peers. `docs/transport.md` describes what goes over the wire.
+//!
+//! Every dial, handshake and link is a task on the relay's thread. They all report to the driver through one short
+//! queue, and wait their turn when it is full: a peer that sends faster than the node can take is slowed by TCP, and
+//! slows nobody else.
+
+mod accept;
+mod dial;
+mod frame;
+mod handshake;
+mod incoming;
+mod outgoing;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tidewire_protocol::{Address, Input, LinkId, WireError};
+use tidewire_store::Reader;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tracing::debug;
+
+use crate::identity::Identity;
+pub(crate) use dial::LOOKUPS_MAX;
+use handshake::{Role, Session};
+pub(crate) use outgoing::{Outbox, Outgoing};
+
+/// How long a link that we close gets to say its last words, so that the peer can tell why.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// What all links share.
+#[derive(Clone)]
+pub(crate) struct Network {
+    pub identity: Identity,
+    pub proxy: Option<SocketAddr>,
+    pub bodies: Reader,
+    pub meter: Arc<Meter>,
+    pub inbox: mpsc::Sender<News>,
+}
+
+/// What the network tells the driver.
+pub(crate) enum News {
+    /// A handshake is done. [`Network::open`] makes a link of it.
+    Connected { channel: Box<Channel>, dialled: Option<Address> },
+    /// A dial came to nothing.
+    DialFailed(Address),
+    /// Something happened on a link. It means nothing once the link is closed.
+    OnLink(LinkId, Input),
+}
+
+/// A connection whose handshake is done.
+pub(crate) struct Channel {
+    pub session: Session,
+    stream: TcpStream,
+}
+
+/// The bytes that the protocol cannot count, because it never sees them.
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// Handshakes, and the lengths and tags of frames.
+    pub transport_received: AtomicU64,
+    /// Everything written to a peer's socket.
+    pub sent: AtomicU64,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("there was no answer in time")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the proxy failed: {0}")]
+    Proxy(#[from] tokio_socks::Error),
+    #[error("the other end is not a Tidewire node")]
+    Stranger,
+    #[error("encryption failed: {0}")]
+    Noise(#[from] snow::Error),
+    #[error("a message is malformed: {0}")]
+    Wire(#[from] WireError),
+    #[error("the peer hung up")]
+    HungUp,
+}
+
+impl Network {
+    /// Starts a link. Dropping its outbox closes it.
+    pub fn open(&self, link: LinkId, channel: Channel) -> Outbox {
+        let (keep_open, dropped) = oneshot::channel();
+        let (outbox, queue) = outgoing::queue(keep_open);
+        let (network, Channel { session, mut stream }) = (self.clone(), channel);
+        tokio::spawn(async move {
+            let (sealer, opener) = frame::split(session.keys);
+            let (reader, writer) = stream.split();
+            let farewell = async {
+                let _ = dropped.await;
+                tokio::time::sleep(FAREWELL).await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = network.send(link, queue, sealer, writer) => debug!(link = link.0, %error, "cannot send"),
+                Err(error) = network.receive(link, reader, opener) => debug!(link = link.0, %error, "cannot receive"),
+                // Otherwise the kernel would go on for minutes, offering what is left to a peer that is not there.
+                () = farewell => drop(socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))),
+            }
+            network.report(News::OnLink(link, Input::Closed(link))).await;
+        });
+        outbox
+    }
+
+    async fn shake_hands(&self, mut stream: TcpStream, role: Role) -> Result<Box<Channel>, LinkError> {
+        let session = handshake::perform(&mut stream, role, &self.identity, &self.meter).await?;
+        Ok(Box::new(Channel { session, stream }))
+    }
+
+    async fn report(&self, news: News) {
+        // The driver is gone only when the node stops, and this task with it.
+        let _ = self.inbox.send(news).await;
+    }
+}
+
+impl Meter {
+    fn count_transport_received(&self, bytes: usize) {
+        self.transport_received.fetch_add(bytes as u64, Relaxed);
+    }
+
+    fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+}

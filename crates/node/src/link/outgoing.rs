@@ -1,0 +1,109 @@
+//! From the driver to a socket.
+//!
+//! A link's task runs only once the driver has ended its turn, and then sends all that is queued in one frame and one
+//! write. A parcel waits in the queue as a list of entries: its bodies are read when the socket is ready for them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tidewire_protocol::{Input, LinkId, Message, Parcel};
+use tokio::io::AsyncWriteExt;
+use tokio::net::tcp::WriteHalf;
+use tokio::sync::{mpsc, oneshot};
+
+use super::frame::{self, Sealer};
+use super::{LinkError, Network, News};
+
+/// The memory that may wait for one peer: at 7,000 tx/s, ten seconds of requests for everything.
+const QUEUED_BYTES_MAX: usize = 4 << 20;
+
+/// Something to send.
+pub(crate) enum Outgoing {
+    Message(Message),
+    Parcel(Parcel),
+}
+
+/// The driver's end of a link.
+pub(crate) struct Outbox {
+    items: mpsc::UnboundedSender<(Outgoing, usize)>,
+    queued_bytes: Arc<AtomicUsize>,
+    _keep_open: oneshot::Sender<()>,
+}
+
+/// The link's end of its [`Outbox`].
+pub(super) struct Queue {
+    items: mpsc::UnboundedReceiver<(Outgoing, usize)>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+/// The peer reads too slowly to be kept.
+pub(crate) struct Overflow;
+
+pub(super) fn queue(keep_open: oneshot::Sender<()>) -> (Outbox, Queue) {
+    let ((sender, receiver), queued_bytes) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
+    let outbox = Outbox { items: sender, queued_bytes: queued_bytes.clone(), _keep_open: keep_open };
+    (outbox, Queue { items: receiver, queued_bytes })
+}
+
+impl Outbox {
+    pub fn push(&self, item: Outgoing) -> Result<(), Overflow> {
+        let bytes = size_of::<Outgoing>()
+            + match &item {
+                Outgoing::Message(message) => message.encoded_size(),
+                Outgoing::Parcel(parcel) => size_of_val(&parcel.entries[..]),
+            };
+        if self.queued_bytes.fetch_add(bytes, Relaxed) > QUEUED_BYTES_MAX {
+            return Err(Overflow);
+        }
+        // If the link has broken, the news is on its way to the driver.
+        let _ = self.items.send((item, bytes));
+        Ok(())
+    }
+}
+
+impl Network {
+    /// Sends what is queued, until the outbox has been dropped and emptied.
+    pub(super) async fn send(
+        &self,
+        link: LinkId,
+        mut queue: Queue,
+        mut sealer: Sealer,
+        mut socket: WriteHalf<'_>,
+    ) -> Result<(), LinkError> {
+        while let Some(first) = queue.items.recv().await {
+            let (mut next, mut plain, mut parcels) = (Some(first), Vec::new(), 0);
+            while let Some((item, bytes)) = next {
+                queue.queued_bytes.fetch_sub(bytes, Relaxed);
+                parcels += usize::from(matches!(item, Outgoing::Parcel(_)));
+                let message = self.unpack(item).await?;
+                plain.reserve(message.encoded_size());
+                message.encode(&mut plain);
+                next = if plain.len() < frame::PAYLOAD_MAX { queue.items.try_recv().ok() } else { None };
+            }
+            let wire = sealer.seal(&plain)?;
+            drop(plain);
+            socket.write_all(&wire).await?;
+            self.meter.count_sent(wire.len());
+            for _ in 0..parcels {
+                self.report(News::OnLink(link, Input::Served(link))).await;
+            }
+        }
+        Ok(socket.shutdown().await?)
+    }
+
+    async fn unpack(&self, item: Outgoing) -> io::Result<Message> {
+        let parcel = match item {
+            Outgoing::Message(message) => return Ok(message),
+            Outgoing::Parcel(parcel) => parcel,
+        };
+        if let Some(transactions) = self.bodies.read_recent(&parcel.entries) {
+            return Ok(parcel.into_message(transactions));
+        }
+        let bodies = self.bodies.clone();
+        let read = move || {
+            let transactions = bodies.read(&parcel.entries);
+            parcel.into_message(transactions)
+        };
+        Ok(tokio::task::spawn_blocking(read).await?)
+    }
+}

@@ -1,0 +1,159 @@
+//! Starting and stopping.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use tidewire_store::{Directory, Disk, DiskError, OpenError, Store};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::{mpsc, oneshot, watch};
+use tracing::info;
+
+use crate::api::Api;
+use crate::driver::{self, Driver};
+use crate::identity::Identity;
+use crate::link::{self, Network};
+use crate::{Config, RelayConfig, SystemClock, WallClock, socket};
+
+/// Reads from the disk that links may have under way at once, and as many again for the API.
+const READERS_MAX: usize = 4;
+/// Requests that may wait for the driver. The rest wait in the API, which accounts for their memory.
+const REQUESTS_MAX: usize = 64;
+
+/// A running node. It has threads of its own, and needs no runtime from its caller. Dropping it stops it.
+pub struct Node {
+    api_address: SocketAddr,
+    listen_address: Option<SocketAddr>,
+    /// Closes when the relay's thread ends.
+    relaying: watch::Receiver<()>,
+    threads: Option<Threads>,
+}
+
+/// Without `keep_serving` the API's thread ends, and without the API the relay's does.
+struct Threads {
+    keep_serving: oneshot::Sender<()>,
+    api: JoinHandle<()>,
+    relay: JoinHandle<Result<(), DiskError>>,
+}
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum StartError {
+    #[error("cannot open the pool in {0}")]
+    Pool(PathBuf, #[source] OpenError),
+    #[error("cannot use the node's key in {0}")]
+    Key(PathBuf, #[source] io::Error),
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    #[error("cannot start the node's threads")]
+    System(#[from] io::Error),
+}
+
+impl Node {
+    /// Recovers the pool, and returns once the ports are open.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        let disk = Directory::lock(&config.data_dir.join("pool"));
+        let disk = disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
+        Self::start_on(config, Box::new(disk), Arc::new(SystemClock))
+    }
+
+    /// [`Node::start`] with any disk for the pool, and any clock. The node's key is still kept in the data folder.
+    pub fn start_on(config: Config, disk: Box<dyn Disk>, clock: Arc<dyn WallClock>) -> Result<Self, StartError> {
+        let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+        let store = Store::open_on(disk, limits, clock.unix_ms());
+        let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
+        let key_path = config.data_dir.join("node.key");
+        let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
+
+        let (api_runtime, relay_runtime) = (runtime(READERS_MAX)?, runtime(READERS_MAX + link::LOOKUPS_MAX)?);
+        let api_listener = listen(config.api, &api_runtime)?;
+        let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
+        let api_address = api_listener.local_addr()?;
+        let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+        let (transactions, listen) = (store.reader().stats().transactions, listen_address.map(tracing::field::display));
+        info!(api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
+
+        let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
+        let network =
+            Network { identity, proxy: config.proxy, bodies: store.reader(), meter: Arc::default(), inbox: news };
+        let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
+        let api = Api {
+            driver: to_driver,
+            pool: store.reader(),
+            clock: clock.clone(),
+            lifetime: config.relay.lifetime,
+            key: network.identity.key,
+            advertised: config
+                .advertise
+                .map(|address| address.0.to_string())
+                .or(listen_address.map(|at| at.to_string())),
+            meter: network.meter.clone(),
+            submissions: Default::default(),
+        };
+        if let Some(listener) = listener {
+            relay_runtime.spawn(network.clone().accept(listener));
+        }
+        api_runtime.spawn(api.serve(api_listener));
+        let driver =
+            Driver::new(RelayConfig { listens: config.listen.is_some(), ..config.relay }, store, network, clock);
+
+        let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
+        let relay = thread::Builder::new().name("relay".into()).spawn(move || {
+            let _alive = alive;
+            let outcome = relay_runtime.block_on(driver.run(config.seeds, inbox, requests));
+            // A look-up of a name may hang for half a minute, and is not worth waiting for.
+            relay_runtime.shutdown_background();
+            outcome
+        })?;
+        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime.block_on(stopped)))?;
+        Ok(Self { api_address, listen_address, relaying, threads: Some(Threads { keep_serving, api, relay }) })
+    }
+
+    /// Where it serves HTTP.
+    pub fn api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Where it accepts links, if it does.
+    pub fn listen_address(&self) -> Option<SocketAddr> {
+        self.listen_address
+    }
+
+    /// Waits until the node cannot go on, because its disk has failed. [`Node::stop`] then says how.
+    pub async fn failed(&self) {
+        let _ = self.relaying.clone().changed().await;
+    }
+
+    /// Hangs up on clients and peers, syncs the pool, and unlocks the folder.
+    pub fn stop(mut self) -> Result<(), DiskError> {
+        self.threads.take().map_or(Ok(()), Threads::stop)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.threads.take().map(Threads::stop);
+    }
+}
+
+impl Threads {
+    fn stop(self) -> Result<(), DiskError> {
+        drop(self.keep_serving);
+        let outcome = self.api.join().and(self.relay.join());
+        info!("stopped");
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn runtime(blocking_threads: usize) -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(blocking_threads).thread_name("reader").build()
+}
+
+fn listen(address: SocketAddr, runtime: &Runtime) -> Result<TcpListener, StartError> {
+    let _context = runtime.enter();
+    socket::listen(address).and_then(TcpListener::from_std).map_err(|error| StartError::Listen(address, error))
+}

@@ -1,0 +1,51 @@
+//! TCP as both the API and the links want it.
+
+use socket2::{Domain, Socket, Type};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tracing::warn;
+
+/// Connections that the kernel completes before we accept them. After a partition, every peer dials at once.
+const BACKLOG: i32 = 1024;
+/// The kernel takes no more while this much has yet to be sent. Whatever we write next, such as an announcement after
+/// a parcel of history, waits behind that and not behind megabytes.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
+
+/// Opens a port, even if connections of the node's last run still linger on it.
+pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// The next connection. Failures, such as running out of files, pass by themselves, so they are only waited out.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, source)) if tune(&stream).is_ok() => return (stream, source),
+            Ok(_) => {}
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                warn!(%error, "cannot accept connections");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+}
+
+/// We batch what we write, so the kernel should neither hold it back nor hoard it.
+pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
+    // Some sandboxes lack the option, and it only improves latency.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+    stream.set_nodelay(true)
+}

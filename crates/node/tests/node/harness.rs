@@ -1,0 +1,185 @@
+//! Nodes on loopback, with a disk and a clock that a test can tamper with.
+
+use serde_json::Value;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+use tidewire_node::{Config, Directory, Disk, File, Node, RelayConfig, SystemClock, WallClock, parse_address};
+use tidewire_transaction::Transaction;
+
+/// Only ends a test that would otherwise hang.
+const DEADLINE: Duration = Duration::from_secs(60);
+
+pub struct TestNode {
+    pub node: Node,
+    pub faults: Arc<Faults>,
+    _folder: TempDir,
+}
+
+impl TestNode {
+    pub fn start(adjust: impl FnOnce(&mut Config)) -> Self {
+        let (folder, faults) = (tempfile::tempdir().unwrap(), Arc::<Faults>::default());
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut config = Config {
+            data_dir: folder.path().into(),
+            max_pool_size: 1 << 30,
+            api: any_port,
+            listen: Some(any_port),
+            advertise: None,
+            seeds: Vec::new(),
+            proxy: None,
+            relay: RelayConfig::default(),
+        };
+        adjust(&mut config);
+        let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
+        Self { node: Node::start_on(config, Box::new(disk), faults.clone()).unwrap(), faults, _folder: folder }
+    }
+
+    /// A node that dials this one by the name `localhost`.
+    pub fn start_dialler(&self, proxy: Option<SocketAddr>) -> Self {
+        let seed = parse_address(&format!("localhost:{}", self.node.listen_address().unwrap().port())).unwrap();
+        Self::start(|config| (config.seeds, config.listen, config.proxy) = (vec![seed], None, proxy))
+    }
+
+    /// Sends a request's head, and leaves the rest to the caller.
+    pub fn begin(&self, method: &str, path: &str, length: usize) -> TcpStream {
+        let mut stream = TcpStream::connect(self.node.api_address()).unwrap();
+        stream.set_read_timeout(Some(DEADLINE)).unwrap();
+        write!(stream, "{method} {path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n").unwrap();
+        stream
+    }
+
+    /// The status and the body of the answer.
+    pub fn request(&self, method: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
+        let (mut stream, mut reply) = (self.begin(method, path, body.len()), Vec::new());
+        stream.write_all(body).unwrap();
+        stream.read_to_end(&mut reply).unwrap();
+        let head_size = reply.windows(4).position(|window| window == b"\r\n\r\n").unwrap() + 4;
+        (str::from_utf8(&reply[9..12]).unwrap().parse().unwrap(), reply.split_off(head_size))
+    }
+
+    pub fn json(&self, method: &str, path: &str, body: &[u8]) -> Value {
+        serde_json::from_slice(&self.request(method, path, body).1).unwrap()
+    }
+
+    /// The answer's `code`.
+    pub fn submit(&self, transaction: &Transaction) -> Value {
+        self.json("POST", "/v1/transactions", transaction.bytes())["code"].take()
+    }
+
+    /// Submits until it is accepted: a node on a busy machine may be busy at any time.
+    pub fn accept(&self, transaction: &Transaction) {
+        eventually("it is accepted", || self.submit(transaction) == "accepted");
+    }
+
+    pub fn wait_for(&self, transaction: &Transaction) {
+        let path = format!("/v1/transactions/{}", transaction.id());
+        eventually("it arrives", || self.request("GET", &path, b"") == (200, transaction.bytes().to_vec()));
+    }
+
+    /// The sum of the samples that begin so.
+    pub fn metric(&self, prefix: &str) -> u64 {
+        let text = String::from_utf8(self.request("GET", "/metrics", b"").1).unwrap();
+        let samples = text.lines().filter(|line| line.starts_with(prefix));
+        samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    }
+}
+
+pub fn payment(payload_size: usize) -> Transaction {
+    let payload: Vec<u8> = rand::random_iter().take(payload_size).collect();
+    Transaction::new(SystemClock.unix_ms(), &[], &payload).unwrap()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < DEADLINE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Health {
+    #[default]
+    Sound,
+    SyncsHang,
+    SyncsFail,
+    Full,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    pub clock_ahead_ms: AtomicU64,
+    disk: Mutex<Health>,
+    changed: Condvar,
+}
+
+impl Faults {
+    pub fn set_disk(&self, health: Health) {
+        *self.disk.lock().unwrap() = health;
+        self.changed.notify_all();
+    }
+}
+
+impl WallClock for Faults {
+    fn unix_ms(&self) -> u64 {
+        SystemClock.unix_ms() + self.clock_ahead_ms.load(SeqCst)
+    }
+}
+
+struct Faulty<T>(T, Arc<Faults>);
+
+impl Disk for Faulty<Directory> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Faulty(self.0.open(name)?, self.1.clone())))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Faulty(self.0.create(name)?, self.1.clone())))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl File for Faulty<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read(offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_full = *self.1.disk.lock().unwrap() == Health::Full;
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { self.0.write(offset, bytes) }
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.truncate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let hangs = |health: &mut Health| *health == Health::SyncsHang;
+        let health = *self.1.changed.wait_timeout_while(self.1.disk.lock().unwrap(), DEADLINE, hangs).unwrap().0;
+        if health == Health::SyncsFail { Err(io::Error::other("the platter fell off")) } else { self.0.sync() }
+    }
+}

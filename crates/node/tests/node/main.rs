@@ -1,0 +1,140 @@
+//! Whole nodes, over real sockets.
+
+mod harness;
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use tidewire_node::DiskError;
+
+use harness::{Health, TestNode, eventually, payment};
+
+#[test]
+fn payments_cross_a_link_both_ways_and_every_byte_is_accounted_for() {
+    let listener = TestNode::start(|_| {});
+    let dialler = listener.start_dialler(None);
+    let (small, spans_two_frames) = (payment(100), payment(65_526));
+    for (from, to, transaction) in [(&listener, &dialler, small), (&dialler, &listener, spans_two_frames)] {
+        from.accept(&transaction);
+        to.wait_for(&transaction);
+        let bodies = to.metric(r#"tidewire_peer_received_bytes_total{kind="transactions"}"#);
+        assert_eq!(bodies, transaction.size() as u64);
+        eventually("both ends count the same", || {
+            from.metric("tidewire_peer_sent_bytes_total") == to.metric("tidewire_peer_received_bytes_total")
+        });
+    }
+}
+
+#[test]
+fn a_proxy_is_given_the_name_and_carries_the_link() {
+    let (listener, proxy) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
+    let dialler = listener.start_dialler(Some(proxy.local_addr().unwrap()));
+    let (mut near, mut greeting, mut request) = (proxy.accept().unwrap().0, [0; 3], [0; 16]);
+    near.read_exact(&mut greeting).unwrap();
+    near.write_all(&[5, 0]).unwrap();
+    near.read_exact(&mut request).unwrap();
+    assert_eq!((&greeting, &request[..14]), (b"\x05\x01\x00", &b"\x05\x01\x00\x03\x09localhost"[..]));
+    let far = TcpStream::connect(("127.0.0.1", u16::from_be_bytes([request[14], request[15]]))).unwrap();
+    near.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).unwrap();
+    for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+    }
+
+    let transaction = payment(100);
+    listener.accept(&transaction);
+    dialler.wait_for(&transaction);
+}
+
+#[test]
+fn idle_connections_do_not_lock_out_a_peer() {
+    rlimit::increase_nofile_limit(4096).unwrap();
+    let listener = TestNode::start(|_| {});
+    let address: SocketAddr = listener.node.listen_address().unwrap();
+    let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
+    // The first message of a handshake is answered at the first try, without waiting for any of them to time out.
+    let mut newcomer = TcpStream::connect(address).unwrap();
+    newcomer.write_all(&[&[0, 32][..], &[9; 32]].concat()).unwrap();
+    newcomer.read_exact(&mut [0; 2 + 96]).unwrap();
+}
+
+#[test]
+fn half_finished_batches_do_not_starve_a_submitter() {
+    let node = TestNode::start(|_| {});
+    let mut hoarders = Vec::new();
+    for _ in 0..12 {
+        hoarders.push(node.begin("POST", "/v1/batches", 4 << 20));
+        let _ = hoarders.last().unwrap().write_all(&vec![0; (4 << 20) - 1]);
+    }
+    let largest = payment(65_000);
+    let batch = [&(largest.size() as u32).to_be_bytes()[..], largest.bytes()].concat().repeat(64);
+    eventually("it is accepted", || node.json("POST", "/v1/batches", &batch)["results"][63]["code"] == "accepted");
+}
+
+#[test]
+fn readers_that_stop_reading_do_not_starve_one_that_reads() {
+    let node = TestNode::start(|_| {});
+    (0..100).for_each(|_| node.accept(&payment(65_000)));
+    let _stalled: Vec<_> = (0..30).map(|_| node.begin("GET", "/v1/admissions?bodies=true", 0)).collect();
+    node.accept(&payment(100));
+    let (_, lines) = node.request("GET", "/v1/admissions?follow=false", b"");
+    assert_eq!(lines.iter().filter(|&&byte| byte == b'\n').count(), 101);
+}
+
+#[test]
+fn a_disk_in_trouble_means_busy_until_it_recovers() {
+    for trouble in [Health::SyncsHang, Health::Full] {
+        let (node, saved, unsaved) = (TestNode::start(|_| {}), payment(100), payment(100));
+        node.accept(&saved);
+        node.faults.set_disk(trouble);
+        assert_eq!(node.submit(&unsaved), "busy");
+        eventually("the node says why", || node.json("GET", "/v1/status", b"")["busy"].is_string());
+        assert_eq!([node.submit(&unsaved), node.submit(&payment(100))], ["busy", "busy"]);
+        assert_eq!(node.submit(&saved), "accepted");
+        node.faults.set_disk(Health::Sound);
+        node.accept(&unsaved);
+        node.accept(&payment(100));
+    }
+}
+
+#[tokio::test]
+async fn a_failed_sync_stops_the_node_and_is_never_an_ok() {
+    let node = TestNode::start(|_| {});
+    node.accept(&payment(100));
+    node.faults.set_disk(Health::SyncsFail);
+    assert_eq!(node.submit(&payment(100)), "busy");
+    node.node.failed().await;
+    node.faults.set_disk(Health::Sound);
+    assert_eq!(node.submit(&payment(100)), "busy");
+    assert!(matches!(node.node.stop(), Err(DiskError::Failed(_))));
+}
+
+#[test]
+fn stamps_are_judged_by_the_clock_that_the_node_was_given() {
+    let node = TestNode::start(|_| {});
+    node.faults.clock_ahead_ms.store(600_000, SeqCst);
+    let transaction = payment(100);
+    let answer = node.json("POST", "/v1/transactions", transaction.bytes());
+    assert_eq!(answer["code"], "clock");
+    assert!(answer["time_ms"].as_u64().unwrap() >= transaction.id().created_ms + 600_000);
+}
+
+#[test]
+fn malformed_requests_are_told_what_is_wrong() {
+    let node = TestNode::start(|_| {});
+    for (method, path, status, hint) in [
+        ("GET", "/v1/transactions/zz", 400, "80 lower-case hex"),
+        ("GET", "/v1/transactions/%ff", 400, "UTF-8"),
+        ("GET", "/v1/admissions?sample=0", 400, "sample"),
+        ("GET", "/v1/admissions?after=7", 400, "cursor"),
+        ("GET", "/v1/digest?from_ms=2&to_ms=1", 400, "from_ms"),
+        ("GET", "/v1/batches", 405, "GET"),
+        ("GET", "/v2", 404, "/v2"),
+        ("GET", "/readyz", 503, "no peer"),
+        ("POST", "/v1/transactions", 400, "0 bytes"),
+    ] {
+        let problem = node.json(method, path, b"");
+        assert_eq!(problem["status"], status, "{path}");
+        assert!(problem["detail"].as_str().unwrap().contains(hint), "{problem}");
+    }
+}

@@ -1,0 +1,35 @@
+//! The `tidewire` command.
+
+mod node;
+
+use clap::{Parser, Subcommand};
+use std::process::ExitCode;
+
+/// The transaction relay for Kestrel Pay.
+#[derive(Parser)]
+#[command(name = "tidewire", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one node in the foreground, until SIGTERM or SIGINT
+    Node(Box<node::Flags>),
+}
+
+fn main() -> ExitCode {
+    let command = Arguments::parse().command;
+    // Every link and every client is a file, and many systems start a process with room for only 256 or 1,024.
+    if let Err(error) = rlimit::increase_nofile_limit(65_536) {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
+    let outcome = match command {
+        Command::Node(flags) => node::run(*flags),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,174 @@
+//! `tidewire node`: from flags to a running node, and from a signal to a stopped one.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use clap::{Args, value_parser};
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+use tidewire_node::{Address, Config, Node, RelayConfig, parse_address};
+use tidewire_transaction::Lifetime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+#[derive(Args)]
+pub struct Flags {
+    /// Where the node keeps everything [default: "tidewire" in the user's data folder]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where to serve the HTTP API
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
+    api: SocketAddr,
+    /// The most disk that the pool may take, written like 64MiB
+    #[arg(long, value_name = "SIZE", default_value = "32GiB")]
+    max_pool_size: ByteSize,
+    /// How much to say: off, error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+    #[command(flatten)]
+    links: LinkFlags,
+    #[command(flatten)]
+    network: NetworkFlags,
+    #[command(flatten)]
+    tuning: TuningFlags,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Links")]
+struct LinkFlags {
+    /// Accept inbound links here. Without it the node only dials
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The address at which others reach this node [default: as --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, requires = "listen")]
+    advertise: Option<Address>,
+    /// A listener to start from. May be repeated
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    seed: Vec<Address>,
+    /// Listeners to start from, one a line. A # starts a comment
+    #[arg(long, value_name = "FILE")]
+    seeds_file: Option<PathBuf>,
+    /// How many links to dial and keep
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().outbound)]
+    outbound: usize,
+    /// The most links to accept
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_inbound)]
+    max_inbound: usize,
+    /// Dial peers through this SOCKS5 proxy, such as Tor's
+    #[arg(long, value_name = "IP:PORT")]
+    proxy: Option<SocketAddr>,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "The same on every node of a network")]
+struct NetworkFlags {
+    /// How long a transaction is kept, written like 90s, 5m or 2h
+    #[arg(long, value_name = "TIME", default_value = "2h", value_parser = parse_time)]
+    ttl: Duration,
+    /// How far a submission's stamp may be from this node's clock
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_time)]
+    max_clock_error: Duration,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Tuning")]
+struct TuningFlags {
+    /// How many peers to ask to announce everything. With none, the node learns by reconciliation alone
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().feeds)]
+    feeds: usize,
+    /// How many peers may have this node as a feed. Each costs about half the network's traffic in upload
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_subscribers)]
+    max_subscribers: usize,
+    /// How many peers, beside subscribers, hear of a transaction accepted from a client
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().first_announcements)]
+    first_announcements: usize,
+    /// How long announcements are collected when traffic is heavy
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(default_value = humantime::format_duration(RelayConfig::default().batch_interval).to_string())]
+    batch_interval: Duration,
+    /// The width of the short IDs that this node asks for, from 8 to 32
+    #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=32))]
+    #[arg(default_value_t = RelayConfig::default().short_id_bits)]
+    short_id_bits: u8,
+}
+
+pub fn run(flags: Flags) -> Result<ExitCode> {
+    let logs = tracing_subscriber::fmt().with_max_level(flags.log_level).with_target(false);
+    logs.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).init();
+    let config = flags.into_config()?;
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
+        let signal = stop_signal().context("cannot listen for signals")?;
+        let node = Node::start(config)?;
+        tokio::select! {
+            () = signal => {}
+            () = node.failed() => {}
+        }
+        node.stop()?;
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+impl Flags {
+    fn into_config(self) -> Result<Config> {
+        let Self { links, network, tuning, .. } = self;
+        let data_dir = self.data_dir.or_else(|| Some(dirs::data_local_dir()?.join("tidewire")));
+        let mut seeds = links.seed;
+        if let Some(path) = &links.seeds_file {
+            seeds.extend(read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?);
+        }
+        let relay = RelayConfig {
+            lifetime: Lifetime {
+                ttl_ms: network.ttl.as_millis() as u64,
+                max_clock_error_ms: network.max_clock_error.as_millis() as u64,
+            },
+            listens: links.listen.is_some(),
+            outbound: links.outbound,
+            max_inbound: links.max_inbound,
+            feeds: tuning.feeds,
+            max_subscribers: tuning.max_subscribers,
+            first_announcements: tuning.first_announcements,
+            batch_interval: tuning.batch_interval,
+            short_id_bits: tuning.short_id_bits,
+        };
+        Ok(Config {
+            data_dir: data_dir.context("this user has no data folder; name one with --data-dir")?,
+            max_pool_size: self.max_pool_size.as_u64(),
+            api: self.api,
+            listen: links.listen,
+            advertise: links.advertise,
+            seeds,
+            proxy: links.proxy,
+            relay,
+        })
+    }
+}
+
+fn read_seeds(path: &Path) -> Result<Vec<Address>> {
+    let text = std::fs::read_to_string(path)?;
+    let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(seed, _comment)| seed).trim());
+    (1..)
+        .zip(lines)
+        .filter(|(_, line)| !line.is_empty())
+        .map(|(number, line)| parse_address(line).map_err(|error| anyhow!("line {number}, {line:?}: {error}")))
+        .collect()
+}
+
+fn parse_time(text: &str) -> Result<Duration> {
+    const YEAR: Duration = Duration::from_hours(365 * 24);
+    let time = humantime::parse_duration(text)?;
+    ensure!((Duration::from_millis(1)..=YEAR).contains(&time), "it must be at least 1ms, and at most a year");
+    Ok(time)
+}
