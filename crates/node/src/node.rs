@@ -9,7 +9,7 @@ use tidewire_store::{Directory, Disk, DiskError, OpenError, Store};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::api::Api;
 use crate::driver::{self, Driver};
@@ -90,9 +90,13 @@ impl Node {
                 .advertise
                 .map(|address| address.0.to_string())
                 .or(listen_address.map(|at| at.to_string())),
+            stands_alone: config.seeds.is_empty() && config.listen.is_none(),
             meter: network.meter.clone(),
             submissions: Default::default(),
         };
+        if api.stands_alone {
+            warn!("this node has no seed and does not listen, so what it accepts will reach no other");
+        }
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }

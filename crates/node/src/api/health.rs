@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde_json::json;
 use tidewire_protocol::{PeerStatus, Status};
 
-use super::Shared;
 use super::answer::{Code, JSON, Problem, respond, to_json};
+use super::{Api, Shared};
 use crate::driver::{Request, Snapshot};
 
 pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
@@ -32,13 +32,13 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         "parked_bytes": status.parked_bytes,
         "settling_delay_ms": status.settling_delay.as_millis() as u64,
         "busy": why_busy(&snapshot),
-        "not_ready": why_not_ready(&snapshot),
+        "not_ready": why_not_ready(&api, &snapshot),
     });
     Ok(respond(JSON, to_json(&answer)))
 }
 
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
-    match why_not_ready(&api.ask(Request::Inspect).await?) {
+    match why_not_ready(&api, &api.ask(Request::Inspect).await?) {
         Some(reason) => Err(Problem::new(Code::NotReady, StatusCode::SERVICE_UNAVAILABLE, reason)),
         None => Ok("ready\n"),
     }
@@ -78,9 +78,10 @@ fn why_busy(snapshot: &Snapshot) -> Option<String> {
     snapshot.shortage.map(|reason| reason.to_string()).or(snapshot.status.busy.map(|reason| reason.to_string()))
 }
 
-pub(super) fn why_not_ready(snapshot: &Snapshot) -> Option<String> {
+pub(super) fn why_not_ready(api: &Api, snapshot: &Snapshot) -> Option<String> {
     let status = &snapshot.status;
     why_busy(snapshot).or_else(|| match status.backlog {
+        _ if api.stands_alone => None,
         _ if status.peers.is_empty() => Some("the node has no peer".into()),
         _ if status.caught_up => None,
         Some(backlog) => Some(format!("the node is catching up, and lacks about {backlog} transactions")),

@@ -33,7 +33,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     let snapshot = api.ask(Request::Inspect).await?;
     let mut metrics = Metrics(Registry::with_prefix("tidewire"));
     metrics.add_traffic(&api, &snapshot.counters);
-    metrics.add_relay(&snapshot);
+    metrics.add_relay(&api, &snapshot);
     metrics.add_pool(api.pool.stats());
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("strings grow");
@@ -52,7 +52,7 @@ impl Metrics {
         self.counters("submissions", "Answers to submissions. A batch refused whole counts once", "code", answers);
     }
 
-    fn add_relay(&mut self, snapshot: &Snapshot) {
+    fn add_relay(&mut self, api: &Api, snapshot: &Snapshot) {
         for event in Event::ALL {
             let (name, help) = event.describe();
             self.counter(name, help, snapshot.counters.events(event));
@@ -64,7 +64,7 @@ impl Metrics {
         self.0.register("peers", "Links whose greetings are done", links);
         self.gauge("feeds", "Peers that announce everything to this node", peers.feeds as u64);
         self.gauge("subscribers", "Peers that this node announces everything to", peers.subscribers as u64);
-        self.gauge("ready", "Whether /readyz answers 200", why_not_ready(snapshot).is_none().into());
+        self.gauge("ready", "Whether /readyz answers 200", why_not_ready(api, snapshot).is_none().into());
         self.gauge("backlog_transactions", "About how many settled ones the node lacks", status.backlog.unwrap_or(0));
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
         self.gauge("parked_bytes", "Bytes of transactions that wait for a parent", status.parked_bytes as u64);

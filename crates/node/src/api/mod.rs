@@ -47,6 +47,8 @@ pub(crate) struct Api {
     pub lifetime: Lifetime,
     pub key: NodeKey,
     pub advertised: Option<String>,
+    /// With no seed and no listener the node is a network of one, which has no peer to wait for.
+    pub stands_alone: bool,
     pub meter: Arc<Meter>,
     pub submissions: metrics::Submissions,
 }

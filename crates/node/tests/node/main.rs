@@ -27,6 +27,18 @@ fn payments_cross_a_link_both_ways_and_every_byte_is_accounted_for() {
 }
 
 #[test]
+fn a_node_that_is_meant_to_have_peers_is_not_ready_without_one() {
+    let listener = TestNode::start(|_| {});
+    assert_eq!(listener.json("GET", "/readyz", b"")["detail"], "the node has no peer");
+    let dialler = listener.start_dialler(None);
+    eventually("it is ready", || dialler.request("GET", "/readyz", b"").0 == 200);
+    drop(listener);
+    eventually("it misses its peer", || dialler.json("GET", "/v1/status", b"")["not_ready"] == "the node has no peer");
+    assert_eq!(dialler.request("GET", "/readyz", b"").0, 503);
+    assert_eq!(TestNode::start(|config| config.listen = None).request("GET", "/readyz", b"").0, 200);
+}
+
+#[test]
 fn a_proxy_is_given_the_name_and_carries_the_link() {
     let (listener, proxy) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
     let dialler = listener.start_dialler(Some(proxy.local_addr().unwrap()));
@@ -130,7 +142,6 @@ fn malformed_requests_are_told_what_is_wrong() {
         ("GET", "/v1/digest?from_ms=2&to_ms=1", 400, "from_ms"),
         ("GET", "/v1/batches", 405, "GET"),
         ("GET", "/v2", 404, "/v2"),
-        ("GET", "/readyz", 503, "no peer"),
         ("POST", "/v1/transactions", 400, "0 bytes"),
     ] {
         let problem = node.json(method, path, b"");
