@@ -173,7 +173,7 @@ impl<P: Pool> Holdings<P> {
         (salt.hash(&own.digest) != claim.fingerprint).then(|| Gap {
             theirs: claim.count,
             ours: own.count + self.parked.ids_in(stretch).count() as u64,
-            peer_lags: claim.count + self.latecomers.count_in(stretch) < own.count,
+            held_back: self.latecomers.count_in(stretch),
         })
     }
 }
@@ -198,14 +198,19 @@ impl Overview {
 pub(crate) struct Gap {
     pub theirs: u64,
     pub ours: u64,
-    /// The peer claims fewer than this node would.
-    pub peer_lags: bool,
+    /// How many of ours are latecomers. The peer is leaving about as many out of its count.
+    pub held_back: u64,
 }
 
 impl Gap {
     /// The least that this node would gain from an honest peer.
     pub fn lacking(&self) -> u64 {
         self.theirs.saturating_sub(self.ours)
+    }
+
+    /// Whether the peer claims fewer than this node would.
+    pub fn peer_lags(&self) -> bool {
+        self.theirs + self.held_back < self.ours
     }
 
     pub fn larger(&self) -> u64 {

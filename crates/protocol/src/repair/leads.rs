@@ -42,7 +42,9 @@ pub(super) struct Lead {
 impl Lead {
     /// Whether the next step is a trade, or a survey.
     pub fn calls_for_trade(&self) -> bool {
-        let size_max = if self.is_sure { SHORT_IDS_MAX as u64 } else { DOUBTFUL_TRADE_MAX };
+        // With latecomers in most slices, no count at any depth would tell a miss from the noise.
+        let is_noisy = self.gap.held_back * 2 >= self.stretch.width();
+        let size_max = if self.is_sure || is_noisy { SHORT_IDS_MAX as u64 } else { DOUBTFUL_TRADE_MAX };
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
     }
 

@@ -3,7 +3,7 @@
 //! Three rules keep the cost flat and make a storm impossible:
 //!
 //! - Each stretch is traded with **one peer at a time**.
-//! - Exchanges that bring nothing draw on **one budget for the whole node**, of a byte for each transaction admitted.
+//! - Exchanges that bring nothing draw on **one budget for the whole node**, of two bytes for each transaction admitted.
 //!   More links bring more leads, but no more spending. Doubtful leads may use only the upper half of the budget, so
 //!   noise never holds up a sure one.
 //! - Trades that are sure to pay for themselves need no budget, only room in a **window** of transactions on their way.
@@ -38,12 +38,14 @@ const WINDOW: u64 = 50_000;
 /// The budget, in bytes: its cap, its income when nothing happens, and its income from each transaction admitted.
 const BUDGET_CAP: f64 = 128.0 * 1024.0;
 const BUDGET_PER_SECOND: f64 = 500.0;
-const BUDGET_PER_ADMISSION: f64 = 1.0;
+const BUDGET_PER_ADMISSION: f64 = 2.0;
 /// A repaired transaction earns the surveys that find the next, and excuses the trade that brought it.
 const BUDGET_PER_GAIN: f64 = 2.0;
 const BYTES_EXCUSED_PER_GAIN: u64 = 32;
 /// What encrypting an exchange's messages costs.
-const TRANSPORT_BYTES: usize = 40;
+const TRANSPORT_BYTES: u64 = 40;
+/// A trade hashes all of its stretch at both ends. Charging for that too bounds the CPU that noise can cost.
+const HASHES_PER_BYTE: u64 = 16;
 
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 const DISTRUST_MIN: Duration = Duration::from_secs(3);
@@ -93,7 +95,7 @@ impl Seeker {
                 continue;
             }
             self.leads.forget(link, stretch);
-            let lead = lead.filter(|it| !it.gap.peer_lags || reach.context.random.random_bool(CHANCE_FOR_LAGGARD));
+            let lead = lead.filter(|it| !it.gap.peer_lags() || reach.context.random.random_bool(CHANCE_FOR_LAGGARD));
             self.add(lead.map(|lead| Lead { is_whole_zone: true, ..lead }));
         }
         backlog
@@ -264,7 +266,9 @@ impl Seeker {
     fn end(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId, ending: Ending) {
         let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
         self.has_news = true;
-        self.budget.spend(((spent + TRANSPORT_BYTES) as u64).saturating_sub(gained * BYTES_EXCUSED_PER_GAIN) as f64);
+        let hashing = if lead.calls_for_trade() { lead.gap.ours / HASHES_PER_BYTE } else { 0 };
+        let cost = spent as u64 + TRANSPORT_BYTES + hashing;
+        self.budget.spend(cost.saturating_sub(gained * BYTES_EXCUSED_PER_GAIN) as f64);
         self.budget.earn(gained as f64 * BUDGET_PER_GAIN);
         match ending {
             Ending::Surveyed(claims) => self.surveyed(reach, lead, &claims),

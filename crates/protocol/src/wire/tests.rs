@@ -1,1 +1,119 @@
+use bytes::BytesMut;
+use data_encoding::HEXLOWER;
+use proptest::prelude::*;
+use tidewire_transaction::Slice;
 
+use super::*;
+
+/// One of each message, with the bytes that `docs/protocol.md` makes of it.
+fn examples() -> Vec<(Message, String)> {
+    let stretch = |start, end| Stretch { start: Slice(start), end: Slice(end) };
+    let short_id = |slice, tag| ShortId { slice: Slice(slice), tag };
+    let short_ids = vec![short_id(300, 1), short_id(300, 2), short_id(302, 0xaabb_ccdd)];
+    let groups = "ac02 02 01000000 02000000 02 01 ddccbbaa";
+    let (claim, none) = (Claim { count: 5, fingerprint: 9 }, Claim { count: 0, fingerprint: 0 });
+    let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
+    let audience = Audience { subscribers: 3, spreads: true };
+    let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
+    let hello = Hello { lifetime, listens: true, naming: Naming { salt, bits: 32 }, fingerprint_salt: salt, audience };
+    let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
+    let transaction = Transaction::new(2, &[], b"\xee").unwrap();
+    let bodies = Message::Bodies { lane: Lane::Bulk, ends_request: true, transactions: vec![transaction] };
+    let parent = TransactionId { created_ms: 2, hash: [0xab; 32] };
+    let list = List { zero_bits: 0, elements: vec![1, 2] };
+    let sketch = Description::Sketch { count: 6, tallies: [1; TALLIES], syndromes: vec![3] };
+    let ask = |question| Message::Ask { exchange: ExchangeId(0x0102), question };
+    let trade = |description| ask(Question::Trade { stretch: stretch(16, 32), salt, description });
+    let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
+    let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
+    vec![
+        (Message::Hello(hello), format!("00 01 e807 64 01 20 {salt_hex} {salt_hex} 83")),
+        (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
+        (Message::Subscribe, "02".into()),
+        (Message::Unsubscribe, "03".into()),
+        (Message::Decline, "04".into()),
+        (Message::Announce(short_ids.clone()), format!("05 {groups}")),
+        (Message::Request { skipped: 2, selection: Selection(vec![5]) }, "06 02 05".into()),
+        (Message::Want(short_ids.clone()), format!("07 {groups}")),
+        (Message::WantParents(vec![parent]), format!("08 {parent}")),
+        (Message::Cancel(Lane::Bulk), "09 01".into()),
+        (bodies, "0f 0b 01 0000000000000002 00 ee".into()),
+        (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
+        (trade(Description::List(list.clone())), format!("11 0201 10 10 {salt_hex} 00 01000000 02000000")),
+        (trade(sketch), format!("12 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
+        (ask(Question::Syndromes(vec![3, 4])), "13 0201 03000000 04000000".into()),
+        (ask(Question::List(list)), "14 0201 00 01000000 02000000".into()),
+        (ask(Question::Take { lane: Lane::Live, selection: Selection(vec![]) }), "15 0201 00".into()),
+        (reply(Answer::Parts(vec![claim, none])), "18 0201 05 09000000 00".into()),
+        (reply(Answer::NeedSyndromes(vec![request])), "19 0201 05 04 09".into()),
+        (reply(Answer::NeedList), "1a 0201".into()),
+        (reply(Answer::Offer { claim, short_ids }), format!("1b 0201 05 09000000 {groups}")),
+        (reply(Answer::Refusal), "1c 0201".into()),
+    ]
+}
+
+fn framed(hex: &str) -> Vec<u8> {
+    let content = HEXLOWER.decode(hex.replace(' ', "").as_bytes()).unwrap();
+    [&[u8::try_from(content.len()).unwrap()], &content[..]].concat()
+}
+
+fn decode(bytes: &[u8]) -> Result<Option<Message>, WireError> {
+    Message::decode(&mut BytesMut::from(bytes))
+}
+
+#[test]
+fn every_message_has_the_bytes_that_the_specification_gives() {
+    for (message, hex) in examples() {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        assert_eq!((&bytes, message.encoded_size()), (&framed(&hex), bytes.len()), "{message:?}");
+        assert_eq!(decode(&bytes), Ok(Some(message)));
+    }
+}
+
+#[test]
+fn a_stream_may_be_cut_anywhere() {
+    let (mut stream, mut decoded) = (BytesMut::new(), Vec::new());
+    for byte in examples().iter().flat_map(|(_, hex)| framed(hex)) {
+        stream.extend([byte]);
+        decoded.extend(Message::decode(&mut stream).unwrap());
+    }
+    assert_eq!(decoded, examples().into_iter().map(|(message, _)| message).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_malformed_message_is_refused_with_its_reason() {
+    assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
+    assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
+    assert_eq!(decode(&framed("00 02")), Err(WireError::Version(2)));
+    assert_eq!(decode(&framed("0a")), Err(WireError::UnknownType(10)));
+    assert_eq!(decode(&framed("02 00")), Err(WireError::TrailingBytes));
+    assert_eq!(decode(&framed("05 01 02 01000000")), Err(WireError::Truncated));
+    assert_eq!(decode(&framed("05 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
+    assert_eq!(decode(&framed("10 0000 ffffffffffffffff7f 01")), Err(WireError::OutOfRange("slice")));
+    assert_eq!(decode(&framed("0c 0a 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn a_mangled_message_is_refused_or_means_the_same_when_passed_on(
+        example in prop::sample::select(examples()),
+        changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..5),
+    ) {
+        let mut bytes = framed(&example.1);
+        changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
+        if let Ok(Some(message)) = decode(&bytes) {
+            let mut again = Vec::new();
+            message.encode(&mut again);
+            prop_assert_eq!(decode(&again), Ok(Some(message)));
+        }
+    }
+
+    #[test]
+    fn a_selection_picks_what_was_picked(picks in prop::collection::vec(prop::bool::weighted(0.8), 1..40)) {
+        let picked: Vec<_> = Selection::of(picks.iter().copied()).apply(0..picks.len()).collect();
+        prop_assert_eq!(picked, (0..picks.len()).filter(|&at| picks[at]).collect::<Vec<_>>());
+    }
+}

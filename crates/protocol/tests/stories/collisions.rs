@@ -1,0 +1,77 @@
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use tidewire_protocol::wire::Question;
+use tidewire_protocol::{Event, Message, Salt};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::network::{Network, never_announce};
+use crate::*;
+
+/// Two transactions with the same stamp and the same name. The birthday bound makes that 80,000 tries.
+fn grind(created_ms: u64, name: impl Fn(&TransactionId) -> u32) -> [Transaction; 2] {
+    let mut seen = BTreeMap::new();
+    let mut tries = (0u64..).map(|nonce| Transaction::new(created_ms, &[], &nonce.to_le_bytes()).unwrap());
+    tries.find_map(|one| seen.insert(name(one.id()), one.clone()).map(|other| [one, other])).unwrap()
+}
+
+#[test]
+fn transactions_ground_to_collide_under_a_known_announcement_salt_both_arrive() {
+    let mut network = Network::line(2);
+    let overheard = Rc::new(Cell::new(None));
+    let ear = overheard.clone();
+    network.meddle(BOB, move |_, message| {
+        if let Message::Hello(hello) = &message {
+            ear.set(Some(hello.naming));
+        }
+        Some(message)
+    });
+    network.restart(BOB);
+    network.run_for(seconds(2));
+
+    let twins = grind(network.now_ms(), |id| overheard.get().unwrap().short_id(id).tag);
+    twins.iter().for_each(|twin| network.accept(ALICE, twin));
+    network.run_for(seconds(1));
+    assert_eq!(twins.iter().filter(|twin| network.holds(BOB, twin)).count(), 1, "the flood is fooled");
+    network.run_for(seconds(6));
+    network.assert_everywhere(&twins);
+    assert_eq!(network.events(BOB, Event::Collision), 1);
+}
+
+#[test]
+fn transactions_ground_to_collide_under_a_known_sketch_salt_both_arrive() {
+    // Each node holds one of a pair, and only the repair can tell. Returns the salts of each one's first trade.
+    let tell = |pair: &dyn Fn(u64) -> [Transaction; 2]| {
+        let mut network = Network::line(2);
+        let salts = Rc::new([Cell::new(None::<Salt>), Cell::new(None)]);
+        for node in [ALICE, BOB] {
+            let ear = salts.clone();
+            network.meddle(node, move |to, message| {
+                if let Message::Ask { question: Question::Trade { salt, .. }, .. } = &message {
+                    ear[node].set(ear[node].get().or(Some(*salt)));
+                }
+                never_announce(to, message)
+            });
+        }
+        let pair = pair(network.now_ms());
+        network.accept(ALICE, &pair[0]);
+        network.accept(BOB, &pair[1]);
+        network.run_for(seconds(20));
+        network.assert_everywhere(&pair);
+        (salts[BOB].get().unwrap(), network.events(BOB, Event::TradeFruitless))
+    };
+    // The network is deterministic, so a rehearsal gives the attacker the salt that Bob is going to draw.
+    let (salt, fruitless) = tell(&|now_ms| [b"a", b"b"].map(|payload| Transaction::new(now_ms, &[], payload).unwrap()));
+    assert_eq!(fruitless, 0);
+    let (same_salt, fruitless) = tell(&|now_ms| grind(now_ms, |id| salt.element(id)));
+    assert_eq!((same_salt, fruitless), (salt, 1), "Bob's first trade is fooled");
+}
+
+#[test]
+fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_stop() {
+    let mut network = Network::mesh(6, |_, config| config.short_id_bits = 8);
+    let transactions = network.load(&[ALICE, BOB, CAROL], 2000, seconds(5));
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+    assert!(network.events(5, Event::Repaired) > 1000);
+}

@@ -1,0 +1,92 @@
+use tidewire_protocol::{CloseReason, Event, Message, Traffic};
+
+use crate::network::{Network, never_announce, withhold_bodies};
+use crate::*;
+
+#[test]
+fn a_transaction_crosses_a_line_of_nodes_without_any_repair() {
+    let mut network = Network::line(4);
+    let transaction = network.transaction();
+    network.accept(ALICE, &transaction);
+    network.run_for(milliseconds(500));
+    network.assert_everywhere(&[transaction]);
+    network.run_for(seconds(10));
+    assert!((0..4).all(|node| network.events(node, Event::Trade) == 0));
+}
+
+#[test]
+fn four_times_the_links_cost_almost_nothing_more() {
+    let overhead = |outbound| {
+        let mut network = Network::mesh(24, |_, config| config.outbound = outbound);
+        let before = network.overhead();
+        let transactions = network.load(&[0, 5, 10, 15, 20], 4000, seconds(4));
+        network.run_for(seconds(2));
+        network.assert_everywhere(&transactions);
+        assert!((0..24).all(|node| network.received(node, Traffic::Duplicates) == 0));
+        (network.overhead() - before) as f64 / (24 * transactions.len()) as f64
+    };
+    let (few, many) = (overhead(5), overhead(20));
+    assert!(many < 12.0 && many < few * 1.1, "{few} B with 5 links, {many} B with 20");
+}
+
+#[test]
+fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
+    let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[], &[]], |_, _| {});
+    network.meddle(MALLORY, withhold_bodies);
+    let transaction = network.transaction();
+    network.accept(MALLORY, &transaction);
+    network.run_for(milliseconds(200));
+    network.accept(ALICE, &transaction);
+
+    network.run_for(seconds(1));
+    assert!(!network.holds(BOB, &transaction), "Bob asks one peer at a time");
+    network.run_for(milliseconds(700));
+    assert!(network.holds(BOB, &transaction));
+    assert_eq!((network.events(BOB, Event::DownloadStalled), network.events(BOB, Event::Flooded)), (1, 1));
+}
+
+#[test]
+fn a_feed_that_stops_announcing_is_replaced_within_seconds() {
+    let mut network = Network::mesh(8, |_, _| {});
+    let silent = *network.peers(ALICE, |peer| peer.is_feed).first().unwrap();
+    network.meddle(silent, never_announce);
+    let others: Vec<_> = (1..8).filter(|&node| node != silent).collect();
+    let transactions = network.load(&others, 200, seconds(4));
+
+    let feeds = network.peers(ALICE, |peer| peer.is_feed);
+    assert!(feeds.len() == 2 && !feeds.contains(&silent), "{silent} is still among {feeds:?}");
+    network.run_for(seconds(8));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_listener_declines_subscribers_beyond_its_budget_and_they_go_elsewhere() {
+    let network = Network::mesh(10, |_, config| config.max_subscribers = 3);
+    for node in 0..10 {
+        assert_eq!(network.peers(node, |peer| peer.is_feed).len(), 2);
+        assert!(network.peers(node, |peer| peer.is_subscriber).len() <= 3);
+    }
+}
+
+#[test]
+fn inbound_peers_are_not_feeds_while_there_are_outbound_ones() {
+    let hub: &[usize] = &[ALICE];
+    let network = Network::new(&[&[BOB, CAROL], &[], &[], hub, hub, hub, hub, hub], |_, _| {});
+    assert_eq!(network.peers(ALICE, |peer| peer.is_feed), [BOB, CAROL].into());
+}
+
+#[test]
+fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
+    let mut network = Network::line(2);
+    let extra = network.transaction();
+    network.meddle(ALICE, move |_, mut message| {
+        if let Message::Bodies { transactions, .. } = &mut message {
+            transactions.push(extra.clone());
+        }
+        Some(message)
+    });
+    let transaction = network.transaction();
+    network.accept(ALICE, &transaction);
+    network.run_for(milliseconds(300));
+    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
+}

@@ -1,0 +1,59 @@
+use std::collections::BTreeSet;
+use tidewire_protocol::{CloseReason, PeerStatus};
+
+use crate::network::Network;
+use crate::*;
+
+fn is_outbound(peer: &PeerStatus) -> bool {
+    peer.dialled.is_some()
+}
+
+#[test]
+fn a_node_dials_itself_only_once() {
+    let mut network = Network::new(&[&[ALICE]], |_, _| {});
+    network.run_for(seconds(60));
+    assert_eq!(network.close_reasons(ALICE), [CloseReason::SelfDial; 2]);
+}
+
+#[test]
+fn two_listeners_may_each_dial_the_other() {
+    let network = Network::mesh(2, |_, _| {});
+    assert_eq!(network.status(ALICE).peers.iter().map(is_outbound).collect::<BTreeSet<_>>(), [false, true].into());
+}
+
+#[test]
+fn a_peer_with_another_ttl_is_turned_away() {
+    let network = Network::new(&[&[], &[ALICE]], |node, config| config.lifetime.ttl_ms += node as u64);
+    assert!(network.status(BOB).peers.is_empty());
+    assert!(matches!(network.close_reasons(BOB)[0], CloseReason::Incompatible(_)));
+}
+
+#[test]
+fn a_full_listener_keeps_the_peers_that_it_has() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, config| config.max_inbound = 2);
+    let first = network.peers(ALICE, |_| true);
+    network.run_for(seconds(60));
+    assert_eq!((first.len(), network.peers(ALICE, |_| true)), (2, first));
+}
+
+#[test]
+fn the_sides_of_a_partition_meet_again_though_every_slot_has_been_refilled() {
+    // Twenty nodes want two links each, and four listeners have just room for them.
+    let seeds: Vec<&[usize]> = (0..24).map(|node| if node < 4 { &[][..] } else { &[0, 1, 2, 3][..] }).collect();
+    let mut network = Network::new(&seeds, |_, config| (config.outbound, config.max_inbound) = (2, 10));
+    network.run_for(seconds(20));
+    network.cut_off((0..24).step_by(2));
+    network.run_for(seconds(90));
+    let links_across = |network: &Network| {
+        (4..24)
+            .flat_map(|node| network.peers(node, is_outbound).into_iter().filter(move |peer| peer % 2 != node % 2))
+            .count()
+    };
+    assert_eq!(links_across(&network), 0);
+    assert!((0..4).all(|listener| network.status(listener).peers.len() == 10));
+
+    network.heal();
+    network.run_for(seconds(4));
+    assert!(links_across(&network) >= 10, "only {} links cross", links_across(&network));
+    assert!((0..24).all(|node| network.peers(node, is_outbound).len() <= 2 && network.status(node).peers.len() <= 10));
+}

@@ -1,0 +1,24 @@
+//! Stories about a few nodes, told on a deterministic network in memory.
+
+mod collisions;
+mod flood;
+mod links;
+mod network;
+mod parents;
+mod repair;
+mod submissions;
+
+use std::time::Duration;
+
+const ALICE: usize = 0;
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const MALLORY: usize = 3;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}

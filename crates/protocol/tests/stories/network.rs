@@ -1,0 +1,333 @@
+//! A network in memory: real relays and real bytes on the wire, in virtual time.
+
+use bytes::BytesMut;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewire_protocol::*;
+use tidewire_transaction::{Transaction, TransactionId};
+
+pub const ONE_WAY: Duration = Duration::from_millis(50);
+const START_MS: u64 = 1_800_000_000_000;
+
+/// Sees each message that a node sends, with its addressee, and returns what is sent instead.
+type Meddler = Box<dyn FnMut(usize, Message) -> Option<Message>>;
+
+pub struct Network {
+    nodes: Vec<Node>,
+    now: Instant,
+    /// What is on its way to which node, by time of arrival and then of sending.
+    in_flight: BTreeMap<(Instant, u64), (usize, Input)>,
+    serial: u64,
+    /// The dialling and the listening node of every link there has been.
+    links: Vec<[usize; 2]>,
+    /// The nodes that are cut off from the others.
+    apart: BTreeSet<usize>,
+    /// Links that a cut has swallowed something of. Like TCP backing off, they stay silent after the heal.
+    stalled: BTreeSet<LinkId>,
+    verdicts: BTreeMap<Ticket, Verdict>,
+    random: ChaCha8Rng,
+}
+
+struct Node {
+    relay: Relay<MemoryPool>,
+    config: Config,
+    seeds: Vec<usize>,
+    clock_error_ms: i64,
+    meddler: Option<Meddler>,
+    close_reasons: Vec<CloseReason>,
+}
+
+impl Network {
+    /// Nodes that each dial the nodes listed for them. It has run long enough for links and feeds to settle.
+    pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
+        let (nodes, now, in_flight, links, apart, stalled, verdicts) = Default::default();
+        let random = ChaCha8Rng::seed_from_u64(1);
+        let mut network = Self { nodes, now, in_flight, serial: 0, links, apart, stalled, verdicts, random };
+        for (node, seeds) in seeds.iter().enumerate() {
+            let mut config = Config { listens: true, ..Config::default() };
+            configure(node, &mut config);
+            network.join(config, seeds);
+        }
+        network.run_for(Duration::from_secs(5));
+        network
+    }
+
+    /// Each node dials the one before it.
+    pub fn line(count: usize) -> Self {
+        let previous: Vec<_> = (0..count).collect();
+        Self::new(&(0..count).map(|node| &previous[node.saturating_sub(1)..node]).collect::<Vec<_>>(), |_, _| {})
+    }
+
+    /// Each node knows of all.
+    pub fn mesh(count: usize, configure: impl Fn(usize, &mut Config)) -> Self {
+        let all: Vec<_> = (0..count).collect();
+        Self::new(&vec![&all[..]; count], configure)
+    }
+
+    /// Adds a node with an empty pool.
+    pub fn join(&mut self, config: Config, seeds: &[usize]) -> usize {
+        let node = self.nodes.len();
+        let relay = self.new_relay(node, config.clone(), MemoryPool::default(), 0);
+        let (meddler, close_reasons) = Default::default();
+        self.nodes.push(Node { relay, config, seeds: seeds.to_vec(), clock_error_ms: 0, meddler, close_reasons });
+        self.give_seeds(node);
+        node
+    }
+
+    /// Kills a node and starts it again at once, with the same pool and new salts.
+    pub fn restart(&mut self, node: usize) {
+        for (link, ends) in self.links.clone().into_iter().enumerate().filter(|(_, ends)| ends.contains(&node)) {
+            self.transmit(LinkId(link as u64), node, ends[0] + ends[1] - node, Input::Closed(LinkId(link as u64)));
+        }
+        self.in_flight.retain(|_, (to, _)| *to != node);
+        let (config, pool) = (self.nodes[node].config.clone(), self.pool(node).clone());
+        self.nodes[node].relay = self.new_relay(node, config, pool, self.nodes[node].clock_error_ms);
+        self.give_seeds(node);
+    }
+
+    pub fn cut_off(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.apart.extend(nodes);
+    }
+
+    pub fn heal(&mut self) {
+        self.apart.clear();
+    }
+
+    pub fn set_clock_error(&mut self, node: usize, error_ms: i64) {
+        self.nodes[node].clock_error_ms = error_ms;
+    }
+
+    pub fn meddle(&mut self, node: usize, meddler: impl FnMut(usize, Message) -> Option<Message> + 'static) {
+        self.nodes[node].meddler = Some(Box::new(meddler));
+    }
+
+    /// Takes a transaction out of a node's pool, as damage to its disk would.
+    pub fn damage(&mut self, node: usize, transaction: &Transaction) {
+        self.pool(node).remove(transaction.id());
+        self.handle(node, Input::Damaged(transaction.id().slice()));
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.clocks(0).unix_ms
+    }
+
+    /// A fresh transaction of 100 bytes and its parents' IDs.
+    pub fn stamped(&mut self, created_ms: u64, parents: &[&Transaction]) -> Transaction {
+        let parents: Vec<TransactionId> = parents.iter().map(|parent| *parent.id()).collect();
+        Transaction::new(created_ms, &parents, &self.random.random::<[u8; 90]>()).unwrap()
+    }
+
+    pub fn transaction(&mut self) -> Transaction {
+        self.stamped(self.now_ms(), &[])
+    }
+
+    pub fn child_of(&mut self, parents: &[&Transaction]) -> Transaction {
+        self.stamped(self.now_ms(), parents)
+    }
+
+    pub fn submit(&mut self, node: usize, transaction: &Transaction) -> Ticket {
+        self.serial += 1;
+        let ticket = Ticket(self.serial);
+        self.handle(node, Input::Submitted { ticket, transaction: transaction.clone() });
+        ticket
+    }
+
+    pub fn verdict(&self, ticket: Ticket) -> Option<Verdict> {
+        self.verdicts.get(&ticket).cloned()
+    }
+
+    /// Submits a transaction that must be taken at once.
+    pub fn accept(&mut self, node: usize, transaction: &Transaction) {
+        let ticket = self.submit(node, transaction);
+        assert_eq!(self.verdict(ticket), Some(Verdict::Held));
+    }
+
+    /// Submits so many a second to random ones of these nodes.
+    pub fn load(&mut self, nodes: &[usize], rate: u32, duration: Duration) -> Vec<Transaction> {
+        self.load_with(nodes, rate, duration, Self::transaction)
+    }
+
+    pub fn load_with(
+        &mut self,
+        nodes: &[usize],
+        rate: u32,
+        duration: Duration,
+        mut make: impl FnMut(&mut Self) -> Transaction,
+    ) -> Vec<Transaction> {
+        let submit_one = |_| {
+            let (transaction, node) = (make(self), nodes[self.random.random_range(0..nodes.len())]);
+            self.accept(node, &transaction);
+            self.run_for(Duration::from_secs(1) / rate);
+            transaction
+        };
+        (0..(duration * rate).as_secs()).map(submit_one).collect()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        loop {
+            let deadlines = self.nodes.iter().enumerate().map(|(index, node)| (node.relay.deadline(), index));
+            let (deadline, node) = deadlines.min().unwrap();
+            if let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= deadline.min(end)) {
+                let ((at, _), (node, input)) = next.remove_entry();
+                self.now = at;
+                self.handle(node, input);
+            } else if deadline <= end {
+                self.now = self.now.max(deadline);
+                self.handle(node, Input::Tick);
+            } else {
+                return self.now = end;
+            }
+        }
+    }
+
+    pub fn pool(&mut self, node: usize) -> &mut MemoryPool {
+        self.nodes[node].relay.pool_mut()
+    }
+
+    pub fn holds(&self, node: usize, transaction: &Transaction) -> bool {
+        self.nodes[node].relay.pool().get(transaction.id()).is_some()
+    }
+
+    /// Every node holds them all, and has admitted nothing before a parent.
+    #[track_caller]
+    pub fn assert_everywhere(&self, transactions: &[Transaction]) {
+        for (index, node) in self.nodes.iter().enumerate() {
+            let lacking = transactions.iter().filter(|transaction| !self.holds(index, transaction)).count();
+            assert_eq!(lacking, 0, "node {index} lacks {lacking} of {}", transactions.len());
+            let mut admitted = BTreeSet::new();
+            for transaction in node.relay.pool().admitted() {
+                assert!(transaction.parents().all(|parent| admitted.contains(&parent)), "{transaction:?} came early");
+                admitted.insert(*transaction.id());
+            }
+        }
+    }
+
+    pub fn status(&self, node: usize) -> Status {
+        self.nodes[node].relay.status(self.clocks(0))
+    }
+
+    /// The nodes at the other end of those of a node's links that `include` picks.
+    pub fn peers(&self, node: usize, include: impl Fn(&PeerStatus) -> bool) -> BTreeSet<usize> {
+        self.status(node)
+            .peers
+            .iter()
+            .filter(|peer| include(peer))
+            .map(|peer| self.other_end(peer.link, node))
+            .collect()
+    }
+
+    pub fn events(&self, node: usize, event: Event) -> u64 {
+        self.nodes[node].relay.counters().events(event)
+    }
+
+    pub fn received(&self, node: usize, traffic: Traffic) -> u64 {
+        self.nodes[node].relay.counters().received(traffic)
+    }
+
+    /// The bytes of all that the nodes have received but first copies.
+    pub fn overhead(&self) -> u64 {
+        let kinds = Traffic::ALL.into_iter().filter(|&traffic| traffic != Traffic::Transactions);
+        kinds.flat_map(|traffic| (0..self.nodes.len()).map(move |node| self.received(node, traffic))).sum()
+    }
+
+    pub fn close_reasons(&self, node: usize) -> &[CloseReason] {
+        &self.nodes[node].close_reasons
+    }
+
+    fn new_relay(&mut self, node: usize, config: Config, pool: MemoryPool, clock_error_ms: i64) -> Relay<MemoryPool> {
+        Relay::new(config, NodeKey([node as u8; 32]), self.random.random(), pool, self.clocks(clock_error_ms))
+    }
+
+    fn give_seeds(&mut self, node: usize) {
+        for seed in self.nodes[node].seeds.clone() {
+            self.handle(node, Input::Seed(Address(seed.to_string().into())));
+        }
+    }
+
+    fn clocks(&self, error_ms: i64) -> Now {
+        let unix_ms = START_MS + self.now.since_start().as_millis() as u64;
+        Now { instant: self.now, unix_ms: unix_ms.saturating_add_signed(error_ms) }
+    }
+
+    fn handle(&mut self, node: usize, input: Input) {
+        let now = self.clocks(self.nodes[node].clock_error_ms);
+        self.nodes[node].relay.handle(now, input);
+        while let Some(output) = self.nodes[node].relay.poll_output() {
+            match output {
+                Output::Answer { ticket, verdict } => assert!(self.verdicts.insert(ticket, verdict).is_none()),
+                Output::Dial(address) => self.dial(node, address),
+                Output::Send { link, message } => self.send(node, link, message),
+                Output::Serve { link, parcel } => {
+                    let pool = self.nodes[node].relay.pool();
+                    let transactions = parcel.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
+                    self.send(node, link, parcel.into_message(transactions));
+                    self.schedule(Duration::from_millis(1), node, Input::Served(link));
+                }
+                Output::Close { link, reason } => {
+                    self.nodes[node].close_reasons.push(reason);
+                    self.transmit(link, node, self.other_end(link, node), Input::Closed(link));
+                }
+            }
+        }
+    }
+
+    fn dial(&mut self, node: usize, address: Address) {
+        let listener: usize = address.0.parse().unwrap();
+        if self.is_cut(node, listener) {
+            return self.schedule(DIAL_TIMEOUT, node, Input::DialFailed(address));
+        }
+        let link = LinkId(self.links.len() as u64);
+        self.links.push([node, listener]);
+        for (end, other, dialled) in [(node, listener, Some(address)), (listener, node, None)] {
+            let connection = Connection { link, dialled, key: NodeKey([other as u8; 32]), round_trip: 2 * ONE_WAY };
+            self.schedule(4 * ONE_WAY, end, Input::Connected(connection));
+        }
+    }
+
+    fn send(&mut self, node: usize, link: LinkId, message: Message) {
+        let to = self.other_end(link, node);
+        let message = match &mut self.nodes[node].meddler {
+            Some(meddler) => meddler(to, message),
+            None => Some(message),
+        };
+        let mut bytes = Vec::new();
+        message.iter().for_each(|message| message.encode(&mut bytes));
+        if let Some(message) = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap() {
+            self.transmit(link, node, to, Input::Received { link, message });
+        }
+    }
+
+    fn transmit(&mut self, link: LinkId, from: usize, to: usize, input: Input) {
+        if self.is_cut(from, to) || self.stalled.contains(&link) {
+            self.stalled.insert(link);
+        } else {
+            self.schedule(ONE_WAY, to, input);
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, node: usize, input: Input) {
+        self.serial += 1;
+        self.in_flight.insert((self.now + delay, self.serial), (node, input));
+    }
+
+    fn is_cut(&self, one: usize, other: usize) -> bool {
+        self.apart.contains(&one) != self.apart.contains(&other)
+    }
+
+    fn other_end(&self, link: LinkId, node: usize) -> usize {
+        self.links[link.0 as usize].iter().sum::<usize>() - node
+    }
+}
+
+/// A meddler that empties every announcement, which leaves delivery to the repair.
+pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
+    Some(if matches!(message, Message::Announce(_)) { Message::Announce(vec![]) } else { message })
+}
+
+/// A meddler that never sends a body.
+pub fn withhold_bodies(_to: usize, message: Message) -> Option<Message> {
+    (!matches!(message, Message::Bodies { .. })).then_some(message)
+}

@@ -1,0 +1,90 @@
+use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_transaction::Transaction;
+
+use crate::network::{Network, never_announce};
+use crate::*;
+
+/// Alice accepts a parent without a word to anyone, and then announces its child.
+fn announce_only_the_child(network: &mut Network) -> [Transaction; 2] {
+    network.meddle(ALICE, never_announce);
+    let parent = network.transaction();
+    network.accept(ALICE, &parent);
+    network.run_for(milliseconds(200));
+    network.meddle(ALICE, |_, message| Some(message));
+    let child = network.child_of(&[&parent]);
+    network.accept(ALICE, &child);
+    [parent, child]
+}
+
+#[test]
+fn an_early_child_is_parked_and_its_sender_is_asked_once_for_the_parent() {
+    let mut network = Network::line(3);
+    let family = announce_only_the_child(&mut network);
+    network.run_for(milliseconds(600));
+    network.assert_everywhere(&family);
+    assert_eq!((network.events(BOB, Event::Parked), network.events(BOB, Event::ParentRequested)), (1, 1));
+    assert_eq!(network.status(BOB).parked_bytes, 0);
+}
+
+#[test]
+fn a_peer_that_cannot_supply_the_parent_loses_its_parked_children() {
+    let mut network = Network::line(2);
+    let [parent, child] = announce_only_the_child(&mut network);
+    network.meddle(ALICE, move |_, mut message| {
+        if let Message::Bodies { transactions, .. } = &mut message {
+            transactions.retain(|transaction| *transaction != parent);
+        }
+        Some(message)
+    });
+    network.run_for(milliseconds(900));
+    assert!(!network.holds(BOB, &child));
+    assert_eq!((network.events(BOB, Event::ParkedDropped), network.status(BOB).parked_bytes), (1, 0));
+}
+
+#[test]
+fn a_long_chain_is_caught_up_with_no_body_fetched_twice() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let mut tip = network.transaction();
+    network.accept(ALICE, &tip);
+    let mut extend = |network: &mut Network| {
+        tip = network.child_of(&[&tip]);
+        tip.clone()
+    };
+    let mut chain = network.load_with(&[ALICE], 3000, seconds(50), &mut extend);
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    chain.extend(network.load_with(&[ALICE], 3000, seconds(15), &mut extend));
+    network.run_for(seconds(1));
+
+    network.assert_everywhere(&chain);
+    let size: usize = network.pool(newcomer).admitted().iter().map(|transaction| transaction.size()).sum();
+    let fetched = network.received(newcomer, Traffic::Transactions) + network.received(newcomer, Traffic::Duplicates);
+    assert_eq!(fetched, size as u64);
+}
+
+#[test]
+fn a_child_of_sixty_four_parents_from_all_over_waits_for_every_one() {
+    let mut network = Network::line(4);
+    let mut family: Vec<_> = (0..64).map(|_| network.transaction()).collect();
+    family.push(network.child_of(&family.iter().collect::<Vec<_>>()));
+    network.submit(ALICE, &family[64]);
+    family[..64].iter().enumerate().for_each(|(number, parent)| network.accept(number % 4, parent));
+    network.run_for(seconds(2));
+    network.assert_everywhere(&family);
+}
+
+#[test]
+fn a_parent_that_has_expired_is_not_waited_for() {
+    let short_lived =
+        |_, config: &mut Config| (config.lifetime.ttl_ms, config.lifetime.max_clock_error_ms) = (20_000, 15_000);
+    let mut network = Network::new(&[&[]], short_lived);
+    let parent = network.stamped(network.now_ms() - 10_000, &[]);
+    let child = network.stamped(network.now_ms() + 10_000, &[&parent]);
+    [&parent, &child].into_iter().for_each(|transaction| network.accept(ALICE, transaction));
+    network.run_for(seconds(26));
+
+    let mut config = Config::default();
+    short_lived(BOB, &mut config);
+    network.join(config, &[ALICE]);
+    network.run_for(seconds(2));
+    assert_eq!(network.pool(BOB).admitted(), [&child]);
+}

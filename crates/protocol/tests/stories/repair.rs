@@ -1,0 +1,163 @@
+use rand::{Rng, SeedableRng};
+use tidewire_protocol::{Config, Event, Message, Room, Traffic};
+
+use crate::network::{Network, never_announce, withhold_bodies};
+use crate::*;
+
+#[test]
+fn what_the_flood_missed_is_found_by_a_sketch_of_a_few_words() {
+    let mut network = Network::line(2);
+    let mut transactions = network.load(&[ALICE], 2000, seconds(1));
+    network.run_for(milliseconds(500));
+    network.meddle(ALICE, never_announce);
+    transactions.extend(network.load(&[ALICE], 10, milliseconds(300)));
+    network.run_for(seconds(7));
+
+    network.assert_everywhere(&transactions);
+    assert_eq!(network.events(BOB, Event::Repaired), 3);
+    assert!(network.received(ALICE, Traffic::Sketches) < 250, "a list would take 8,000 B");
+}
+
+#[test]
+fn with_no_feeds_at_all_reconciliation_delivers_everything() {
+    let mut network = Network::mesh(24, |_, config| (config.feeds, config.outbound) = (0, 6));
+    let transactions = network.load(&[0, 1, 2, 3, 4, 5], 4000, seconds(3));
+    network.run_for(seconds(8));
+    network.assert_everywhere(&transactions);
+    assert!((0..24).all(|node| network.received(node, Traffic::Duplicates) == 0));
+}
+
+#[test]
+fn an_even_split_heals_with_each_body_sent_once() {
+    let mut network = Network::mesh(12, |_, config| config.outbound = 3);
+    network.cut_off(0..6);
+    let transactions = network.load(&(0..12).collect::<Vec<_>>(), 1000, seconds(40));
+    let is_across = |node: usize, peer: &usize| (node < 6) != (*peer < 6);
+    assert!((0..12).all(|node| !network.peers(node, |_| true).iter().any(|peer| is_across(node, peer))));
+    assert!((0..12).all(|node| network.peers(node, |peer| peer.dialled.is_some()).len() == 3), "slots are refilled");
+
+    let before = network.overhead();
+    network.heal();
+    network.run_for(seconds(20));
+    network.assert_everywhere(&transactions);
+    let per_gain = (network.overhead() - before) / (12 * transactions.len() as u64 / 2);
+    assert!(per_gain < 24, "{per_gain} B for each transaction gained");
+    assert!((0..12).all(|node| network.received(node, Traffic::Duplicates) == 0));
+}
+
+#[test]
+fn a_new_node_copies_the_pool_and_is_ready_only_then() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let transactions = network.load(&[ALICE, BOB, CAROL], 2000, seconds(30));
+    network.run_for(seconds(5));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    for _ in 0..100 {
+        network.run_for(milliseconds(80));
+        assert!(!network.status(newcomer).caught_up || network.pool(newcomer).admitted().len() == transactions.len());
+    }
+    assert!(network.status(newcomer).caught_up);
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn what_never_left_a_node_is_relayed_after_its_restart() {
+    let mut network = Network::line(3);
+    let transaction = network.transaction();
+    network.accept(ALICE, &transaction);
+    network.restart(ALICE);
+    network.run_for(seconds(8));
+    network.assert_everywhere(&[transaction]);
+}
+
+#[test]
+fn scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each() {
+    let mut network = Network::line(2);
+    let transactions = network.load(&[ALICE], 500, seconds(200));
+    network.run_for(seconds(30));
+    let before = network.overhead();
+    transactions.iter().step_by(5000).for_each(|transaction| network.damage(BOB, transaction));
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+    assert!(network.overhead() - before < 20 * 400, "{} B", network.overhead() - before);
+}
+
+#[test]
+fn sets_of_equal_size_that_differ_are_not_mistaken_for_equal() {
+    let mut network = Network::line(2);
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
+    let transactions = [network.transaction(), network.transaction()];
+    network.accept(ALICE, &transactions[0]);
+    network.accept(BOB, &transactions[1]);
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
+    let mut network = Network::mesh(8, |_, _| {});
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(7);
+    let mut any_stamp =
+        |network: &mut Network| network.stamped(network.now_ms() + random.random_range(0..180_000) - 90_000, &[]);
+    let mut transactions = network.load_with(&[ALICE, BOB], 1000, seconds(20), &mut any_stamp);
+    network.meddle(CAROL, never_announce);
+    let missed = any_stamp(&mut network);
+    network.accept(CAROL, &missed);
+
+    let before = network.overhead();
+    transactions.extend(network.load_with(&[ALICE, BOB], 1000, seconds(30), &mut any_stamp));
+    network.assert_everywhere(&[missed]);
+    let overhead = (network.overhead() - before) / (8 * 30_000);
+    assert!(overhead < 20, "{overhead} B for each transaction");
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_stretch_that_stalls_goes_to_another_peer() {
+    let mut network = Network::mesh(4, |_, _| {});
+    let transactions = network.load(&[ALICE], 2000, seconds(20));
+    [ALICE, CAROL, MALLORY].into_iter().for_each(|node| network.meddle(node, withhold_bodies));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL, MALLORY]);
+    network.run_for(seconds(12));
+    assert!(network.events(newcomer, Event::DownloadStalled) > 0);
+    assert!(transactions[..38_000].iter().all(|transaction| network.holds(newcomer, transaction)));
+}
+
+#[test]
+fn a_peer_that_lies_in_its_probes_wastes_no_more_than_the_budget() {
+    let mut network = Network::line(2);
+    network.load(&[ALICE], 2000, seconds(5));
+    network.meddle(ALICE, |_, mut message| {
+        if let Message::Probe(probe) = &mut message {
+            probe.zones.iter_mut().for_each(|(_, claim)| (claim.count, claim.fingerprint) = (claim.count + 2000, 1));
+        }
+        Some(message)
+    });
+    let before = network.overhead();
+    network.run_for(seconds(120));
+    assert!(network.overhead() - before < 200_000, "{} B", network.overhead() - before);
+}
+
+#[test]
+fn a_node_that_was_full_catches_up_when_there_is_room() {
+    let mut network = Network::line(2);
+    network.pool(BOB).room = Room::Full;
+    let transactions = network.load(&[ALICE], 500, seconds(10));
+    assert_eq!(network.received(BOB, Traffic::Transactions) + network.received(BOB, Traffic::Duplicates), 0);
+    network.pool(BOB).room = Room::PeersOnly;
+    network.run_for(seconds(8));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_peer_whose_clock_is_behind_does_not_bring_the_expired_back() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.lifetime.ttl_ms = 30_000);
+    network.set_clock_error(ALICE, -60_000);
+    let transactions = network.load(&[BOB], 100, seconds(10));
+    network.run_for(seconds(151));
+    assert!(
+        transactions.iter().all(|transaction| network.holds(ALICE, transaction) && !network.holds(BOB, transaction))
+    );
+    network.run_for(seconds(30));
+    assert_eq!(network.received(BOB, Traffic::Transactions) + network.received(BOB, Traffic::Duplicates), 0);
+}
