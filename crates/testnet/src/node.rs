@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
-const LOG_LINES_SHOWN: usize = 3;
+const LOG_LINES_SHOWN: usize = 5;
 
 /// The addresses of one node.
 pub(crate) struct Addresses {

@@ -1,6 +1,8 @@
 //! The `tidewire` command.
 
 mod node;
+#[cfg(unix)]
+mod testnet;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -17,6 +19,9 @@ struct Arguments {
 enum Command {
     /// Run one node in the foreground, until SIGTERM or SIGINT
     Node(Box<node::Flags>),
+    /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
+    #[cfg(unix)]
+    Testnet(Box<testnet::Flags>),
 }
 
 fn main() -> ExitCode {
@@ -27,6 +32,8 @@ fn main() -> ExitCode {
     }
     let outcome = match command {
         Command::Node(flags) => node::run(*flags),
+        #[cfg(unix)]
+        Command::Testnet(flags) => Ok(testnet::run(*flags)),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

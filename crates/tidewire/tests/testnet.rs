@@ -1,0 +1,86 @@
+//! `tidewire testnet`, run as a user would, on a network small enough for any machine.
+#![cfg(unix)]
+
+use serde_json::Value;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+const SCENARIO: &str = r#"
+warm_up = "1s"
+duration = "5s"
+drain = "2m"
+network = { nodes = 5, listening = 0.6 }
+load.rate = 200
+fault = [
+    { kind = "kill", at = "500ms", lasting = "500ms" },
+    { kind = "partition", at = "2s", lasting = "2s", share = 0.4 },
+]
+"#;
+
+/// The command, with its scenario in `folder` and its nodes under `folder/nodes`.
+fn testnet(folder: &Path, scenario: &str) -> Command {
+    fs::write(folder.join("scenario.toml"), scenario).unwrap();
+    fs::create_dir(folder.join("nodes")).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+    command.current_dir(folder).args(["testnet", "scenario.toml", "--data-dir", "nodes"]);
+    command
+}
+
+fn is_clean(folder: &Path) -> bool {
+    fs::read_dir(folder.join("nodes")).unwrap().next().is_none()
+}
+
+#[test]
+fn everything_arrives_through_a_crash_and_a_partition_and_a_broken_limit_is_no_pass() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = ["--json", "report.json", "--set", "limits.overhead=0.001"];
+    let output = testnet(folder.path(), SCENARIO).args(flags).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let report: Value = serde_json::from_slice(&fs::read(folder.path().join("report.json")).unwrap()).expect(&text);
+    let verdicts = report["verdicts"].as_array().unwrap();
+    let is_kept = |promise: &str| verdicts.iter().find(|it| it["promise"] == promise).expect(promise)["kept"] == true;
+
+    // The verdicts on time depend on the machine, and so does the choice between a failure and an overload.
+    assert!(["complete", "order", "bodies", "durable", "answers", "alive"].into_iter().all(is_kept), "{text}");
+    assert!(report["accepted"].as_u64().unwrap() > 1000, "{text}");
+    assert!(!is_kept("overhead") && matches!(output.status.code(), Some(1 | 3)), "{text}");
+    assert!(is_clean(folder.path()));
+}
+
+#[test]
+fn an_interrupt_leaves_no_node_and_no_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = testnet(folder.path(), "duration = '5m'\nnetwork = { nodes = 2, listening = 1 }\nload.rate = 10");
+    let mut harness = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(harness.stderr.take().unwrap()).lines();
+    progress.find(|line| line.as_ref().unwrap().contains("warming up")).unwrap().unwrap();
+    let run = fs::read_dir(folder.path().join("nodes")).unwrap().next().unwrap().unwrap().path();
+    let seeds = fs::read_to_string(run.join("seeds.txt")).unwrap();
+    let mut link = TcpStream::connect(seeds.lines().next().unwrap()).unwrap();
+
+    assert!(Command::new("kill").args(["-INT", &harness.id().to_string()]).status().unwrap().success());
+    assert_eq!(harness.wait().unwrap().code(), Some(130));
+    assert!(is_clean(folder.path()));
+    link.set_nonblocking(true).unwrap();
+    let end = std::io::Read::read_to_end(&mut link, &mut Vec::new());
+    assert!(!end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock), "the node is still there");
+}
+
+#[test]
+fn a_run_that_cannot_be_made_is_refused_with_the_reason() {
+    let cases = [
+        ("\n[load]\nrat = 5", "line 3"),
+        ("duration = '5h'\nnetwork.nodes = 100000", "the nodes will store about"),
+        ("network.nodes = 3\nload.rate = 1\nnode.extra_flags = ['--no-such-flag']", "--no-such-flag"),
+    ];
+    for (scenario, reason) in cases {
+        let folder = tempfile::tempdir().unwrap();
+        let output = testnet(folder.path(), scenario).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && complaint.contains(reason), "{complaint}");
+        assert!(is_clean(folder.path()));
+    }
+}
