@@ -55,7 +55,7 @@ impl Episode {
     }
 
     /// Whether it stops a node at some moment from `from` to `until`.
-    pub(crate) fn stops(&self, node: usize, from: Duration, until: Duration) -> bool {
+    pub fn stops(&self, node: usize, from: Duration, until: Duration) -> bool {
         !self.kind.is_partition() && self.from <= until && from <= self.until && self.strikes(node)
     }
 }

@@ -61,6 +61,14 @@ impl Topology {
         }
     }
 
+    /// No round trip is shorter than this.
+    pub fn shortest_round_trip(&self) -> Duration {
+        match self.network.latency {
+            Latency::Worldwide => Duration::from_millis(ROUND_TRIPS_MS.into_iter().flatten().fold(u64::MAX, u64::min)),
+            Latency::Local => LOCAL_ROUND_TRIP,
+        }
+    }
+
     /// The most bytes a second that a node can send, and that it can receive.
     pub fn bandwidth(&self, node: usize) -> Option<f64> {
         let mbit = if self.listens(node) { self.network.listener_mbit } else { self.network.dial_only_mbit };

@@ -1,0 +1,292 @@
+//! A machine: its clock, its disk, its network stack, and the node's process when that is running.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Ticket, Verdict};
+use tidewire_scenario::{Answer, FaultKind};
+use tidewire_transaction::Transaction;
+
+use crate::agenda::Agenda;
+use crate::network::{News, Stack};
+use crate::pool::LeanPool;
+use crate::protocol::{Action, Boot, Protocol, Tally};
+use crate::world::{World, key_of, scenario_time};
+
+/// Nodes start at random within this time, so that their timers are out of step.
+const START_SPREAD: Duration = Duration::from_secs(1);
+/// A node is given this many of the listeners as seeds, or four for each outbound link if that is more.
+const SEEDS_MIN: usize = 128;
+/// What no client waits for reaches the disk this often.
+const WRITE_BACK_EVERY: Duration = Duration::from_secs(1);
+/// The node's timers are no finer than this.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+pub(crate) struct Host<'w, P: Protocol> {
+    world: &'w World,
+    settings: &'w P::Settings,
+    node: usize,
+    now: Instant,
+    random: ChaCha8Rng,
+    clock_error_ms: i64,
+    pub stack: Stack<'w, P::Message>,
+    events: Agenda<Instant, Event>,
+    process: Option<Process<P>>,
+    /// The pool, while there is no process to hold it.
+    folder: Option<LeanPool>,
+    /// What clients have been told, and the run has yet to collect.
+    pub answers: Vec<(Instant, Ticket, Answer)>,
+    /// The host's own counts, and those of its dead processes.
+    tally: Tally,
+}
+
+struct Process<P> {
+    protocol: P,
+    tick_at: Instant,
+    written_back_at: Instant,
+    unanswered: BTreeSet<Ticket>,
+    /// If it is paused, what it will find when it wakes.
+    put_off: Option<Vec<Event>>,
+}
+
+/// Something that happens to a host, other than over the network.
+pub(crate) enum Event {
+    /// The process starts: for the first time, or after this fault.
+    Start(Option<FaultKind>),
+    Kill,
+    Pause,
+    Resume,
+    ClockJump,
+    Submitted(Ticket, Transaction),
+    /// The log is on the disk up to `end`, so a client can be told.
+    Synced { ticket: Ticket, end: u32 },
+}
+
+impl<'w, P: Protocol> Host<'w, P> {
+    pub fn new(world: &'w World, settings: &'w P::Settings, node: usize) -> Self {
+        let mut host = Self {
+            world,
+            settings,
+            node,
+            now: Instant::default(),
+            random: world.random(node),
+            clock_error_ms: 0,
+            stack: Stack::new(world, node),
+            events: Agenda::new(),
+            process: None,
+            folder: None,
+            answers: Vec::new(),
+            tally: Tally::default(),
+        };
+        host.set_clock();
+        let start_at = host.now + START_SPREAD.mul_f64(host.random.random());
+        host.schedule(start_at, Event::Start(None));
+        host
+    }
+
+    pub fn schedule(&mut self, at: Instant, event: Event) {
+        self.events.add(at, event);
+    }
+
+    /// When it next has something to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        let tick_at = self.process.as_ref().filter(|process| process.put_off.is_none()).map(|it| it.tick_at);
+        [self.stack.deadline(), self.events.first_key(), tick_at].into_iter().flatten().min()
+    }
+
+    /// Does all that is due before `end`.
+    pub fn run_until(&mut self, end: Instant) {
+        while let Some(due) = self.deadline().filter(|&due| due < end) {
+            self.now = self.now.max(due);
+            self.stack.advance(self.now);
+            while self.events.first_key().is_some_and(|at| at <= self.now) {
+                let (_, event) = self.events.pop().expect("it has a first key");
+                self.happen(event);
+            }
+            if self.process.as_ref().is_some_and(|process| process.put_off.is_none()) {
+                self.run_process();
+            }
+        }
+    }
+
+    pub fn pool(&mut self) -> Option<&LeanPool> {
+        self.process.as_mut().map(|process| &*process.protocol.pool())
+    }
+
+    /// Adds its totals since the run began.
+    pub fn count(&self, tally: &mut Tally) {
+        tally.add(&self.tally);
+        tally.received.add("transport", self.stack.overhead);
+        self.process.iter().for_each(|process| process.protocol.count(tally));
+    }
+
+    fn happen(&mut self, event: Event) {
+        match (event, &mut self.process) {
+            (Event::ClockJump, _) => self.set_clock(),
+            (Event::Start(after), _) => self.start(after),
+            (Event::Kill, _) => self.kill(),
+            (Event::Submitted(ticket, _), None) => self.answers.push((self.now, ticket, Answer::None)),
+            (_, None) => {}
+            (Event::Pause, Some(process)) => process.put_off = Some(Vec::new()),
+            (Event::Resume, Some(process)) => {
+                process.put_off.take().into_iter().flatten().for_each(|event| self.happen(event));
+            }
+            (event, Some(Process { put_off: Some(put_off), .. })) => put_off.push(event),
+            (Event::Submitted(ticket, transaction), Some(process)) => {
+                process.unanswered.insert(ticket);
+                self.handle(Input::Submitted { ticket, transaction });
+            }
+            // If the ticket is not this process's, the sync died with an earlier one.
+            (Event::Synced { ticket, end }, Some(process)) => {
+                if process.unanswered.remove(&ticket) {
+                    process.protocol.pool().synced(end);
+                    self.answers.push((self.now, ticket, Answer::Accepted));
+                }
+            }
+        }
+    }
+
+    fn set_clock(&mut self) {
+        let most_ms = self.world.machines.clock_error.as_millis() as i64;
+        self.clock_error_ms = self.random.random_range(-most_ms..=most_ms);
+        if let Some(every) = self.world.machines.clock_jumps {
+            let at = self.now + every.mul_f64(self.random.random_range(0.5..1.5)).max(TIMER_RESOLUTION);
+            self.schedule(at, Event::ClockJump);
+        }
+    }
+
+    fn read_clocks(&self) -> Now {
+        Now { instant: self.now, unix_ms: self.world.unix_ms(self.now).saturating_add_signed(self.clock_error_ms) }
+    }
+
+    fn start(&mut self, after: Option<FaultKind>) {
+        let World { plan, catalog, checker, listeners, .. } = self.world;
+        let size_max = plan.scenario.node.max_pool_size.map_or(u64::MAX, |size| size.as_u64());
+        let kept = self.folder.take().filter(|_| after != Some(FaultKind::Wipe));
+        let pool = kept.unwrap_or_else(|| LeanPool::new(catalog.clone(), size_max));
+        if let Some(fault) = after {
+            let mut entries: Vec<_> = pool.all().collect();
+            entries.sort_unstable_by_key(|entry| entry.position);
+            checker.restarted(scenario_time(self.now), self.node, fault, entries.iter().map(|entry| entry.id));
+        }
+        let (config, key, now) = (self.config(), key_of(self.node), self.read_clocks());
+        let seeds = SEEDS_MIN.max(4 * config.outbound);
+        self.stack.is_listening = config.listens;
+        self.process = Some(Process {
+            protocol: P::start(self.settings, Boot { config, key, seed: self.random.random(), pool, now }),
+            tick_at: self.now,
+            written_back_at: self.now,
+            unanswered: BTreeSet::new(),
+            put_off: None,
+        });
+        // The same seeds at every start, as from a file.
+        for address in listeners.choose_multiple(&mut self.world.random(self.node), seeds) {
+            self.handle(Input::Seed(address.clone()));
+        }
+    }
+
+    fn config(&self) -> Config {
+        let (settings, default) = (&self.world.plan.scenario.node, Config::default());
+        Config {
+            lifetime: settings.lifetime(),
+            listens: self.world.plan.topology.listens(self.node),
+            outbound: settings.outbound,
+            max_inbound: settings.max_inbound,
+            feeds: settings.feeds.unwrap_or(default.feeds),
+            max_subscribers: settings.max_subscribers.unwrap_or(default.max_subscribers),
+            first_announcements: settings.first_announcements.unwrap_or(default.first_announcements),
+            batch_interval: settings.batch_interval.unwrap_or(default.batch_interval),
+            short_id_bits: settings.short_id_bits.unwrap_or(default.short_id_bits),
+        }
+    }
+
+    fn kill(&mut self) {
+        let Some(Process { protocol, unanswered, .. }) = self.process.take() else { return };
+        self.answers.extend(unanswered.into_iter().map(|ticket| (self.now, ticket, Answer::None)));
+        protocol.count(&mut self.tally);
+        self.folder.insert(protocol.into_pool()).crash();
+        self.stack.close_all();
+    }
+
+    fn run_process(&mut self) {
+        loop {
+            match self.stack.read() {
+                Some(News::Input(input)) => self.handle(input),
+                Some(News::Frame(link, messages)) => {
+                    for message in messages {
+                        self.step(|protocol, now| protocol.receive(now, link, message));
+                    }
+                }
+                None if self.process.as_ref().is_some_and(|process| process.tick_at <= self.now) => {
+                    self.handle(Input::Tick);
+                }
+                None => return,
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.step(|protocol, now| protocol.handle(now, input));
+    }
+
+    /// Gives the protocol one input, and carries out all that comes of it.
+    fn step(&mut self, give: impl FnOnce(&mut P, Now)) {
+        let now = self.read_clocks();
+        let Some(process) = &mut self.process else { return };
+        give(&mut process.protocol, now);
+        // A deadline that has passed is met at the timer's next beat, unless it was already being waited for.
+        let earliest = if process.tick_at > self.now { process.tick_at } else { self.now + TIMER_RESOLUTION };
+        process.tick_at = process.protocol.deadline().max(earliest.min(self.now + TIMER_RESOLUTION));
+
+        let pool = process.protocol.pool();
+        if self.now - process.written_back_at >= WRITE_BACK_EVERY {
+            process.written_back_at = self.now;
+            pool.synced(pool.end());
+        }
+        let (end, admitted) = (pool.end(), pool.take_unreported());
+        if admitted.len() > 0 {
+            self.world.checker.admitted(scenario_time(self.now), self.node, admitted);
+        } else {
+            drop(admitted);
+        }
+        while let Some(action) = self.process.as_mut().and_then(|process| process.protocol.poll()) {
+            match action {
+                Action::Send { link, message, size, is_parcel } => self.stack.write(link, message, size, is_parcel),
+                Action::Other(Output::Dial(address)) => self.stack.dial(address),
+                Action::Other(Output::Close { link, reason }) => self.close(link, reason),
+                Action::Other(Output::Answer { ticket, verdict }) => self.answer(ticket, &verdict, end),
+                Action::Other(Output::Send { .. } | Output::Serve { .. }) => unreachable!("these are `Action::Send`"),
+            }
+        }
+        self.stack.flush();
+    }
+
+    fn close(&mut self, link: LinkId, reason: CloseReason) {
+        self.stack.close(link);
+        match reason {
+            CloseReason::Silent => self.tally.events.add("links_closed_as_silent", 1),
+            CloseReason::Violation(_) | CloseReason::Incompatible(_) => {
+                let how = format!("closed a link to an honest peer: {reason}");
+                self.world.checker.failed(scenario_time(self.now), self.node, how);
+            }
+            _ => self.tally.events.add("links_closed_as_surplus", 1),
+        }
+    }
+
+    fn answer(&mut self, ticket: Ticket, verdict: &Verdict, end: u32) {
+        let answer = match verdict {
+            Verdict::Held => {
+                return self.schedule(self.now + self.world.machines.sync_delay, Event::Synced { ticket, end });
+            }
+            Verdict::Invalid(_) => Answer::Invalid,
+            Verdict::Clock(_) => Answer::Clock,
+            Verdict::Busy(_) => Answer::Busy,
+            Verdict::MissingParents(_) => Answer::MissingParents,
+        };
+        let was_unanswered = self.process.as_mut().is_some_and(|process| process.unanswered.remove(&ticket));
+        assert!(was_unanswered, "a submission was answered twice");
+        self.answers.push((self.now, ticket, answer));
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs a scenario on the very protocol code that the node runs, in virtual time.
+//!
+//! The same plan gives the same report on any number of threads. `docs/simulator.md` says what is modelled.
+//!
+//! | Module     | Stands in for                                                             |
+//! |------------|---------------------------------------------------------------------------|
+//! | `run`      | the harness: it carries the clients' submissions, samples, and reports    |
+//! | `engine`   | time: it runs all hosts side by side, one short window after another      |
+//! | `host`     | a machine, whose process can be paused, killed and started again          |
+//! | `network`  | TCP, the encrypted transport, and the machine's connection to the world   |
+//! | `pool`     | the store, at four bytes a transaction over one `catalog` for all nodes   |
+//! | `protocol` | nothing: it is what a host runs                                           |
+
+#![warn(clippy::iter_over_hash_type)]
+
+mod agenda;
+mod catalog;
+mod engine;
+mod host;
+mod network;
+mod pool;
+mod protocol;
+mod run;
+mod world;
+
+use std::time::Duration;
+use tidewire_scenario::report::Backlog;
+use tidewire_scenario::{Plan, Report};
+
+/// What a simulation can do to the nodes' machines, and a network of processes on one machine cannot.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Machines {
+    /// How long a disk takes to sync.
+    pub sync_delay: Duration,
+    /// How wrong a node's wall clock may be, either way.
+    pub clock_error: Duration,
+    /// About how often each clock jumps to another error, if ever.
+    pub clock_jumps: Option<Duration>,
+}
+
+impl Default for Machines {
+    fn default() -> Self {
+        Self { sync_delay: Duration::from_millis(2), clock_error: Duration::ZERO, clock_jumps: None }
+    }
+}
+
+/// Runs a plan on the threads of the current [`rayon`] pool. `progress` is called once a virtual second.
+pub fn run(plan: Plan, machines: Machines, progress: impl FnMut(Backlog)) -> Report {
+    let world = world::World::new(plan, machines);
+    run::run::<protocol::Tidewire>(&world, &(), rayon::current_num_threads(), progress)
+}

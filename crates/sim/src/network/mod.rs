@@ -1,0 +1,338 @@
+//! A host's network stack.
+//!
+//! A segment waits in its socket while the window is full or the path is cut, then queues for the sender's uplink,
+//! travels for half a round trip, queues for the receiver's downlink, and lies unread until the process there reads it.
+//! Nothing is lost or reordered within a link. A partition tells nobody: the sender tries again at doubling intervals,
+//! as TCP does, and a close that meets it is lost.
+
+mod shaper;
+mod socket;
+
+use foldhash::HashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId};
+use tidewire_scenario::Traffic;
+
+use crate::agenda::Agenda;
+use crate::world::{World, key_of, node_at};
+use shaper::{Shaper, Turn};
+use socket::{Segment, Socket, Stage};
+
+/// The bytes of each step of opening a link: two of TCP's, whose headers are not counted, and three of Noise's.
+const HANDSHAKE: [usize; 5] = [0, 0, 34, 98, 66];
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long Linux waits before it first sends again: a SYN, and anything else beside the round trip.
+const SYN_RETRY: Duration = Duration::from_secs(1);
+const RETRY_MIN: Duration = Duration::from_millis(200);
+
+pub(crate) struct Stack<'w, M> {
+    world: &'w World,
+    node: usize,
+    now: Instant,
+    /// Whether a process is there to accept links.
+    pub is_listening: bool,
+    sockets: HashMap<LinkId, Socket<M>>,
+    dials: u64,
+    timers: Agenda<Instant, Timer<M>>,
+    uplink: Option<Shaper<Packet<M>>>,
+    downlink: Option<Shaper<Packet<M>>>,
+    /// The links written to since the last flush.
+    unflushed: Vec<LinkId>,
+    unread: VecDeque<Unread<M>>,
+    /// What has left, and when it will arrive.
+    pub departed: Vec<(Instant, Packet<M>)>,
+    pub traffic: Traffic,
+    /// The bytes received of handshakes and around frames.
+    pub overhead: u64,
+}
+
+pub(crate) struct Packet<M> {
+    from: usize,
+    pub to: usize,
+    /// The receiver's name for the link.
+    link: LinkId,
+    segment: Segment<M>,
+}
+
+enum Content<M> {
+    /// One step of [`HANDSHAKE`].
+    Handshake(usize),
+    Frame(Vec<M>),
+    /// So many more bytes have been read.
+    Acknowledgement(u64),
+    Close,
+}
+
+enum Timer<M> {
+    Arrival(Packet<M>),
+    Retry(LinkId),
+    /// Give the link up if it is still at this stage.
+    Timeout(LinkId, Stage),
+}
+
+enum Unread<M> {
+    Segment(LinkId, Segment<M>),
+    Input(Box<Input>),
+    Served(LinkId),
+}
+
+/// What a process reads.
+pub(crate) enum News<M> {
+    Frame(LinkId, Vec<M>),
+    Input(Input),
+}
+
+/// The two ends' names for a link differ in their last bit, so that a node can dial itself.
+fn other_end(link: LinkId) -> LinkId {
+    LinkId(link.0 ^ 1)
+}
+
+/// What the process does.
+impl<M> Stack<'_, M> {
+    pub fn dial(&mut self, address: Address) {
+        self.dials += 1;
+        let link = LinkId((self.dials << 24 | self.node as u64) << 1);
+        self.open(link, node_at(&address), Some(address));
+        self.timers.add(self.now + DIAL_TIMEOUT, Timer::Timeout(link, Stage::Connecting));
+        self.shake_hands(link, 0);
+    }
+
+    /// Queues a message until the next [flush](Self::flush).
+    pub fn write(&mut self, link: LinkId, message: M, size: usize, is_parcel: bool) {
+        if let Some(socket) = self.sockets.get_mut(&link) {
+            socket.write(message, size, is_parcel);
+            self.unflushed.push(link);
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let mut links = std::mem::take(&mut self.unflushed);
+        links.drain(..).for_each(|link| self.pump(link));
+        self.unflushed = links;
+    }
+
+    /// Sends what can be sent at once, drops the rest, and tells the peer if it can.
+    pub fn close(&mut self, link: LinkId) {
+        self.pump(link);
+        if let Some(socket) = self.sockets.remove(&link) {
+            self.send_close(link, socket.peer, socket.uplink_turn);
+        }
+    }
+
+    /// The process has died.
+    pub fn close_all(&mut self) {
+        let mut links: Vec<_> = self.sockets.keys().copied().collect();
+        links.sort_unstable();
+        links.into_iter().for_each(|link| self.close(link));
+        self.unread.clear();
+        self.is_listening = false;
+    }
+
+    pub fn read(&mut self) -> Option<News<M>> {
+        loop {
+            let news = match self.unread.pop_front()? {
+                Unread::Input(input) => Some(News::Input(*input)),
+                Unread::Served(link) => Some(News::Input(Input::Served(link))),
+                Unread::Segment(link, segment) => self.read_segment(link, segment),
+            };
+            if news.is_some() {
+                return news;
+            }
+        }
+    }
+
+    fn read_segment(&mut self, link: LinkId, segment: Segment<M>) -> Option<News<M>> {
+        let socket = self.sockets.get_mut(&link)?;
+        let peer = socket.peer;
+        match segment.content {
+            Content::Frame(messages) => {
+                if let Some(size) = socket.read(segment.size) {
+                    let segment = Segment::signal(Content::Acknowledgement(size), 0);
+                    self.depart(Packet { from: self.node, to: peer, link: other_end(link), segment });
+                }
+                Some(News::Frame(link, messages))
+            }
+            // Each end is done once it has read its last step.
+            Content::Handshake(step) if step + 2 >= HANDSHAKE.len() => {
+                socket.stage = Stage::Open;
+                let (dialled, round_trip) = (socket.dialled.clone(), 2 * self.world.latency(self.node, peer));
+                self.shake_hands(link, step + 1);
+                Some(News::Input(Input::Connected(Connection { link, dialled, key: key_of(peer), round_trip })))
+            }
+            Content::Handshake(step) => {
+                if std::mem::replace(&mut socket.stage, Stage::Handshaking) == Stage::Connecting {
+                    self.timers.add(self.now + HANDSHAKE_TIMEOUT, Timer::Timeout(link, Stage::Handshaking));
+                }
+                self.shake_hands(link, step + 1);
+                None
+            }
+            Content::Close => match self.sockets.remove(&link)? {
+                Socket { stage: Stage::Open, .. } => Some(News::Input(Input::Closed(link))),
+                Socket { dialled, .. } => dialled.map(|address| News::Input(Input::DialFailed(address))),
+            },
+            Content::Acknowledgement(_) => unreachable!("the kernel takes these"),
+        }
+    }
+}
+
+/// What happens whether or not the process runs.
+impl<'w, M> Stack<'w, M> {
+    pub fn new(world: &'w World, node: usize) -> Self {
+        let bandwidth = world.plan.topology.bandwidth(node);
+        Self {
+            world,
+            node,
+            now: Instant::default(),
+            is_listening: false,
+            sockets: HashMap::default(),
+            dials: 0,
+            timers: Agenda::new(),
+            uplink: bandwidth.map(Shaper::new),
+            downlink: bandwidth.map(Shaper::new),
+            unflushed: Vec::new(),
+            unread: VecDeque::new(),
+            departed: Vec::new(),
+            traffic: Traffic::default(),
+            overhead: 0,
+        }
+    }
+
+    pub fn outbound_links(&self) -> usize {
+        self.sockets.values().filter(|socket| socket.stage == Stage::Open && socket.dialled.is_some()).count()
+    }
+
+    /// Takes a packet that will arrive at this time.
+    pub fn expect(&mut self, at: Instant, packet: Packet<M>) {
+        self.timers.add(at, Timer::Arrival(packet));
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let shaped = [&self.uplink, &self.downlink].into_iter().flatten().filter_map(Shaper::deadline);
+        shaped.chain(self.timers.first_key()).min()
+    }
+
+    /// Does all that is due by `now`, which must not be past the [deadline](Self::deadline).
+    pub fn advance(&mut self, now: Instant) {
+        self.now = now;
+        while self.timers.first_key().is_some_and(|at| at <= now) {
+            match self.timers.pop().expect("it has a first key").1 {
+                Timer::Arrival(packet) => self.arrive(packet),
+                Timer::Retry(link) => self.retry(link),
+                Timer::Timeout(link, stage) => self.time_out(link, stage),
+            }
+        }
+        while let Some(packet) = self.uplink.as_mut().and_then(|uplink| uplink.pop(now)) {
+            let (link, size) = (other_end(packet.link), packet.segment.size);
+            self.depart(packet);
+            self.sockets.get_mut(&link).into_iter().for_each(|socket| socket.sent(size));
+            self.pump(link);
+        }
+        while let Some(packet) = self.downlink.as_mut().and_then(|downlink| downlink.pop(now)) {
+            self.deliver(packet);
+        }
+    }
+
+    fn open(&mut self, link: LinkId, peer: usize, dialled: Option<Address>) {
+        let topology = &self.world.plan.topology;
+        let narrowest = [self.node, peer].into_iter().filter_map(|node| topology.bandwidth(node)).reduce(f64::min);
+        let path_bytes = narrowest.map(|rate| rate * topology.round_trip(self.node, peer).as_secs_f64());
+        self.sockets.insert(link, Socket::new(peer, dialled, path_bytes));
+    }
+
+    fn shake_hands(&mut self, link: LinkId, step: usize) {
+        if let Some((socket, &size)) = self.sockets.get_mut(&link).zip(HANDSHAKE.get(step)) {
+            socket.push(Segment::signal(Content::Handshake(step), size));
+            self.pump(link);
+        }
+    }
+
+    fn time_out(&mut self, link: LinkId, stage: Stage) {
+        if let Some(socket) = self.sockets.get(&link).filter(|socket| socket.stage == stage) {
+            let failure = socket.dialled.clone().map(|address| Unread::Input(Input::DialFailed(address).into()));
+            self.unread.extend(failure);
+            self.close(link);
+        }
+    }
+
+    /// Moves what it can from a socket towards the uplink.
+    fn pump(&mut self, link: LinkId) {
+        let Some(socket) = self.sockets.get_mut(&link) else { return };
+        let (from, to, now) = (self.node, socket.peer, self.now);
+        if socket.back_off.is_none() && socket.has_waiting() && self.world.is_cut(from, to, now) {
+            let round_trip = 2 * self.world.latency(from, to);
+            let pause = if socket.stage == Stage::Open { RETRY_MIN + round_trip } else { SYN_RETRY };
+            socket.back_off = Some(pause);
+            self.timers.add(now + pause, Timer::Retry(link));
+        }
+        while socket.back_off.is_none()
+            && let Some(segment) = socket.release()
+        {
+            let (size, packet) = (segment.size, Packet { from, to, link: other_end(link), segment });
+            if let Some(uplink) = &mut self.uplink {
+                uplink.push(now, &mut socket.uplink_turn, size, packet);
+            } else {
+                socket.sent(size);
+                self.traffic.sent += size as u64;
+                self.departed.push((now + self.world.latency(from, to), packet));
+            }
+        }
+        while socket.take_served() {
+            self.unread.push_back(Unread::Served(link));
+        }
+    }
+
+    fn retry(&mut self, link: LinkId) {
+        let Some(socket) = self.sockets.get_mut(&link) else { return };
+        let is_cut = self.world.is_cut(self.node, socket.peer, self.now);
+        socket.back_off = socket.back_off.filter(|_| is_cut).map(|pause| 2 * pause);
+        match socket.back_off {
+            Some(pause) => self.timers.add(self.now + pause, Timer::Retry(link)),
+            None => self.pump(link),
+        }
+    }
+
+    /// Tells a peer, behind all that has been released to it, that there is no such link.
+    fn send_close(&mut self, link: LinkId, to: usize, mut turn: Turn) {
+        if self.world.is_cut(self.node, to, self.now) {
+            return;
+        }
+        let packet = Packet { from: self.node, to, link: other_end(link), segment: Segment::signal(Content::Close, 0) };
+        match &mut self.uplink {
+            Some(uplink) => uplink.push(self.now, &mut turn, 0, packet),
+            None => self.depart(packet),
+        }
+    }
+
+    fn depart(&mut self, packet: Packet<M>) {
+        self.traffic.sent += packet.segment.size as u64;
+        self.departed.push((self.now + self.world.latency(packet.from, packet.to), packet));
+    }
+
+    fn arrive(&mut self, packet: Packet<M>) {
+        let Packet { from, link, .. } = packet;
+        match (&packet.segment.content, self.sockets.get_mut(&link), &mut self.downlink) {
+            (Content::Handshake(0), ..) if self.is_listening => {
+                self.open(link, from, None);
+                self.timers.add(self.now + HANDSHAKE_TIMEOUT, Timer::Timeout(link, Stage::Handshaking));
+                self.shake_hands(link, 1);
+            }
+            (Content::Close | Content::Acknowledgement(_), None, _) => {}
+            (_, None, _) => self.send_close(link, from, Turn::default()),
+            (&Content::Acknowledgement(size), Some(socket), _) => {
+                socket.acknowledged(size);
+                self.pump(link);
+            }
+            (_, Some(socket), Some(downlink)) => {
+                downlink.push(self.now, &mut socket.downlink_turn, packet.segment.size, packet);
+            }
+            (_, Some(_), None) => self.deliver(packet),
+        }
+    }
+
+    fn deliver(&mut self, Packet { link, segment, .. }: Packet<M>) {
+        self.traffic.received += segment.size as u64;
+        self.overhead += segment.overhead as u64;
+        self.unread.push_back(Unread::Segment(link, segment));
+    }
+}

@@ -1,0 +1,148 @@
+//! A node's store: which of the catalog's transactions it holds, in what order, and how many of them are on its disk.
+
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::sync::Arc;
+use tidewire_protocol::{Pool, Room};
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+
+use crate::catalog::{Catalog, Place};
+
+/// The share of the pool's size, in percent, beyond which clients are turned away.
+const CLIENTS_PERCENT: u64 = 90;
+
+pub(crate) struct LeanPool {
+    catalog: Arc<Catalog>,
+    /// For each transaction that is held, how many had been admitted once it was.
+    positions: Vec<Option<NonZeroU32>>,
+    /// How many are held of each shelf.
+    counts: Vec<u32>,
+    /// No shelf outside these has any.
+    stocked: Range<usize>,
+    admitted: u32,
+    synced: u32,
+    size: u64,
+    size_max: u64,
+    unreported: Vec<TransactionId>,
+}
+
+impl LeanPool {
+    pub fn new(catalog: Arc<Catalog>, size_max: u64) -> Self {
+        let (positions, counts) = (vec![None; catalog.transactions.len()], vec![0; catalog.shelves.len()]);
+        let unreported = Vec::new();
+        Self { catalog, positions, counts, stocked: 0..0, admitted: 0, synced: 0, size: 0, size_max, unreported }
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// A held transaction.
+    pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
+        let number = self.catalog.place(id).number;
+        self.positions[number].map(|_| &self.catalog.transactions[number])
+    }
+
+    /// Everything held, in no particular order.
+    pub fn all(&self) -> impl Iterator<Item = Entry> {
+        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf))
+    }
+
+    /// What has been admitted since the last call, in order.
+    pub fn take_unreported(&mut self) -> impl ExactSizeIterator<Item = TransactionId> {
+        self.unreported.drain(..)
+    }
+
+    /// The end of the log.
+    pub fn end(&self) -> u32 {
+        self.admitted
+    }
+
+    /// The log is on the disk up to what was once its [end](Self::end).
+    pub fn synced(&mut self, end: u32) {
+        self.synced = self.synced.max(end);
+    }
+
+    /// Loses all that was not synced. A real kill loses less, since the kernel still writes what it was given.
+    pub fn crash(&mut self) {
+        let synced = self.synced;
+        self.remove(self.stocked.clone(), |position| position > synced);
+        self.stocked.start = 0;
+    }
+
+    fn remove(&mut self, shelves: Range<usize>, is_lost: impl Fn(u32) -> bool) {
+        for shelf in shelves {
+            for number in self.catalog.shelves[shelf].numbers.clone() {
+                if self.positions[number].take_if(|position| is_lost(position.get())).is_some() {
+                    self.counts[shelf] -= 1;
+                    self.size -= self.catalog.transactions[number].size() as u64;
+                }
+            }
+        }
+    }
+
+    fn on_shelf(&self, shelf: usize) -> impl Iterator<Item = Entry> {
+        let numbers = self.catalog.shelves[shelf].numbers.clone();
+        let shelved = self.catalog.transactions[numbers.clone()].iter().zip(&self.positions[numbers]);
+        shelved.filter_map(|(transaction, &position)| Some(entry(transaction, position?.get())))
+    }
+}
+
+fn entry(transaction: &Transaction, position: u32) -> Entry {
+    Entry { id: *transaction.id(), position: position.into(), size: transaction.size() as u32 }
+}
+
+impl Pool for LeanPool {
+    fn contains(&mut self, id: &TransactionId) -> bool {
+        self.read(id).is_some()
+    }
+
+    fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
+        let Place { shelf, number } = self.catalog.place(transaction.id());
+        assert!(self.positions[number].is_none(), "{transaction:?} was admitted twice");
+        assert!(shelf >= self.stocked.start, "{transaction:?} was admitted after its slice had expired");
+        assert!(self.room() != Room::Full, "{transaction:?} was admitted to a full pool");
+        self.admitted += 1;
+        self.positions[number] = NonZeroU32::new(self.admitted);
+        self.counts[shelf] += 1;
+        self.stocked.end = self.stocked.end.max(shelf + 1);
+        self.size += transaction.size() as u64;
+        self.unreported.push(*transaction.id());
+        entry(transaction, self.admitted)
+    }
+
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
+        if let Some(shelf) = self.catalog.shelf_of(slice) {
+            entries.extend(self.on_shelf(shelf));
+        }
+    }
+
+    fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
+        let mut shelves = self.catalog.first_shelf_from(slice).max(self.stocked.start)..self.stocked.end;
+        shelves.find(|&shelf| self.counts[shelf] > 0).map(|shelf| self.catalog.shelves[shelf].slice)
+    }
+
+    fn summary(&mut self, slice: Slice) -> Summary {
+        let Some(shelf) = self.catalog.shelf_of(slice) else { return Summary::of_slice([]) };
+        let whole = self.catalog.shelves[shelf].summary;
+        if whole.count == u64::from(self.counts[shelf]) {
+            return whole;
+        }
+        Summary::of_slice(&self.on_shelf(shelf).map(|entry| entry.id.hash).collect::<Vec<_>>())
+    }
+
+    fn expire_before(&mut self, slice: Slice) {
+        let later = &self.catalog.shelves[self.stocked.start..];
+        let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count();
+        self.remove(self.stocked.start..start, |_| true);
+        self.stocked = start..self.stocked.end.max(start);
+    }
+
+    fn room(&self) -> Room {
+        match self.size {
+            size if size >= self.size_max => Room::Full,
+            size if size >= self.size_max / 100 * CLIENTS_PERCENT => Room::PeersOnly,
+            _ => Room::Plenty,
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a host runs.
+
+use std::collections::BTreeMap;
+use tidewire_protocol::{Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Traffic};
+
+use crate::pool::LeanPool;
+
+/// A relay protocol, shaped like [`Relay`] but with messages of its own.
+pub(crate) trait Protocol: Send {
+    type Message: Send;
+    /// Its settings beside those of the scenario.
+    type Settings: Sync;
+
+    fn start(settings: &Self::Settings, boot: Boot) -> Self;
+    /// Takes anything but [`Input::Received`].
+    fn handle(&mut self, now: Now, input: Input);
+    fn receive(&mut self, now: Now, link: LinkId, message: Self::Message);
+    fn poll(&mut self) -> Option<Action<Self::Message>>;
+    fn deadline(&self) -> Instant;
+    fn pool(&mut self) -> &mut LeanPool;
+    fn into_pool(self) -> LeanPool;
+    /// Adds its totals since it started.
+    fn count(&self, tally: &mut Tally);
+}
+
+/// What a process starts with.
+pub(crate) struct Boot {
+    pub config: Config,
+    pub key: NodeKey,
+    pub seed: [u8; 32],
+    pub pool: LeanPool,
+    pub now: Now,
+}
+
+/// Something for the host to do.
+pub(crate) enum Action<M> {
+    /// Send a message that takes `size` bytes. If it is a parcel, report [`Input::Served`].
+    Send { link: LinkId, message: M, size: usize, is_parcel: bool },
+    /// Any output but those that send.
+    Other(Output),
+}
+
+/// Totals by name, over one node or many.
+#[derive(Clone, Default)]
+pub(crate) struct Tally {
+    /// Bytes by kind of message.
+    pub received: Totals,
+    pub events: Totals,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Totals(BTreeMap<&'static str, u64>);
+
+impl Totals {
+    pub fn add(&mut self, name: &'static str, amount: u64) {
+        *self.0.entry(name).or_default() += amount;
+    }
+
+    pub fn since(&self, earlier: &Self) -> BTreeMap<String, u64> {
+        self.0.iter().map(|(&name, total)| (name.into(), total - earlier.0.get(name).unwrap_or(&0))).collect()
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, other: &Self) {
+        other.received.0.iter().for_each(|(name, &bytes)| self.received.add(name, bytes));
+        other.events.0.iter().for_each(|(name, &times)| self.events.add(name, times));
+    }
+}
+
+pub(crate) type Tidewire = Relay<LeanPool>;
+
+impl Protocol for Tidewire {
+    type Message = Message;
+    type Settings = ();
+
+    fn start((): &(), Boot { config, key, seed, pool, now }: Boot) -> Self {
+        Relay::new(config, key, seed, pool, now)
+    }
+
+    fn handle(&mut self, now: Now, input: Input) {
+        Relay::handle(self, now, input);
+    }
+
+    fn receive(&mut self, now: Now, link: LinkId, message: Message) {
+        Relay::handle(self, now, Input::Received { link, message });
+    }
+
+    fn poll(&mut self) -> Option<Action<Message>> {
+        let (link, message, is_parcel) = match self.poll_output()? {
+            Output::Send { link, message } => (link, message, false),
+            Output::Serve { link, parcel } => {
+                let read = parcel.entries.iter().filter_map(|entry| Relay::pool(self).read(&entry.id).cloned());
+                let read = read.collect();
+                (link, parcel.into_message(read), true)
+            }
+            other => return Some(Action::Other(other)),
+        };
+        Some(Action::Send { link, size: message.encoded_size(), message, is_parcel })
+    }
+
+    fn deadline(&self) -> Instant {
+        Relay::deadline(self)
+    }
+
+    fn pool(&mut self) -> &mut LeanPool {
+        self.pool_mut()
+    }
+
+    fn into_pool(self) -> LeanPool {
+        Relay::into_pool(self)
+    }
+
+    fn count(&self, tally: &mut Tally) {
+        let counters = self.counters();
+        Traffic::ALL.into_iter().for_each(|kind| tally.received.add(kind.name(), counters.received(kind)));
+        Event::ALL.into_iter().for_each(|event| tally.events.add(event.describe().0, counters.events(event)));
+    }
+}

@@ -1,0 +1,134 @@
+//! One run, from the first dial to the report.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_protocol::{Instant, Ticket};
+use tidewire_scenario::report::Backlog;
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Measurements, Report, Submission};
+
+use crate::engine::Engine;
+use crate::host::Event;
+use crate::protocol::{Protocol, Tally};
+use crate::world::{World, instant, scenario_time};
+
+/// At the end the checker is shown about this many of the transactions that the nodes still hold, in all.
+const LISTED_MAX: usize = 1 << 22;
+
+struct Run<'w, P: Protocol> {
+    world: &'w World,
+    engine: Engine<'w, P>,
+    now: Instant,
+    clients: Clients,
+    /// With the time at which each was sent. Tickets rise with that time.
+    unanswered: BTreeMap<Ticket, (Duration, Submission)>,
+    tickets: u64,
+}
+
+pub(crate) fn run<P: Protocol>(
+    world: &World,
+    settings: &P::Settings,
+    threads: usize,
+    mut progress: impl FnMut(Backlog),
+) -> Report {
+    let (scenario, checker) = (&world.plan.scenario, &world.checker);
+    let mut run = Run::<P>::new(world, settings, threads);
+    let (mut now, mut links_held) = (Duration::ZERO, 0);
+    let (mut tally_before, mut tally_after) = (Tally::default(), None);
+    loop {
+        run.advance_to(instant(now));
+        let backlog = checker.sample(now, |node| run.engine.host(node).stack.traffic);
+        progress(backlog);
+        if now == scenario.warm_up {
+            tally_before = run.tally();
+        }
+        if Some(now) == checker.measured_until() {
+            tally_after = Some(run.tally());
+        }
+        if now == scenario.load_end() {
+            links_held = run.engine.hosts().map(|host| host.stack.outbound_links()).sum();
+        }
+        if now >= scenario.deadline() || (now > scenario.load_end() && run.clients.are_done() && backlog.worst == 0) {
+            break;
+        }
+        let next_second = Duration::from_secs(now.as_secs() + 1);
+        now = [scenario.warm_up, scenario.load_end()].into_iter().filter(|&it| it > now).fold(next_second, Ord::min);
+    }
+    run.list_pools();
+    let tally = tally_after.unwrap_or_else(|| run.tally());
+    let received_by_kind = tally.received.since(&tally_before.received);
+    let counters = tally.events.since(&tally_before.events);
+    checker.report(now, Measurements { received_by_kind, counters, links_held, ..Measurements::default() })
+}
+
+impl<'w, P: Protocol> Run<'w, P> {
+    fn new(world: &'w World, settings: &'w P::Settings, threads: usize) -> Self {
+        let mut engine = Engine::new(world, settings, threads);
+        for episode in &world.plan.episodes {
+            for &node in &episode.nodes {
+                let (begin, end) = match episode.kind {
+                    FaultKind::Pause => (Event::Pause, Event::Resume),
+                    FaultKind::Kill | FaultKind::Wipe => (Event::Kill, Event::Start(Some(episode.kind))),
+                    FaultKind::Partition | FaultKind::OneWayPartition => break,
+                };
+                engine.schedule(node, instant(episode.from), begin);
+                engine.schedule(node, instant(episode.until), end);
+            }
+        }
+        let clients = Clients::new(world.checker.clone());
+        Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0 }
+    }
+
+    fn advance_to(&mut self, time: Instant) {
+        while self.now < time {
+            let end = time.min(self.now + self.engine.window);
+            self.submit_before(end);
+            for (at, ticket, answer) in self.engine.run_until(end) {
+                if let Some((_, submission)) = self.unanswered.remove(&ticket) {
+                    self.clients.answered(scenario_time(at), submission, answer);
+                }
+            }
+            self.now = end;
+            self.give_up_waiting();
+        }
+    }
+
+    fn submit_before(&mut self, end: Instant) {
+        while let Some(due) = self.clients.next_due().filter(|&due| instant(due) < end)
+            && let Some(submission) = self.clients.poll(due)
+        {
+            self.tickets += 1;
+            let (ticket, transaction) = (Ticket(self.tickets), submission.transaction.clone());
+            self.engine.schedule(submission.node, instant(due), Event::Submitted(ticket, transaction));
+            self.unanswered.insert(ticket, (due, submission));
+        }
+    }
+
+    fn give_up_waiting(&mut self) {
+        let now = scenario_time(self.now);
+        while let Some(oldest) = self.unanswered.first_entry().filter(|it| it.get().0 + ANSWER_TIMEOUT <= now) {
+            let (sent_at, submission) = oldest.remove();
+            let node = submission.node;
+            if !self.world.plan.episodes.iter().any(|episode| episode.stops(node, sent_at, now)) {
+                self.world.checker.failed(now, node, format!("never answered {}", submission.transaction.id()));
+            }
+            self.clients.answered(now, submission, Answer::None);
+        }
+    }
+
+    fn tally(&self) -> Tally {
+        let mut tally = Tally::default();
+        self.engine.hosts().for_each(|host| host.count(&mut tally));
+        tally
+    }
+
+    /// Shows the checker what the nodes still hold, so that it notices what expired too soon.
+    fn list_pools(&mut self) {
+        let World { plan, catalog, checker, .. } = self.world;
+        let sample = (plan.topology.nodes() * catalog.transactions.len()).div_ceil(LISTED_MAX).max(1) as u32;
+        let now = scenario_time(self.now);
+        self.engine.visit(|node, host| {
+            let ids = host.pool().into_iter().flat_map(|pool| pool.all()).map(|entry| entry.id);
+            checker.listed(now, node, sample, ids.filter(|id| id.sample_number().is_multiple_of(sample)));
+        });
+    }
+}

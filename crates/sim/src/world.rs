@@ -1,0 +1,83 @@
+//! What all hosts share, and none can change.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_protocol::{Address, Instant, NodeKey};
+use tidewire_scenario::{Checker, Episode, Plan};
+
+use crate::Machines;
+use crate::catalog::Catalog;
+
+/// The nodes have this long to find their peers before the load begins.
+const LEAD_IN: Duration = Duration::from_secs(6);
+/// The load begins on 1 January 2030, give or take the hour that the seed adds so that slices fall differently.
+const EPOCH_MS: u64 = 1_893_456_000_000;
+/// The plan draws from the seed's first few streams of chance, and each host from one beyond these.
+const FIRST_HOST_STREAM: u64 = 1 << 32;
+
+pub(crate) struct World {
+    pub plan: Arc<Plan>,
+    pub machines: Machines,
+    pub checker: Arc<Checker>,
+    pub catalog: Arc<Catalog>,
+    pub listeners: Vec<Address>,
+    partitions: Vec<Episode>,
+}
+
+impl World {
+    pub fn new(plan: Plan, machines: Machines) -> Self {
+        let epoch_ms = EPOCH_MS + plan.seed.wrapping_mul(7919) % 3_600_000;
+        let plan = Arc::new(plan);
+        Self {
+            machines,
+            checker: Arc::new(Checker::new(plan.clone(), epoch_ms)),
+            catalog: Arc::new(Catalog::of_load(plan.clone(), epoch_ms)),
+            listeners: plan.topology.listeners().map(|node| Address(node.to_string().into())).collect(),
+            partitions: plan.episodes.iter().filter(|episode| episode.kind.is_partition()).cloned().collect(),
+            plan,
+        }
+    }
+
+    /// A host's own source of chance.
+    pub fn random(&self, node: usize) -> ChaCha8Rng {
+        let mut random = ChaCha8Rng::seed_from_u64(self.plan.seed);
+        random.set_stream(FIRST_HOST_STREAM + node as u64);
+        random
+    }
+
+    /// What a right wall clock shows.
+    pub fn unix_ms(&self, now: Instant) -> u64 {
+        self.checker.epoch_ms() - LEAD_IN.as_millis() as u64 + now.since_start().as_millis() as u64
+    }
+
+    pub fn latency(&self, from: usize, to: usize) -> Duration {
+        self.plan.topology.round_trip(from, to) / 2
+    }
+
+    /// Whether what one node sends to another now is lost.
+    pub fn is_cut(&self, from: usize, to: usize, now: Instant) -> bool {
+        self.partitions.iter().any(|it| (instant(it.from)..instant(it.until)).contains(&now) && it.cuts(from, to))
+    }
+}
+
+/// A time of the scenario, on the simulation's clock.
+pub(crate) fn instant(since_load_began: Duration) -> Instant {
+    Instant::from_start(LEAD_IN + since_load_began)
+}
+
+/// The reverse of [`instant`].
+pub(crate) fn scenario_time(now: Instant) -> Duration {
+    now.since_start().saturating_sub(LEAD_IN)
+}
+
+pub(crate) fn node_at(address: &Address) -> usize {
+    address.0.parse().expect("nodes dial only the seeds that they were given")
+}
+
+pub(crate) fn key_of(node: usize) -> NodeKey {
+    let mut key = [0; 32];
+    key[..8].copy_from_slice(&(node as u64).to_be_bytes());
+    NodeKey(key)
+}
