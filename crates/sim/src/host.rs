@@ -61,7 +61,10 @@ pub(crate) enum Event {
     ClockJump,
     Submitted(Ticket, Transaction),
     /// The log is on the disk up to `end`, so a client can be told.
-    Synced { ticket: Ticket, end: u32 },
+    Synced {
+        ticket: Ticket,
+        end: u32,
+    },
 }
 
 impl<'w, P: Protocol> Host<'w, P> {

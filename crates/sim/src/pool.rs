@@ -33,10 +33,6 @@ impl LeanPool {
         Self { catalog, positions, counts, stocked: 0..0, admitted: 0, synced: 0, size: 0, size_max, unreported }
     }
 
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog
-    }
-
     /// A held transaction.
     pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
         let number = self.catalog.place(id).number;

@@ -1,6 +1,8 @@
 //! The `tidewire` command.
 
+mod experiment;
 mod node;
+mod sim;
 #[cfg(unix)]
 mod testnet;
 
@@ -22,6 +24,8 @@ enum Command {
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
     #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
+    /// Do the same in virtual time, with the node's own protocol code, on a network of any size
+    Sim(Box<sim::Flags>),
 }
 
 fn main() -> ExitCode {
@@ -34,6 +38,7 @@ fn main() -> ExitCode {
         Command::Node(flags) => node::run(*flags),
         #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
+        Command::Sim(flags) => sim::run(*flags),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

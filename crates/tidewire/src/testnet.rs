@@ -1,28 +1,19 @@
-//! `tidewire testnet`: from flags to a scenario, and from its report to an exit status.
+//! `tidewire testnet`: a scenario on real processes.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Context;
 use clap::Args;
-use std::fs::{self, File};
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use tidewire_scenario::{Comparison, Outcome, Override, Plan, Scenario};
 use tidewire_testnet::Options;
 
-const DEFAULT_SCENARIO: &str = include_str!("../../../scenarios/default.toml");
+use crate::experiment::Experiment;
 
 #[derive(Args)]
 #[command(after_help = "The exit status is 0 if every promise was kept, 1 if one was broken, \
     2 if the run could not be made, and 3 if this machine could not keep up with it.")]
 pub struct Flags {
     #[command(flatten)]
-    scenario: ScenarioFlags,
-    /// Run once with each of these numbers of outbound links, from one seed, and judge how overhead grows
-    #[arg(long, value_name = "N,N", value_delimiter = ',', conflicts_with = "outbound")]
-    compare_outbound: Vec<usize>,
-    /// Write the report to this file too, as JSON
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
+    experiment: Experiment,
     /// Where to make the nodes' folders [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -34,112 +25,11 @@ pub struct Flags {
     binary: Option<PathBuf>,
 }
 
-/// Names a scenario and changes it.
-#[derive(Args)]
-struct ScenarioFlags {
-    /// A scenario file [default: a minute's run that suits a laptop]
-    #[arg(value_name = "SCENARIO")]
-    file: Option<PathBuf>,
-    /// How many nodes to run
-    #[arg(long, value_name = "N")]
-    nodes: Option<u32>,
-    /// How many links each node dials
-    #[arg(long, value_name = "N")]
-    outbound: Option<u32>,
-    /// New transactions a second
-    #[arg(long, value_name = "N")]
-    rate: Option<f64>,
-    /// How long to measure, written like 90s or 5m
-    #[arg(long, value_name = "TIME")]
-    duration: Option<humantime::Duration>,
-    /// How long the load runs before that
-    #[arg(long, value_name = "TIME")]
-    warm_up: Option<humantime::Duration>,
-    /// Decides the topology, the load and the faults [default: a fresh one]
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// Change any key of the scenario, like node.feeds=3 or fault=[]. May be repeated
-    #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<Override>,
-}
-
-impl ScenarioFlags {
-    fn read(&self, more: &[Override]) -> Result<Scenario> {
-        let shorthands = [
-            self.nodes.map(|nodes| Override::new("network.nodes", nodes)),
-            self.outbound.map(|outbound| Override::new("node.outbound", outbound)),
-            self.rate.map(|rate| Override::new("load.rate", rate)),
-            self.duration.map(|duration| Override::new("duration", duration)),
-            self.warm_up.map(|warm_up| Override::new("warm_up", warm_up)),
-            self.seed.map(|seed| Override::new("seed", seed)),
-        ];
-        let overrides: Vec<_> = shorthands.iter().flatten().chain(&self.set).chain(more).cloned().collect();
-        let Some(path) = &self.file else {
-            return Scenario::parse(DEFAULT_SCENARIO, &overrides).context("the default scenario");
-        };
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Scenario::parse(&text, &overrides).with_context(|| path.display().to_string())
-    }
-}
-
-pub fn run(flags: Flags) -> ExitCode {
-    ExitCode::from(match judge(flags) {
-        Ok(Some(Outcome::Pass)) => 0,
-        Ok(Some(Outcome::Fail)) => 1,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            2
-        }
-        Ok(Some(Outcome::Overloaded)) => 3,
-        Ok(None) => {
-            eprintln!("\nInterrupted. The nodes are stopped.");
-            130
-        }
+pub fn run(Flags { experiment, data_dir, keep, binary }: Flags) -> ExitCode {
+    experiment.run(|plan| {
+        let binary =
+            binary.clone().map_or_else(std::env::current_exe, Ok).context("cannot find this program's own file")?;
+        let data_dir = data_dir.clone().unwrap_or_else(std::env::temp_dir);
+        tidewire_testnet::run(plan, &Options { binary, data_dir, keep })
     })
-}
-
-/// Returns `None` if it is interrupted.
-fn judge(mut flags: Flags) -> Result<Option<Outcome>> {
-    let plans = flags.plans()?;
-    // Made first, so that a mistyped path does not cost a whole run.
-    let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
-    let json = flags.json.as_ref().map(create).transpose()?;
-    let options = Options {
-        binary: flags.binary.map_or_else(std::env::current_exe, Ok).context("cannot find this program's own file")?,
-        data_dir: flags.data_dir.unwrap_or_else(std::env::temp_dir),
-        keep: flags.keep,
-    };
-
-    let mut reports = Vec::new();
-    for plan in plans {
-        let Some(report) = tidewire_testnet::run(plan, &options)? else { return Ok(None) };
-        println!("\n{report}\n");
-        reports.push(report);
-    }
-    let (outcome, text) = match &reports[..] {
-        [report] => (report.outcome, serde_json::to_string_pretty(report)?),
-        _ => {
-            let comparison = Comparison::new(reports);
-            println!("{comparison}");
-            (comparison.outcome, serde_json::to_string_pretty(&comparison)?)
-        }
-    };
-    json.map(|mut file| writeln!(file, "{text}")).transpose().context("cannot write the JSON report")?;
-    Ok(Some(outcome))
-}
-
-impl Flags {
-    /// One plan, or one for each number of links to compare.
-    fn plans(&mut self) -> Result<Vec<Plan>> {
-        let plan = Plan::draw(self.scenario.read(&[])?);
-        if self.compare_outbound.is_empty() {
-            return Ok(vec![plan]);
-        }
-        self.compare_outbound.sort_unstable();
-        self.compare_outbound.dedup();
-        ensure!(self.compare_outbound.len() > 1, "--compare-outbound needs two different numbers, like 8,32");
-        let with =
-            |outbound| Ok(Plan::new(self.scenario.read(&[Override::new("node.outbound", outbound)])?, plan.seed));
-        self.compare_outbound.iter().map(with).collect()
-    }
 }

@@ -1,0 +1,79 @@
+//! `tidewire sim`: a scenario in virtual time.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use std::io::{IsTerminal, Write};
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use tidewire_sim::Machines;
+
+use crate::experiment::Experiment;
+
+#[derive(Args)]
+#[command(after_help = "The exit status is 0 if every promise was kept, 1 if one was broken, \
+    and 2 if the run could not be made.")]
+pub struct Flags {
+    #[command(flatten)]
+    experiment: Experiment,
+    /// How long a node's disk takes to sync
+    #[arg(long, value_name = "TIME", default_value = "2ms")]
+    sync_delay: humantime::Duration,
+    /// How wrong a node's clock may be, either way
+    #[arg(long, value_name = "TIME", default_value = "0s")]
+    node_clock_error: humantime::Duration,
+    /// Make each node's clock jump to another such error about this often
+    #[arg(long, value_name = "TIME")]
+    node_clock_jumps: Option<humantime::Duration>,
+    /// How many threads to use, which changes no result [default: one for each core]
+    #[arg(long, value_name = "N", global = true)]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(flags: Flags) -> Result<ExitCode> {
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(flags.threads.map_or(0, NonZeroUsize::get));
+    threads.build_global().context("cannot start the threads")?;
+    let machines = Machines {
+        sync_delay: flags.sync_delay.into(),
+        clock_error: flags.node_clock_error.into(),
+        clock_jumps: flags.node_clock_jumps.map(Into::into),
+    };
+    Ok(flags.experiment.run(|plan| {
+        let (end, mut progress) = (plan.scenario.load_end().as_secs(), Progress::new());
+        let report = tidewire_sim::run(plan, machines.clone(), |backlog| {
+            let (seconds, mean, worst) = (backlog.seconds, backlog.mean, backlog.worst);
+            progress.show(&format!("{seconds:>4.0} of {end} s simulated  backlog {mean:.0}, at worst {worst}"));
+        });
+        progress.finish();
+        Ok(Some(report))
+    }))
+}
+
+/// On a terminal, one line that is rewritten. In a log, a line now and then.
+struct Progress {
+    started_at: Instant,
+    logged_at: Instant,
+}
+
+impl Progress {
+    const LOG_EVERY: Duration = Duration::from_secs(10);
+
+    fn new() -> Self {
+        Self { started_at: Instant::now(), logged_at: Instant::now() }
+    }
+
+    fn show(&mut self, line: &str) {
+        let (mut log, elapsed) = (std::io::stderr(), self.started_at.elapsed().as_secs());
+        if log.is_terminal() {
+            _ = write!(log, "\r\x1b[K{line}  ({elapsed} s so far)");
+        } else if self.logged_at.elapsed() >= Self::LOG_EVERY {
+            self.logged_at = Instant::now();
+            _ = writeln!(log, "{line}  ({elapsed} s so far)");
+        }
+    }
+
+    fn finish(self) {
+        let clear = if std::io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
+        eprintln!("{clear}Simulated in {:.1} s.", self.started_at.elapsed().as_secs_f64());
+    }
+}
