@@ -81,6 +81,20 @@ fn the_owner_hears_of_damage_and_can_store_a_replacement() {
 }
 
 #[test]
+fn a_loss_of_power_does_not_bring_back_a_record_that_was_replaced() {
+    let (disk, name, transactions) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    disk.tamper(&name, |bytes| bytes[50] ^= 1);
+    assert_eq!(store.reader().get(transactions[0].id()), None);
+    store.tidy().unwrap();
+    store.insert(&transactions[0], START_MS);
+    sync(&store).unwrap();
+
+    let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
+    assert_holds(&open(&disk, START_MS), &[&transactions[1..], &transactions[..1]].concat());
+}
+
+#[test]
 fn damage_in_the_segment_being_written_is_mended_too() {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);

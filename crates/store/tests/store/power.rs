@@ -25,15 +25,21 @@ impl Life {
             for _batch in 0..2 {
                 for stamp_ms in [now_ms, now_ms + 60_000, now_ms, now_ms - 3_000] {
                     let size = if stamp_ms == now_ms { 9_000 } else { 300 };
-                    store.insert(&transaction(stamp_ms, self.inserted.len(), size), now_ms);
-                    self.inserted.extend(admissions(store, self.inserted.last().map(|last| last.cursor)));
+                    self.insert(store, stamp_ms, size);
                 }
                 sync(store)?;
                 self.acknowledged.push((disk.moment(), self.inserted.len()));
             }
             store.tidy()?;
+            // As if from a peer: nobody asks for a sync before its segment ends.
+            self.insert(store, now_ms, 300);
         }
         Ok(())
+    }
+
+    fn insert(&mut self, store: &mut Store, stamp_ms: u64, size: usize) {
+        store.insert(&transaction(stamp_ms, self.inserted.len(), size), START_MS);
+        self.inserted.extend(admissions(store, self.inserted.last().map(|last| last.cursor)));
     }
 
     fn now_ms(&self, moment: usize) -> u64 {
