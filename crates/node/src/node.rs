@@ -68,7 +68,7 @@ impl Node {
         let key_path = config.data_dir.join("node.key");
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
-        let (api_runtime, relay_runtime) = (runtime(READERS_MAX)?, workers()?);
+        let (api_runtime, relay_runtime) = (runtime(READERS_MAX)?, runtime(READERS_MAX + link::LOOKUPS_MAX)?);
         let api_listener = listen(config.api, &api_runtime)?;
         let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
         let api_address = api_listener.local_addr()?;
@@ -160,10 +160,4 @@ fn runtime(blocking_threads: usize) -> io::Result<Runtime> {
 fn listen(address: SocketAddr, runtime: &Runtime) -> Result<TcpListener, StartError> {
     let _context = runtime.enter();
     socket::listen(address).and_then(TcpListener::from_std).map_err(|error| StartError::Listen(address, error))
-}
-
-fn workers() -> io::Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(2).max_blocking_threads(READERS_MAX + link::LOOKUPS_MAX);
-    builder.enable_all().thread_name("links").build()
 }
