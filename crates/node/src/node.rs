@@ -69,7 +69,7 @@ impl Node {
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
         let (api_runtime, relay_runtime) = (runtime(READERS_MAX)?, runtime(READERS_MAX + link::LOOKUPS_MAX)?);
-        let api_listener = listen(config.api, &relay_runtime)?;
+        let api_listener = listen(config.api, &api_runtime)?;
         let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
         let api_address = api_listener.local_addr()?;
         let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -100,24 +100,19 @@ impl Node {
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
-        relay_runtime.spawn(api.serve(api_listener));
+        api_runtime.spawn(api.serve(api_listener));
         let driver =
             Driver::new(RelayConfig { listens: config.listen.is_some(), ..config.relay }, store, network, clock);
 
         let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
         let relay = thread::Builder::new().name("relay".into()).spawn(move || {
             let _alive = alive;
-            let outcome = relay_runtime.block_on(async {
-                tokio::select! {
-                    outcome = driver.run(config.seeds, inbox, requests) => outcome,
-                    _ = stopped => Ok(()),
-                }
-            });
+            let outcome = relay_runtime.block_on(driver.run(config.seeds, inbox, requests));
             // A look-up of a name may hang for half a minute, and is not worth waiting for.
             relay_runtime.shutdown_background();
             outcome
         })?;
-        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime))?;
+        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime.block_on(stopped)))?;
         Ok(Self { api_address, listen_address, relaying, threads: Some(Threads { keep_serving, api, relay }) })
     }
 
