@@ -63,7 +63,8 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub(crate) fn of(verdicts: &[Verdict]) -> Self {
+    /// A pass if every promise was kept.
+    pub fn of(verdicts: &[Verdict]) -> Self {
         if verdicts.iter().all(|verdict| verdict.kept) { Self::Pass } else { Self::Fail }
     }
 }

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Ticket, Verdict};
+use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Room, Ticket, Verdict};
 use tidewire_scenario::{Answer, FaultKind};
 use tidewire_transaction::Transaction;
 
@@ -59,6 +59,8 @@ pub(crate) enum Event {
     Pause,
     Resume,
     ClockJump,
+    /// The disk starts or stops falling behind. A restart also stops it.
+    Disk(Room),
     Submitted(Ticket, Transaction),
     /// The log is on the disk up to `end`, so a client can be told.
     Synced {
@@ -132,6 +134,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             (Event::Kill, _) => self.kill(),
             (Event::Submitted(ticket, _), None) => self.answers.push((self.now, ticket, Answer::None)),
             (_, None) => {}
+            (Event::Disk(room), Some(process)) => process.protocol.pool().disk_room = room,
             (Event::Pause, Some(process)) => process.put_off = Some(Vec::new()),
             (Event::Resume, Some(process)) => {
                 process.put_off.take().into_iter().flatten().for_each(|event| self.happen(event));

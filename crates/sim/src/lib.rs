@@ -21,9 +21,11 @@ mod network;
 mod pool;
 mod protocol;
 mod run;
+pub mod search;
 mod world;
 
 use std::time::Duration;
+use tidewire_protocol::Room;
 use tidewire_scenario::report::Backlog;
 use tidewire_scenario::{Plan, Report};
 
@@ -36,11 +38,28 @@ pub struct Machines {
     pub clock_error: Duration,
     /// About how often each clock jumps to another error, if ever.
     pub clock_jumps: Option<Duration>,
+    /// When disks fall behind.
+    pub slow_disks: Vec<SlowDisk>,
+}
+
+/// A spell in which a node's disk has fallen so far behind that its pool turns transactions away.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct SlowDisk {
+    pub node: usize,
+    pub from: Duration,
+    pub until: Duration,
+    pub room: Room,
 }
 
 impl Default for Machines {
     fn default() -> Self {
-        Self { sync_delay: Duration::from_millis(2), clock_error: Duration::ZERO, clock_jumps: None }
+        Self {
+            sync_delay: Duration::from_millis(2),
+            clock_error: Duration::ZERO,
+            clock_jumps: None,
+            slow_disks: Vec::new(),
+        }
     }
 }
 

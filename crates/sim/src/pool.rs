@@ -23,14 +23,27 @@ pub(crate) struct LeanPool {
     synced: u32,
     size: u64,
     size_max: u64,
+    /// What the disk allows, whatever the pool's size.
+    pub disk_room: Room,
     unreported: Vec<TransactionId>,
 }
 
 impl LeanPool {
     pub fn new(catalog: Arc<Catalog>, size_max: u64) -> Self {
         let (positions, counts) = (vec![None; catalog.transactions.len()], vec![0; catalog.shelves.len()]);
-        let unreported = Vec::new();
-        Self { catalog, positions, counts, stocked: 0..0, admitted: 0, synced: 0, size: 0, size_max, unreported }
+        let (disk_room, unreported) = (Room::Plenty, Vec::new());
+        Self {
+            catalog,
+            positions,
+            counts,
+            stocked: 0..0,
+            admitted: 0,
+            synced: 0,
+            size: 0,
+            size_max,
+            disk_room,
+            unreported,
+        }
     }
 
     /// A held transaction.
@@ -64,6 +77,7 @@ impl LeanPool {
         let synced = self.synced;
         self.remove(self.stocked.clone(), |position| position > synced);
         self.stocked.start = 0;
+        self.disk_room = Room::Plenty;
     }
 
     fn remove(&mut self, shelves: Range<usize>, is_lost: impl Fn(u32) -> bool) {
@@ -135,10 +149,10 @@ impl Pool for LeanPool {
     }
 
     fn room(&self) -> Room {
-        match self.size {
-            size if size >= self.size_max => Room::Full,
-            size if size >= self.size_max / 100 * CLIENTS_PERCENT => Room::PeersOnly,
-            _ => Room::Plenty,
+        match self.disk_room {
+            _ if self.size >= self.size_max => Room::Full,
+            Room::Plenty if self.size >= self.size_max / 100 * CLIENTS_PERCENT => Room::PeersOnly,
+            room => room,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_protocol::{Instant, Ticket};
+use tidewire_protocol::{Instant, Room, Ticket};
 use tidewire_scenario::report::Backlog;
 use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Measurements, Report, Submission};
 
@@ -73,6 +73,10 @@ impl<'w, P: Protocol> Run<'w, P> {
                 engine.schedule(node, instant(episode.from), begin);
                 engine.schedule(node, instant(episode.until), end);
             }
+        }
+        for spell in &world.machines.slow_disks {
+            engine.schedule(spell.node, instant(spell.from), Event::Disk(spell.room));
+            engine.schedule(spell.node, instant(spell.until), Event::Disk(Room::Plenty));
         }
         let clients = Clients::new(world.checker.clone());
         Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0 }

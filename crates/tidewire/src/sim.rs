@@ -1,7 +1,9 @@
 //! `tidewire sim`: a scenario in virtual time.
 
+mod search;
+
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Args, Subcommand};
 use std::io::{IsTerminal, Write};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -11,9 +13,14 @@ use tidewire_sim::Machines;
 use crate::experiment::Experiment;
 
 #[derive(Args)]
-#[command(after_help = "The exit status is 0 if every promise was kept, 1 if one was broken, \
-    and 2 if the run could not be made.")]
+#[command(
+    args_conflicts_with_subcommands = true,
+    after_help = "The exit status is 0 if every promise was kept, 1 if one was broken, \
+    and 2 if the run could not be made."
+)]
 pub struct Flags {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
     experiment: Experiment,
     /// How long a node's disk takes to sync
@@ -30,13 +37,23 @@ pub struct Flags {
     threads: Option<NonZeroUsize>,
 }
 
+#[derive(Subcommand)]
+enum Command {
+    /// Look for bugs: each seed decides a network, its load and its faults, and afterwards every promise must hold
+    Search(search::Flags),
+}
+
 pub fn run(flags: Flags) -> Result<ExitCode> {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(flags.threads.map_or(0, NonZeroUsize::get));
     threads.build_global().context("cannot start the threads")?;
+    if let Some(Command::Search(flags)) = flags.command {
+        return Ok(search::run(flags));
+    }
     let machines = Machines {
         sync_delay: flags.sync_delay.into(),
         clock_error: flags.node_clock_error.into(),
         clock_jumps: flags.node_clock_jumps.map(Into::into),
+        slow_disks: Vec::new(),
     };
     Ok(flags.experiment.run(|plan| {
         let (end, mut progress) = (plan.scenario.load_end().as_secs(), Progress::new());
@@ -72,8 +89,15 @@ impl Progress {
         }
     }
 
+    /// Makes room for a line that stays.
+    fn clear(&self) {
+        if std::io::stderr().is_terminal() {
+            eprint!("\r\x1b[K");
+        }
+    }
+
     fn finish(self) {
-        let clear = if std::io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
-        eprintln!("{clear}Simulated in {:.1} s.", self.started_at.elapsed().as_secs_f64());
+        self.clear();
+        eprintln!("Simulated in {:.1} s.", self.started_at.elapsed().as_secs_f64());
     }
 }

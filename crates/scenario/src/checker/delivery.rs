@@ -110,6 +110,13 @@ impl Checker {
         }
     }
 
+    /// When every backlog, and all that was accepted before `time`, had arrived everywhere. Ask after the report.
+    pub fn all_arrived_at(&self, time: Duration) -> Option<Duration> {
+        let earlier = self.accepted_entries().filter(|(_, accepted)| accepted.at < time);
+        let arrivals = earlier.map(|(entry, _)| entry.last_arrival()).chain(self.healed_at.iter().map(Latest::get));
+        Some(arrivals.fold(time, Duration::max)).filter(|&last| last != Latest::NEVER)
+    }
+
     /// From the end of an episode until the last of its backlog arrived.
     fn heal_span(&self, index: usize) -> (Duration, Duration) {
         let until = self.plan.episodes[index].until;

@@ -148,7 +148,8 @@ impl<M> Stack<'_, M> {
         match segment.content {
             Content::Frame(messages) => {
                 if let Some(size) = socket.read(segment.size) {
-                    let segment = Segment::signal(Content::Acknowledgement(size), 0);
+                    let segment =
+                        Segment { released_at: segment.released_at, ..Segment::new(Content::Acknowledgement(size), 0) };
                     self.depart(Packet { from: self.node, to: peer, link: other_end(link), segment });
                 }
                 Some(News::Frame(link, messages))
@@ -235,14 +236,13 @@ impl<'w, M> Stack<'w, M> {
 
     fn open(&mut self, link: LinkId, peer: usize, dialled: Option<Address>) {
         let topology = &self.world.plan.topology;
-        let narrowest = [self.node, peer].into_iter().filter_map(|node| topology.bandwidth(node)).reduce(f64::min);
-        let path_bytes = narrowest.map(|rate| rate * topology.round_trip(self.node, peer).as_secs_f64());
-        self.sockets.insert(link, Socket::new(peer, dialled, path_bytes));
+        let caps = [self.node, peer].into_iter().filter_map(|node| topology.bandwidth(node));
+        self.sockets.insert(link, Socket::new(peer, dialled, topology.round_trip(self.node, peer), caps));
     }
 
     fn shake_hands(&mut self, link: LinkId, step: usize) {
         if let Some((socket, &size)) = self.sockets.get_mut(&link).zip(HANDSHAKE.get(step)) {
-            socket.push(Segment::signal(Content::Handshake(step), size));
+            socket.push(Segment::new(Content::Handshake(step), size));
             self.pump(link);
         }
     }
@@ -266,7 +266,7 @@ impl<'w, M> Stack<'w, M> {
             self.timers.add(now + pause, Timer::Retry(link));
         }
         while socket.back_off.is_none()
-            && let Some(segment) = socket.release()
+            && let Some(segment) = socket.release(now)
         {
             let (size, packet) = (segment.size, Packet { from, to, link: other_end(link), segment });
             if let Some(uplink) = &mut self.uplink {
@@ -297,7 +297,7 @@ impl<'w, M> Stack<'w, M> {
         if self.world.is_cut(self.node, to, self.now) {
             return;
         }
-        let packet = Packet { from: self.node, to, link: other_end(link), segment: Segment::signal(Content::Close, 0) };
+        let packet = Packet { from: self.node, to, link: other_end(link), segment: Segment::new(Content::Close, 0) };
         match &mut self.uplink {
             Some(uplink) => uplink.push(self.now, &mut turn, 0, packet),
             None => self.depart(packet),
@@ -320,7 +320,7 @@ impl<'w, M> Stack<'w, M> {
             (Content::Close | Content::Acknowledgement(_), None, _) => {}
             (_, None, _) => self.send_close(link, from, Turn::default()),
             (&Content::Acknowledgement(size), Some(socket), _) => {
-                socket.acknowledged(size);
+                socket.acknowledged(size, self.now - packet.segment.released_at);
                 self.pump(link);
             }
             (_, Some(socket), Some(downlink)) => {

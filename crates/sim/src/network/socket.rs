@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::time::Duration;
-use tidewire_protocol::Address;
+use tidewire_protocol::{Address, Instant};
 
 use super::Content;
 use super::shaper::Turn;
@@ -14,8 +14,11 @@ const FRAME_CONTENT_MAX: usize = 65_519;
 const UNSENT_MAX: u64 = 128 * 1024;
 /// The reader acknowledges this much at a time.
 const ACKNOWLEDGE_EVERY: u64 = 32 * 1024;
-/// The most that Linux lets a connection have in flight.
+/// What a link may have in flight at first and at the least, and the most that Linux allows.
+const WINDOW_MIN: u64 = 2 * ACKNOWLEDGE_EVERY;
 const WINDOW_MAX: u64 = 4 * 1024 * 1024;
+/// The window opens while segments queue for less than this on their way, and closes while they queue for more.
+const QUEUE_TARGET: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -35,6 +38,8 @@ pub(super) struct Socket<M> {
     /// Written, and held back by the window or by a partition.
     waiting: VecDeque<Segment<M>>,
     window: u64,
+    /// An acknowledgement that takes longer than this shows a queue.
+    round_trip_max: Duration,
     /// Where in the stream each unreported parcel ends.
     parcels: VecDeque<u64>,
     // How far the outgoing stream has come through each of its stages.
@@ -52,17 +57,21 @@ pub(super) struct Segment<M> {
     pub size: usize,
     /// How much of the size is the transport's own.
     pub overhead: usize,
+    /// When the window let it out. An acknowledgement carries the time of what it acknowledges.
+    pub released_at: Instant,
 }
 
 impl<M> Segment<M> {
-    pub fn signal(content: Content<M>, size: usize) -> Self {
-        Self { content, size, overhead: size }
+    /// One that is all overhead.
+    pub fn new(content: Content<M>, size: usize) -> Self {
+        Self { content, size, overhead: size, released_at: Instant::default() }
     }
 }
 
 impl<M> Socket<M> {
-    /// `path_bytes` is what the narrowest cap on the way passes in a round trip, if there is a cap.
-    pub fn new(peer: usize, dialled: Option<Address>, path_bytes: Option<f64>) -> Self {
+    /// `caps` are those on its way, in bytes a second.
+    pub fn new(peer: usize, dialled: Option<Address>, round_trip: Duration, caps: impl Iterator<Item = f64>) -> Self {
+        let passing_a_frame = Duration::from_secs_f64(caps.map(|cap| FRAME_CONTENT_MAX as f64 / cap).sum());
         Self {
             peer,
             stage: if dialled.is_some() { Stage::Connecting } else { Stage::Handshaking },
@@ -71,7 +80,8 @@ impl<M> Socket<M> {
             uplink_turn: Turn::default(),
             downlink_turn: Turn::default(),
             waiting: VecDeque::new(),
-            window: path_bytes.map_or(WINDOW_MAX, |bytes| (bytes as u64 + UNSENT_MAX).min(WINDOW_MAX)),
+            window: WINDOW_MIN,
+            round_trip_max: round_trip + passing_a_frame + QUEUE_TARGET,
             parcels: VecDeque::new(),
             written: 0,
             released: 0,
@@ -93,7 +103,7 @@ impl<M> Socket<M> {
             }
             _ => {
                 let overhead = size.div_ceil(FRAME_CONTENT_MAX) * FRAME_OVERHEAD;
-                self.push(Segment { content: Content::Frame(vec![message]), size: size + overhead, overhead });
+                self.push(Segment { overhead, ..Segment::new(Content::Frame(vec![message]), size + overhead) });
             }
         }
         self.parcels.extend(is_parcel.then_some(self.written));
@@ -111,17 +121,22 @@ impl<M> Socket<M> {
     }
 
     /// The next segment, if the window has room.
-    pub fn release(&mut self) -> Option<Segment<M>> {
+    pub fn release(&mut self, now: Instant) -> Option<Segment<M>> {
         let segment = self.waiting.pop_front_if(|_| self.released - self.acknowledged < self.window)?;
         self.released += segment.size as u64;
-        Some(segment)
+        Some(Segment { released_at: now, ..segment })
     }
 
     pub fn sent(&mut self, size: usize) {
         self.sent += size as u64;
     }
 
-    pub fn acknowledged(&mut self, size: u64) {
+    pub fn acknowledged(&mut self, size: u64, round_trip: Duration) {
+        if round_trip > self.round_trip_max {
+            self.window = self.window.saturating_sub(size / 4).max(WINDOW_MIN);
+        } else if 2 * (self.released - self.acknowledged) > self.window {
+            self.window = (self.window + size).min(WINDOW_MAX);
+        }
         self.acknowledged += size;
     }
 
