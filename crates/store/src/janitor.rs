@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use crate::catalog::{Catalog, Filed};
 use crate::folder::Folder;
+use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::shared::{POISONED, Shared};
-use crate::table::{Listing, Rows, Table};
+use crate::table::{Listing, Table};
 use crate::{Config, DiskError, File, Room};
 
 /// How often it looks for expired segments, and retries what a full disk refused.

@@ -22,6 +22,7 @@ mod limits;
 mod reader;
 mod record;
 mod recovery;
+mod rows;
 mod segment;
 mod shared;
 mod store;

@@ -14,8 +14,9 @@ use crate::catalog::Catalog;
 use crate::folder::Folder;
 use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::record::{Position, Scanner};
+use crate::rows::Rows;
 use crate::segment::Segment;
-use crate::table::{Rows, Table};
+use crate::table::Table;
 
 /// Finds what the folder holds, and begins a new segment, which it returns too.
 pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Arc<Segment>)> {

@@ -3,15 +3,16 @@
 //! A segment never changes from open to sealed, nor is its file rewritten under a reader: the janitor makes a new
 //! `Segment` and puts it in the old one's place, and whoever holds the old one can finish with it.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 
-use tidewire_transaction::{Entry, Transaction, TransactionId};
+use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::File;
 use crate::record::{Checksum, HEADER_SIZE, Position, Record, Scanner};
+use crate::rows::Rows;
 use crate::shared::POISONED;
-use crate::table::{self, Key, Place, Rows, Table};
+use crate::table::{self, Key, Place, Table};
 
 pub(crate) struct Segment {
     checksum: Checksum,
@@ -103,16 +104,19 @@ impl Segment {
         self.open_rows().write().expect(POISONED).add(id, place);
     }
 
-    /// Visits the rows with these keys in order. The answer is right even if the table is damaged, though slow at first.
-    pub fn visit(&self, keys: RangeInclusive<Key>, mut visit: impl FnMut(TransactionId, Place)) {
-        match &self.index {
-            Index::Open(_) => self.rows().visit(keys, &mut visit),
-            Index::Sealed { table, rescued } => {
-                if table.visit(&**self.file(), self.checksum, keys.clone(), &mut visit).is_none() {
-                    rescued.get_or_init(|| self.scan(0..u32::MAX).collect()).visit(keys, &mut visit);
-                }
-            }
+    pub fn find(&self, id: &TransactionId) -> Option<Place> {
+        let Index::Sealed { table, rescued } = &self.index else { return self.rows().find(id) };
+        match table.rows(&**self.file(), self.checksum, Key(*id)..=Key(*id)) {
+            Some(rows) => rows.iter().find(|(held, _)| held == id).map(|(_, place)| *place),
+            None => self.rescue(rescued).find(id),
         }
+    }
+
+    /// Its share of a slice, in ascending order of hash.
+    pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
+        let Index::Sealed { table, rescued } = &self.index else { return self.rows().slice(slice) };
+        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice));
+        rows.unwrap_or_else(|| self.rescue(rescued).slice(slice))
     }
 
     /// The intact records within a range of offsets.
@@ -135,6 +139,11 @@ impl Segment {
         let Some(bytes) = table::read(&**file, start, (end - start) as usize) else { return Vec::new() };
         let decode = |offset| Record::decode(self.checksum, offset, &bytes[(offset - start) as usize..]);
         entries.iter().map(|entry| Some(decode(origin(entry))?.transaction)).collect()
+    }
+
+    /// Indexes the records anew. That holds up the caller once, but a guess could store a transaction twice.
+    fn rescue<'a>(&self, rescued: &'a OnceLock<Rows>) -> &'a Rows {
+        rescued.get_or_init(|| self.scan(0..u32::MAX).collect())
     }
 
     fn open_rows(&self) -> &RwLock<Rows> {

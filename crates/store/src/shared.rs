@@ -52,8 +52,7 @@ impl Shared {
     pub fn find(&self, id: &TransactionId) -> Option<(Arc<Segment>, Place)> {
         let candidates = self.catalog().candidates(id);
         candidates.into_iter().find_map(|segment| {
-            let mut found = None;
-            segment.visit(Key(*id)..=Key(*id), |held, place| found = (held == *id).then_some(place));
+            let found = segment.find(id);
             self.check_index(&segment);
             Some((segment, found?))
         })
@@ -64,9 +63,8 @@ impl Shared {
         let (holders, count) = self.catalog().holders(slice);
         let mut entries = Vec::with_capacity(count as usize);
         for segment in &holders {
-            segment.visit(Key::all_of(slice), |id, place| {
-                entries.push(Entry { id, position: segment.position(place).0, size: place.size });
-            });
+            let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
+            entries.extend(segment.slice(slice).into_iter().map(entry));
             self.check_index(segment);
         }
         if holders.len() > 1 {

@@ -1,17 +1,16 @@
-//! The index of one segment: rows sorted by slice and then by hash, in memory or at the end of the segment's file.
+//! The index of a sealed segment: rows sorted by slice and then by hash, at the end of the segment's file.
 //!
-//! On disk the rows lie in blocks, and memory keeps only a *fence* for each: the start of its first key. That is a
+//! The rows lie in blocks, and memory keeps only a *fence* for each: the start of its first key. That is a
 //! quarter of a byte for each transaction however the stamps fall, and one read finds a row or a whole slice.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
-use crate::filter::Filter;
-use crate::record::{Checksum, HEADER_SIZE, Record};
+use crate::record::{Checksum, HEADER_SIZE};
+use crate::rows::Rows;
 use crate::{DiskError, File};
 
 const ROW_SIZE: usize = TransactionId::SIZE + 10;
@@ -102,71 +101,7 @@ pub(crate) struct Listing {
     pub summary: Option<Summary>,
 }
 
-/// An index in memory.
-#[derive(Default)]
-pub(crate) struct Rows {
-    rows: BTreeMap<Key, Place>,
-    records_end: u32,
-    compacted: bool,
-}
-
-impl Rows {
-    /// Adds the record that follows all the others in the file.
-    pub fn add(&mut self, id: TransactionId, place: Place) {
-        self.rows.insert(Key(id), place);
-        self.records_end = place.end();
-        self.compacted |= place.offset != place.origin;
-    }
-
-    pub fn is_compacted(&self) -> bool {
-        self.compacted
-    }
-
-    pub fn add_record(&mut self, offset: u32, record: &Record) {
-        let place = Place { origin: record.position.origin(), offset, size: record.transaction.size() as u32 };
-        self.add(*record.transaction.id(), place);
-    }
-
-    pub fn records_end(&self) -> u32 {
-        self.records_end
-    }
-
-    pub fn visit(&self, keys: RangeInclusive<Key>, visit: &mut impl FnMut(TransactionId, Place)) {
-        self.rows.range(keys).for_each(|(key, place)| visit(key.0, *place));
-    }
-
-    pub fn filter(&self) -> Filter {
-        Filter::new(self.rows.keys().map(|key| &key.0))
-    }
-
-    /// One for each slice, in order, without summaries.
-    pub fn listings(&self) -> Vec<Listing> {
-        let mut listings: Vec<Listing> = Vec::new();
-        for (key, place) in &self.rows {
-            let slice = key.0.slice();
-            match listings.last_mut().filter(|listing| listing.slice == slice) {
-                Some(Listing { share, .. }) => {
-                    share.count += 1;
-                    share.body_bytes += place.size;
-                }
-                None => {
-                    listings.push(Listing { slice, share: Share { count: 1, body_bytes: place.size }, summary: None })
-                }
-            }
-        }
-        listings
-    }
-}
-
-impl FromIterator<(u32, Record)> for Rows {
-    fn from_iter<Records: IntoIterator<Item = (u32, Record)>>(records: Records) -> Self {
-        let mut rows = Self::default();
-        records.into_iter().for_each(|(offset, record)| rows.add_record(offset, &record));
-        rows
-    }
-}
-
-/// An index on disk.
+/// What memory keeps of the index.
 pub(crate) struct Table {
     fences: Vec<Fence>,
     trailer: Trailer,
@@ -204,10 +139,10 @@ impl Trailer {
 impl Table {
     /// Appends the index to the records in `file`, and syncs.
     pub fn write(file: &dyn File, checksum: Checksum, rows: &Rows, listings: &[Listing]) -> Result<Self, DiskError> {
-        let (count, records_end) = (rows.rows.len() as u32, rows.records_end);
-        let trailer = Trailer { records_end, rows: count, listings: listings.len() as u32, compacted: rows.compacted };
-        let fences = rows.rows.keys().step_by(BLOCK_ROWS).map(Key::fence).collect();
-        let table = Self { fences, trailer };
+        let (count, records_end) = (rows.count() as u32, rows.records_end());
+        let trailer =
+            Trailer { records_end, rows: count, listings: listings.len() as u32, compacted: rows.is_compacted() };
+        let mut table = Self { fences: Vec::with_capacity(trailer.blocks()), trailer };
 
         file.truncate(records_end.into()).map_err(DiskError::stalled)?;
         table.write_blocks(file, checksum, rows).map_err(DiskError::stalled)?;
@@ -242,36 +177,35 @@ impl Table {
         self.trailer.compacted
     }
 
-    /// Visits the rows with these keys in order, or none of them if their blocks are damaged.
-    pub fn visit(
+    /// The rows with these keys in order, unless their blocks are damaged.
+    pub fn rows(
         &self,
         file: &dyn File,
         checksum: Checksum,
         keys: RangeInclusive<Key>,
-        visit: &mut impl FnMut(TransactionId, Place),
-    ) -> Option<()> {
+    ) -> Option<Vec<(TransactionId, Place)>> {
         let first = self.fences.partition_point(|fence| *fence < keys.start().fence()).saturating_sub(1);
         let end = self.fences.partition_point(|fence| *fence <= keys.end().fence());
         let offset = self.trailer.block_offset(first);
         let bytes = read(file, offset, (self.trailer.block_offset(end) - offset) as usize)?;
-        let blocks = bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE));
-        let blocks: Vec<_> = blocks.map(|(block, offset)| checksum.verify(offset, block)).collect::<Option<_>>()?;
-        for block in blocks {
-            let rows = block.as_chunks().0;
-            let skipped = rows.partition_point(|row| decode_row(row).0 < *keys.start());
-            let wanted = rows[skipped..].iter().map(decode_row).take_while(|(key, _)| key <= keys.end());
-            wanted.for_each(|(key, place)| visit(key.0, place));
+        let mut found = Vec::new();
+        for (block, offset) in bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE)) {
+            let rows = checksum.verify(offset, block)?.as_chunks().0;
+            let start = rows.partition_point(|row| Key(decode_row(row).0) < *keys.start());
+            let end = rows.partition_point(|row| Key(decode_row(row).0) <= *keys.end());
+            found.extend(rows[start..end].iter().map(decode_row));
         }
-        Some(())
+        Some(found)
     }
 
-    fn write_blocks(&self, file: &dyn File, checksum: Checksum, rows: &Rows) -> std::io::Result<()> {
-        let (mut rows, mut buffer) = (rows.rows.iter(), Vec::new());
-        for first in (0..self.fences.len()).step_by(BLOCKS_PER_WRITE) {
+    fn write_blocks(&mut self, file: &dyn File, checksum: Checksum, rows: &Rows) -> std::io::Result<()> {
+        let (mut rows, mut buffer) = (rows.sorted().peekable(), Vec::new());
+        for first in (0..self.trailer.blocks()).step_by(BLOCKS_PER_WRITE) {
             buffer.clear();
-            for block in (first..self.fences.len()).take(BLOCKS_PER_WRITE) {
+            for block in (first..self.trailer.blocks()).take(BLOCKS_PER_WRITE) {
+                self.fences.extend(rows.peek().map(|(id, _)| Key(*id).fence()));
                 checksum.append(self.trailer.block_offset(block), &mut buffer, |fields| {
-                    rows.by_ref().take(BLOCK_ROWS).for_each(|(key, place)| encode_row(key, place, fields));
+                    rows.by_ref().take(BLOCK_ROWS).for_each(|(id, place)| encode_row(id, place, fields));
                 });
             }
             file.write(self.trailer.block_offset(first).into(), &buffer)?;
@@ -305,18 +239,18 @@ pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Option<Vec<u8>>
     file.read(offset.into(), &mut bytes).ok().map(|()| bytes)
 }
 
-fn encode_row(key: &Key, place: &Place, fields: &mut Vec<u8>) {
-    fields.put_slice(&key.0.to_bytes());
+fn encode_row(id: TransactionId, place: Place, fields: &mut Vec<u8>) {
+    fields.put_slice(&id.to_bytes());
     fields.put_u32(place.origin);
     fields.put_u32(place.offset);
     // No transaction is empty, and the largest is one more than two bytes can say.
     fields.put_u16((place.size - 1) as u16);
 }
 
-fn decode_row(row: &[u8; ROW_SIZE]) -> (Key, Place) {
+fn decode_row(row: &[u8; ROW_SIZE]) -> (TransactionId, Place) {
     let mut fields = &row[..];
     let id = TransactionId { created_ms: fields.get_u64(), hash: get_hash(&mut fields) };
-    (Key(id), Place { origin: fields.get_u32(), offset: fields.get_u32(), size: u32::from(fields.get_u16()) + 1 })
+    (id, Place { origin: fields.get_u32(), offset: fields.get_u32(), size: u32::from(fields.get_u16()) + 1 })
 }
 
 fn encode_listing(listing: &Listing, fields: &mut Vec<u8>) {
