@@ -6,11 +6,11 @@ use crate::record::Position;
 
 const MIB: u64 = 1 << 20;
 
-/// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 9 MB until it is sealed.
+/// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 11 MB until it is sealed.
 const SEGMENT_ROWS_MAX: u64 = 160_000;
 /// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
 const UNWRITTEN_MAX: u64 = 24 * MIB;
-/// Rows in memory that wait for the janitor, at 65 B each. Clients are refused one segment earlier.
+/// Rows in memory that wait for the janitor, at 80 B each. Clients are refused one segment earlier.
 const UNSEALED_ROWS_MAX: u64 = 3 * SEGMENT_ROWS_MAX;
 /// Many more segments than can wait for the writer to create their files.
 pub(crate) const SEGMENTS_UNWRITTEN_MAX: u64 = 1024;

@@ -139,7 +139,7 @@ impl Trailer {
 impl Table {
     /// Appends the index to the records in `file`, and syncs.
     pub fn write(file: &dyn File, checksum: Checksum, rows: &Rows, listings: &[Listing]) -> Result<Self, DiskError> {
-        let (count, records_end) = (rows.count() as u32, rows.records_end());
+        let (count, records_end) = (rows.sorted().len() as u32, rows.records_end());
         let trailer =
             Trailer { records_end, rows: count, listings: listings.len() as u32, compacted: rows.is_compacted() };
         let mut table = Self { fences: Vec::with_capacity(trailer.blocks()), trailer };
