@@ -15,14 +15,14 @@ use crate::run::Run;
 
 const TICK: Duration = Duration::from_millis(5);
 /// Requests in flight beyond which children are batched too: to one node, and to all.
-const NODE_REQUESTS_MAX: usize = 512;
+const NODE_REQUESTS_MAX: u32 = 512;
 pub(crate) const REQUESTS_MAX: usize = 3000;
 
 /// The submissions to one node, with parents or without.
 #[derive(Default)]
 struct Lane {
     waiting: VecDeque<Submission>,
-    singles: usize,
+    singles: u32,
     batches: u32,
     last_batch_at: Duration,
 }
@@ -62,21 +62,18 @@ pub(crate) async fn send(run: Arc<Run>) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     while !clients.are_done() {
-        tokio::select! {
-            biased;
-            _ = ticks.tick() => {
-                let now = run.now();
-                while let Some(submission) = clients.poll(now) {
-                    let has_parents = submission.transaction.parents().len() > 0;
-                    lanes[2 * submission.node + usize::from(has_parents)].waiting.push_back(submission);
-                }
-                lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(&run, index, lane, &mut requests));
-            }
-            Some(Ok(Exchange { lane, is_batch, ended_at, answers })) = requests.join_next() => {
-                if is_batch { lanes[lane].batches -= 1 } else { lanes[lane].singles -= 1 }
-                answers.into_iter().for_each(|(submission, answer)| clients.answered(ended_at, submission, answer));
-            }
+        ticks.tick().await;
+        while let Some(Ok(Exchange { lane, is_batch, ended_at, answers })) = requests.try_join_next() {
+            let lane = &mut lanes[lane];
+            *(if is_batch { &mut lane.batches } else { &mut lane.singles }) -= 1;
+            answers.into_iter().for_each(|(submission, answer)| clients.answered(ended_at, submission, answer));
         }
+        let now = run.now();
+        while let Some(submission) = clients.poll(now) {
+            let has_parents = submission.transaction.parents().len() > 0;
+            lanes[2 * submission.node + usize::from(has_parents)].waiting.push_back(submission);
+        }
+        lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(&run, index, lane, &mut requests));
     }
 }
 
