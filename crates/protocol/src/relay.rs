@@ -345,7 +345,9 @@ impl<P: Pool> Relay<P> {
             if let Some(link) = source.link().filter(|_| is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
                 self.feeds.supplied(link);
             }
-            if is_flooding && self.context.config.feeds > 0 && !band.contains(entry.id.slice()) {
+            let is_latecomer = is_flooding && self.context.config.feeds > 0 && !band.contains(entry.id.slice());
+            self.seeker.admitted(is_latecomer);
+            if is_latecomer {
                 self.holdings.hold_back(&entry, flood_ends_at);
             }
         }

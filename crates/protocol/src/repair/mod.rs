@@ -9,6 +9,7 @@
 //!
 //! Nothing here ever falls back to flooding, and no peer can make a node send more than it was asked for.
 
+mod budget;
 mod difference;
 mod exchange;
 mod leads;

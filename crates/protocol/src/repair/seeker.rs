@@ -3,23 +3,21 @@
 //! Three rules keep the cost flat and make a storm impossible:
 //!
 //! - Each stretch is traded with **one peer at a time**.
-//! - Exchanges that bring nothing draw on **one budget for the whole node**, of two bytes for each transaction admitted.
-//!   More links bring more leads, but no more spending. Doubtful leads may use only the upper half of the budget, so
-//!   noise never holds up a sure one.
+//! - Exchanges that bring nothing draw on **one budget for the whole node**. More links bring more leads, but no more
+//!   spending.
 //! - Trades that are sure to pay for themselves need no budget, only room in a **window** of transactions on their way.
 //!
 //! A peer can make a lead look sure by lying about its count. When the lead comes to nothing, its word counts for
 //! nothing for a while, and for twice as long each time.
 
-use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::EXCHANGES_PER_PEER_MAX;
+use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads};
-use crate::allowance::Allowance;
 use crate::context::{Context, Violation};
 use crate::downloads::Downloads;
 use crate::holdings::Holdings;
@@ -35,29 +33,15 @@ const OVERLAPPING_SURVEYS_MAX: usize = 3;
 /// Transactions that all trades together may expect: seven seconds of the peak.
 const WINDOW: u64 = 50_000;
 
-/// The budget, in bytes: its cap, its income when nothing happens, and its income from each transaction admitted.
-const BUDGET_CAP: f64 = 128.0 * 1024.0;
-const BUDGET_PER_SECOND: f64 = 500.0;
-const BUDGET_PER_ADMISSION: f64 = 2.0;
-/// A repaired transaction earns the surveys that find the next, and excuses the trade that brought it.
-const BUDGET_PER_GAIN: f64 = 2.0;
-const BYTES_EXCUSED_PER_GAIN: u64 = 32;
-/// What encrypting an exchange's messages costs.
-const TRANSPORT_BYTES: u64 = 40;
-/// A trade hashes all of its stretch at both ends. Charging for that too bounds the CPU that noise can cost.
-const HASHES_PER_BYTE: u64 = 16;
-
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 const DISTRUST_MIN: Duration = Duration::from_secs(3);
-const LETDOWNS_MAX: u32 = 7;
-/// How often the probe of a peer that holds less is looked into. Usually that peer is about to catch up by itself.
-const CHANCE_FOR_LAGGARD: f64 = 1.0 / 8.0;
+const LETDOWNS_MAX: u32 = 5;
 
 pub(crate) struct Seeker {
     leads: Leads,
     exchanges: BTreeMap<ExchangeId, Exchange>,
     last_id: u16,
-    budget: Allowance,
+    budget: Budget,
     standings: BTreeMap<LinkId, Standing>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
@@ -80,7 +64,7 @@ pub(crate) struct Reach<'a, P> {
 
 impl Seeker {
     pub fn new(now: Instant) -> Self {
-        let budget = Allowance::new(BUDGET_CAP, BUDGET_PER_SECOND, now);
+        let budget = Budget::new(now);
         let (leads, exchanges, standings) = Default::default();
         Self { leads, exchanges, last_id: 0, budget, standings, has_news: false }
     }
@@ -95,7 +79,7 @@ impl Seeker {
                 continue;
             }
             self.leads.forget(link, stretch);
-            let lead = lead.filter(|it| !it.gap.peer_lags() || reach.context.random.random_bool(CHANCE_FOR_LAGGARD));
+
             self.add(lead.map(|lead| Lead { is_whole_zone: true, ..lead }));
         }
         backlog
@@ -119,9 +103,13 @@ impl Seeker {
 
     /// The node has got a new transaction, from anywhere.
     pub fn arrived(&mut self, short_id: ShortId) {
-        self.budget.earn(BUDGET_PER_ADMISSION);
         let affected = self.exchanges.values_mut().filter(|exchange| exchange.lead.stretch.contains(short_id.slice));
         affected.for_each(|exchange| exchange.arrived(short_id));
+    }
+
+    /// A transaction has been admitted, which earns the repair a little more to spend.
+    pub fn admitted(&mut self, is_latecomer: bool) {
+        self.budget.admitted(is_latecomer);
     }
 
     /// A trade has brought new transactions, and perhaps its last.
@@ -194,7 +182,7 @@ impl Seeker {
             let has_room = self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
             if !has_room {
                 held_up.insert(lead.link);
-            } else if lead.pays_for_itself() || self.budget.level(now) > 0.0 {
+            } else if lead.pays_for_itself() || self.budget.allows_sure(now) {
                 self.start(reach, lead);
             }
         }
@@ -203,14 +191,16 @@ impl Seeker {
     fn pursue_doubtful(&mut self, reach: &mut Reach<impl Pool>) {
         let now = reach.context.now;
         let running = |seeker: &Self| seeker.exchanges.values().filter(|exchange| !exchange.lead.is_sure).count();
-        while self.budget.level(now) > 0.5 && running(self) < DOUBTFUL_EXCHANGES_MAX {
+        while self.budget.allows_doubtful(now) && running(self) < DOUBTFUL_EXCHANGES_MAX {
             let mut leads = std::mem::take(&mut self.leads);
             let drawn = leads.draw_doubtful(reach.context, |lead| {
                 if !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead) {
                     return 0;
                 }
                 let is_outbound = reach.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
-                1 + u32::from(is_outbound) + u32::from(self.standing(lead.link).distrusted_until <= now)
+                let is_trusted = self.standing(lead.link).distrusted_until <= now;
+                // A peer that holds less is usually just about to catch up by itself.
+                1 << (u32::from(is_outbound) + u32::from(is_trusted) + u32::from(!lead.gap.peer_lags()))
             });
             self.leads = leads;
             let Some(lead) = drawn else { return };
@@ -266,10 +256,7 @@ impl Seeker {
     fn end(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId, ending: Ending) {
         let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
         self.has_news = true;
-        let hashing = if lead.calls_for_trade() { lead.gap.ours / HASHES_PER_BYTE } else { 0 };
-        let cost = spent as u64 + TRANSPORT_BYTES + hashing;
-        self.budget.spend(cost.saturating_sub(gained * BYTES_EXCUSED_PER_GAIN) as f64);
-        self.budget.earn(gained as f64 * BUDGET_PER_GAIN);
+        self.budget.settle(&lead, spent, gained);
         match ending {
             Ending::Surveyed(claims) => self.surveyed(reach, lead, &claims),
             Ending::Traded { claim, shown } => self.traded(reach, lead, claim, (shown, gained)),

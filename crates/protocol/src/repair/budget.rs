@@ -1,0 +1,62 @@
+//! What a node may spend on exchanges that bring nothing.
+//!
+//! Sure leads and doubtful ones are paid for apart, so that noise never holds up a transaction that is known to be
+//! missing. Both purses fill with the traffic, which makes the waste a small share of it, and with time, so that the
+//! last miss is mended even if the traffic has stopped.
+
+use super::leads::Lead;
+use crate::Instant;
+use crate::allowance::Allowance;
+
+/// Sure leads are rare while all is well, and urgent when it is not.
+const SURE_CAP: f64 = 64_000.0;
+const SURE_PER_SECOND: f64 = 4000.0;
+const SURE_PER_ADMISSION: f64 = 1.0;
+/// Doubtful ones never run out, so all of this does get spent.
+const DOUBTFUL_CAP: f64 = 16_000.0;
+const DOUBTFUL_PER_SECOND: f64 = 400.0;
+const DOUBTFUL_PER_ADMISSION: f64 = 0.15;
+/// The more latecomers there are, the more searching it takes to find a miss among them.
+const DOUBTFUL_PER_LATECOMER: f64 = 12.0;
+
+/// What each transaction that a trade brings pays back: for the trade, and for the surveys that find the next.
+const REFUND_PER_GAIN: f64 = 40.0;
+/// What encrypting an exchange's messages costs.
+const TRANSPORT_BYTES: f64 = 40.0;
+/// A trade hashes all of its stretch at both ends. Charging for that too bounds the CPU that noise can cost.
+const HASHES_PER_BYTE: f64 = 16.0;
+
+/// Both purses, in bytes.
+pub(super) struct Budget {
+    sure: Allowance,
+    doubtful: Allowance,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            sure: Allowance::new(SURE_CAP, SURE_PER_SECOND, now),
+            doubtful: Allowance::new(DOUBTFUL_CAP, DOUBTFUL_PER_SECOND, now),
+        }
+    }
+
+    pub fn allows_sure(&mut self, now: Instant) -> bool {
+        self.sure.level(now) > 0.0
+    }
+
+    pub fn allows_doubtful(&mut self, now: Instant) -> bool {
+        self.doubtful.level(now) > 0.0
+    }
+
+    pub fn admitted(&mut self, is_latecomer: bool) {
+        self.sure.earn(SURE_PER_ADMISSION);
+        self.doubtful.earn(if is_latecomer { DOUBTFUL_PER_LATECOMER } else { DOUBTFUL_PER_ADMISSION });
+    }
+
+    /// Pays for an exchange that has ended, having sent and received so many bytes and gained so many transactions.
+    pub fn settle(&mut self, lead: &Lead, bytes: usize, gained: u64) {
+        let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
+        let purse = if lead.is_sure { &mut self.sure } else { &mut self.doubtful };
+        purse.earn(gained as f64 * REFUND_PER_GAIN - bytes as f64 - TRANSPORT_BYTES - hashing);
+    }
+}
