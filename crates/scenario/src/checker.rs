@@ -74,6 +74,10 @@ struct Acceptance {
 #[derive(Default)]
 struct NodeRecord {
     held: Bits,
+    /// Of those, the ones that had all but expired when it restarted without them. It may yet fetch each once more.
+    lapsed: Bits,
+    /// And the ones that it admitted without some ancestor, which had expired.
+    orphans: Bits,
     /// What it has said OK to, and when.
     promised: Vec<(usize, Duration)>,
     totals: Totals,
@@ -162,10 +166,13 @@ impl Checker {
     pub fn admitted(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) {
         let mut record = self.nodes[node].lock();
         for id in ids {
-            if let Some(entry) = self.hold(now, node, &mut record.held, &id) {
+            if let Some((entry, is_orphan)) = self.hold(now, node, &mut record, &id) {
                 record.totals.admitted += 1;
                 record.totals.admitted_bytes += entry.size;
-                self.time_arrival(now, node, entry);
+                // If its ancestor went with a wiped folder, it could not be admitted until that had expired.
+                if !(is_orphan && entry.accepted.get().is_some_and(|&accepted| self.was_wiped_after(accepted))) {
+                    self.time_arrival(now, node, entry);
+                }
             }
         }
     }
@@ -177,8 +184,14 @@ impl Checker {
         let record = &mut *self.nodes[node].lock();
         // What has expired cannot be listed again, and keeps the standing that it had.
         record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
-        for id in ids.into_iter().filter(|id| !self.has_expired(id, now)) {
-            self.hold(now, node, &mut record.held, &id);
+        record.lapsed = record.held.clone();
+        record.orphans.retain(|serial| record.held.contains(serial));
+        for id in ids {
+            if self.has_expired(&id, now) {
+                self.serial(&id).into_iter().for_each(|serial| _ = record.lapsed.remove(serial));
+            } else {
+                self.hold(now, node, record, &id);
+            }
         }
         if kind == FaultKind::Wipe {
             record.promised.retain(|&(_, at)| at >= now);
@@ -281,8 +294,9 @@ impl Checker {
         }
     }
 
-    /// Adds a transaction to what a node holds, and returns it if it is known and new there.
-    fn hold(&self, now: Duration, node: usize, held: &mut Bits, id: &TransactionId) -> Option<&Entry> {
+    /// Adds a transaction to what a node holds, and if it is known and new there returns it, and whether it is an orphan.
+    fn hold(&self, now: Duration, node: usize, record: &mut NodeRecord, id: &TransactionId) -> Option<(&Entry, bool)> {
+        let NodeRecord { held, lapsed, orphans, .. } = record;
         let Some(serial) = self.serial(id) else {
             self.breach(Rule::Bodies, now, node, format!("admitted {id}, which no client made"));
             return None;
@@ -295,10 +309,13 @@ impl Checker {
             }
         }
         if !held.insert(serial) {
-            self.breach(Rule::Order, now, node, format!("admitted {id} twice"));
+            if !lapsed.remove(serial) {
+                self.breach(Rule::Order, now, node, format!("admitted {id} twice"));
+            }
             return None;
         }
-        Some(entry)
+        let is_orphan = entry.parents.iter().any(|&parent| !held.contains(parent) || orphans.contains(parent));
+        Some((entry, is_orphan && orphans.insert(serial)))
     }
 
     fn breach(&self, rule: Rule, now: Duration, node: usize, what: String) {

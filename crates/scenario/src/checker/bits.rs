@@ -21,6 +21,15 @@ impl Bits {
         is_new
     }
 
+    /// Returns whether it was there.
+    pub fn remove(&mut self, serial: usize) -> bool {
+        let was_there = self.contains(serial);
+        if was_there {
+            self.words[serial / 64] ^= 1 << (serial % 64);
+        }
+        was_there
+    }
+
     pub fn retain(&mut self, keep: impl Fn(usize) -> bool) {
         for (index, word) in self.words.iter_mut().enumerate() {
             serials(index, *word).filter(|&serial| !keep(serial)).for_each(|serial| *word ^= 1 << (serial % 64));

@@ -34,9 +34,10 @@ impl Checker {
     /// Counts each accepted transaction that a node still lacks as arriving never.
     pub(super) fn find_undelivered(&self, now: Duration) {
         let owed = self.clients.lock().owed.clone();
+        // What no node holds with all its ancestors.
         let mut nowhere = owed.clone();
-        for record in &self.nodes {
-            nowhere = nowhere.without(&record.lock().held).collect();
+        for record in self.nodes.iter().map(|record| record.lock()) {
+            nowhere.retain(|serial| !record.held.contains(serial) || record.orphans.contains(serial));
         }
         for (node, record) in self.nodes.iter().enumerate() {
             for serial in owed.without(&record.lock().held) {
@@ -54,7 +55,7 @@ impl Checker {
     }
 
     /// Whether the accepting node's folder was destroyed before the transaction was due anywhere else.
-    fn was_wiped_after(&self, accepted: Acceptance) -> bool {
+    pub(super) fn was_wiped_after(&self, accepted: Acceptance) -> bool {
         let due = accepted.at + self.plan.scenario.limits.heal;
         let mut later = self.plan.episodes_ending_after(accepted.at);
         later.any(|(_, episode)| episode.kind == FaultKind::Wipe && episode.stops(accepted.node, accepted.at, due))
