@@ -9,11 +9,12 @@
 //! | `host`     | a machine, whose process can be paused, killed and started again          |
 //! | `network`  | TCP, the encrypted transport, and the machine's connection to the world   |
 //! | `pool`     | the store, at four bytes a transaction over one `catalog` for all nodes   |
-//! | `protocol` | nothing: it is what a host runs                                           |
+//! | `protocol` | nothing: it is what a host runs, which is Tidewire or a `baseline`        |
 
 #![warn(clippy::iter_over_hash_type)]
 
 mod agenda;
+mod baseline;
 mod catalog;
 mod engine;
 mod host;
@@ -28,6 +29,8 @@ use std::time::Duration;
 use tidewire_protocol::Room;
 use tidewire_scenario::report::Backlog;
 use tidewire_scenario::{Plan, Report};
+
+pub use baseline::{Baseline, Erlay};
 
 /// What a simulation can do to the nodes' machines, and a network of processes on one machine cannot.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,8 +66,13 @@ impl Default for Machines {
     }
 }
 
-/// Runs a plan on the threads of the current [`rayon`] pool. `progress` is called once a virtual second.
-pub fn run(plan: Plan, machines: Machines, progress: impl FnMut(Backlog)) -> Report {
-    let world = world::World::new(plan, machines);
-    run::run::<protocol::Tidewire>(&world, &(), rayon::current_num_threads(), progress)
+/// Runs a plan on Tidewire, or else on a baseline, with the threads of the current [`rayon`] pool.
+///
+/// `progress` is called about once a virtual second.
+pub fn run(plan: Plan, machines: Machines, baseline: Option<&Baseline>, progress: impl FnMut(Backlog)) -> Report {
+    let (world, threads) = (world::World::new(plan, machines), rayon::current_num_threads());
+    match baseline {
+        None => run::run::<protocol::Tidewire>(&world, &(), threads, progress),
+        Some(baseline) => run::run::<baseline::Node>(&world, baseline, threads, progress),
+    }
 }

@@ -46,6 +46,15 @@ impl LeanPool {
         }
     }
 
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Where the transaction with this number is in the log, if it is held.
+    pub fn position(&self, number: usize) -> Option<NonZeroU32> {
+        self.positions[number]
+    }
+
     /// A held transaction.
     pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
         let number = self.catalog.place(id).number;

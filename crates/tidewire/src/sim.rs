@@ -1,5 +1,6 @@
 //! `tidewire sim`: a scenario in virtual time.
 
+mod baseline;
 mod search;
 
 use anyhow::{Context, Result};
@@ -35,6 +36,8 @@ pub struct Flags {
     /// How many threads to use, which changes no result [default: one for each core]
     #[arg(long, value_name = "N", global = true)]
     threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    baseline: baseline::Flags,
 }
 
 #[derive(Subcommand)]
@@ -55,9 +58,10 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         clock_jumps: flags.node_clock_jumps.map(Into::into),
         slow_disks: Vec::new(),
     };
-    Ok(flags.experiment.run(|plan| {
+    Ok(flags.experiment.run(|mut plan| {
+        let baseline = flags.baseline.choose(&mut plan.scenario)?;
         let (end, mut progress) = (plan.scenario.load_end().as_secs(), Progress::new());
-        let report = tidewire_sim::run(plan, machines.clone(), |backlog| {
+        let report = tidewire_sim::run(plan, machines.clone(), baseline.as_ref(), |backlog| {
             let (seconds, mean, worst) = (backlog.seconds, backlog.mean, backlog.worst);
             progress.show(&format!("{seconds:>4.0} of {end} s simulated  backlog {mean:.0}, at worst {worst}"));
         });
