@@ -13,7 +13,7 @@ use serde::Deserialize;
 use std::fmt::Write;
 use std::num::NonZeroU64;
 use std::time::Duration;
-use tidewire_store::{Admission, Admissions, Progress};
+use tidewire_store::{Admission, Admissions, Progress, Reader};
 use tokio::task::{JoinError, spawn_blocking};
 
 use super::answer::Problem;
@@ -22,8 +22,11 @@ use super::{Query, Shared};
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
-/// What one step through the disk takes, with its lines.
-const STEP_COST: usize = 1 << 20;
+/// More than one step through the log makes of ordinary traffic, with its bodies.
+const CHUNK_SIZE: usize = 1 << 20;
+/// When memory is short, streams go on in smaller chunks. If they waited instead, those that read would queue behind
+/// those that never will.
+const FRUGAL_CHUNK_SIZE: usize = 16 << 10;
 /// A line without a body.
 const LINE_SIZE: usize = 160;
 
@@ -41,8 +44,11 @@ pub(super) async fn stream(
     Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
     let after = options.after.map(|cursor| cursor.parse()).transpose().map_err(Problem::invalid)?;
+    let sample = options.sample.unwrap_or(NonZeroU64::MIN);
     let stream = Stream {
-        log: api.pool.admissions(after, options.sample.unwrap_or(NonZeroU64::MIN)),
+        log: api.pool.admissions(after, sample),
+        pool: api.pool.clone(),
+        sample,
         progress: Progress::More,
         follow: options.follow.unwrap_or(true),
         bodies: options.bodies.unwrap_or(false),
@@ -54,6 +60,8 @@ pub(super) async fn stream(
 
 struct Stream {
     log: Admissions,
+    pool: Reader,
+    sample: NonZeroU64,
     progress: Progress,
     follow: bool,
     bodies: bool,
@@ -63,39 +71,53 @@ struct Stream {
 impl Stream {
     /// One or more lines, or `None` at the end.
     async fn next_chunk(mut self) -> Result<Option<(Bytes, Self)>, JoinError> {
-        let mut found = Vec::new();
-        while found.is_empty() {
+        let mut chunk = String::new();
+        while chunk.is_empty() {
             match self.progress {
                 Progress::More => tokio::task::yield_now().await,
                 Progress::CaughtUp if self.follow => tokio::time::sleep(FOLLOW_INTERVAL).await,
                 Progress::CaughtUp => return Ok(None),
             }
-            self.client.wait_for_room(Purpose::Reading).await;
+            let size_max = if self.client.make_room(Purpose::Reading) { CHUNK_SIZE } else { FRUGAL_CHUNK_SIZE };
+            let mut found = Vec::new();
             if let Some(progress) = self.log.read_recent(&mut found) {
                 self.progress = progress;
+                chunk = self.write_lines(&found, size_max);
             } else {
-                let _loan = self.client.lend(Purpose::Reading, STEP_COST).secure();
-                (self.progress, self.log, found) =
-                    spawn_blocking(move || (self.log.read(&mut found), self.log, found)).await?;
+                let _loan = self.client.lend(Purpose::Reading, size_max).secure();
+                let step = move || {
+                    self.progress = self.log.read(&mut found);
+                    (self.write_lines(&found, size_max), self)
+                };
+                (chunk, self) = spawn_blocking(step).await?;
             }
         }
         self.client.note_activity();
-        Ok(Some((self.client.lend_until_sent(Purpose::Reading, to_lines(&found, self.bodies)), self)))
+        Ok(Some((self.client.lend_until_sent(Purpose::Reading, chunk.into_bytes()), self)))
+    }
+
+    /// Stops at the line that reaches `size_max`, and winds the log back to there.
+    fn write_lines(&mut self, found: &[Admission], size_max: usize) -> String {
+        let mut text = String::with_capacity(size_max.min(found.len() * LINE_SIZE));
+        for admission in found {
+            write_line(&mut text, admission, self.bodies);
+            if text.len() >= size_max {
+                (self.log, self.progress) = (self.pool.admissions(Some(admission.cursor), self.sample), Progress::More);
+                break;
+            }
+        }
+        text
     }
 }
 
-/// Nothing in a line needs escaping, and a follower gets one for every transaction, so they are written directly.
-fn to_lines(admissions: &[Admission], bodies: bool) -> Vec<u8> {
-    let mut text = String::with_capacity(admissions.len() * LINE_SIZE);
-    for Admission { cursor, admitted_at_ms, transaction } in admissions {
-        let id = transaction.id();
-        write!(text, r#"{{"cursor":"{cursor}","id":"{id}","admitted_at_ms":{admitted_at_ms}"#).expect("strings grow");
-        if bodies {
-            text.push_str(r#","body":""#);
-            BASE64.encode_append(transaction.bytes(), &mut text);
-            text.push('"');
-        }
-        text.push_str("}\n");
+/// Nothing in a line needs escaping, and a follower gets one for every transaction, so it is written directly.
+fn write_line(text: &mut String, Admission { cursor, admitted_at_ms, transaction }: &Admission, with_body: bool) {
+    let id = transaction.id();
+    write!(text, r#"{{"cursor":"{cursor}","id":"{id}","admitted_at_ms":{admitted_at_ms}"#).expect("strings grow");
+    if with_body {
+        text.push_str(r#","body":""#);
+        BASE64.encode_append(transaction.bytes(), text);
+        text.push('"');
     }
-    text.into_bytes()
+    text.push_str("}\n");
 }

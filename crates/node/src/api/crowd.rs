@@ -5,7 +5,7 @@
 //!
 //! - A new connection always gets in, at the expense of the one that has been quiet longest.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
-//!   after a short grace. If that frees too little, the node really is busy, and says so.
+//!   after a short grace. If that frees too little, submitters hear `busy` and streams slow down.
 
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
-/// Each costs about 20 kB. 7,000 single requests a second, answered in 50 ms, need 350.
+/// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
 const CONNECTIONS_MAX: usize = 2048;
 /// How long a client may take over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
@@ -128,12 +128,6 @@ impl Client {
     /// Whether there is memory for more work, if need be after hanging up on those who have been sitting on it.
     pub fn make_room(&self, purpose: Purpose) -> bool {
         self.crowd.lock().make_room(purpose, Instant::now())
-    }
-
-    pub async fn wait_for_room(&self, purpose: Purpose) {
-        while !self.make_room(purpose) {
-            tokio::time::sleep(GRACE / 20).await;
-        }
     }
 
     /// Makes this the last connection to lose its seat.

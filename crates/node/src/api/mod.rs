@@ -35,7 +35,7 @@ use crowd::{Client, Crowd};
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Limits a request's head, and each read of its body.
-const BUFFER_SIZE: usize = 32 << 10;
+const BUFFER_SIZE: usize = 16 << 10;
 /// How long the unread rest of a refused request is swallowed.
 const LINGER: Duration = Duration::from_secs(2);
 

@@ -23,7 +23,8 @@ pub(super) async fn transaction(
     id: Result<Path<String>, PathRejection>,
 ) -> Result<Response, Problem> {
     let id: TransactionId = id.map_err(Problem::invalid)?.parse().map_err(Problem::invalid)?;
-    client.wait_for_room(Purpose::Reading).await;
+    // One transaction is small enough to serve whether or not this frees anything.
+    client.make_room(Purpose::Reading);
     let pool = api.pool.clone();
     let found = off_thread(move || pool.get(&id)).await?;
     let found = found.ok_or_else(|| Problem::not_found("this node does not hold it, or not any more"))?;

@@ -86,11 +86,15 @@ fn half_finished_batches_do_not_starve_a_submitter() {
 #[test]
 fn readers_that_stop_reading_do_not_starve_one_that_reads() {
     let node = TestNode::start(|_| {});
-    (0..100).for_each(|_| node.accept(&payment(65_000)));
+    let mut payments: Vec<_> = (0..100).map(|_| payment(65_000)).collect();
+    payments.iter().for_each(|payment| node.accept(payment));
     let _stalled: Vec<_> = (0..30).map(|_| node.begin("GET", "/v1/admissions?bodies=true", 0)).collect();
-    node.accept(&payment(100));
-    let (_, lines) = node.request("GET", "/v1/admissions?follow=false", b"");
-    assert_eq!(lines.iter().filter(|&&byte| byte == b'\n').count(), 101);
+    payments.push(payment(100));
+    node.accept(&payments[100]);
+    let (_, text) = node.request("GET", "/v1/admissions?follow=false&bodies=true", b"");
+    let lines = serde_json::Deserializer::from_slice(&text).into_iter::<serde_json::Value>();
+    let listed: Vec<_> = lines.map(|line| line.unwrap()["id"].take()).collect();
+    assert_eq!(listed, payments.iter().map(|payment| payment.id().to_string()).collect::<Vec<_>>());
 }
 
 #[test]
