@@ -22,7 +22,7 @@ pub struct Config {
     pub first_announcements: usize,
     /// How long announcements are collected when traffic is heavy. When it is light they wait three times as long.
     pub batch_interval: Duration,
-    /// The width of the short IDs that this node asks for, from 8 to 32. Narrow ones make collisions easy to test.
+    /// The width of the short IDs that this node asks for, from 8 to 32. Narrower ones leave more to the repair.
     pub short_id_bits: u8,
 }
 
@@ -37,7 +37,7 @@ impl Default for Config {
             max_subscribers: 16,
             first_announcements: 4,
             batch_interval: Duration::from_millis(40),
-            short_id_bits: 32,
+            short_id_bits: 20,
         }
     }
 }

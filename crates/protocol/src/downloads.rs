@@ -10,11 +10,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use tidewire_transaction::TransactionId;
 
 use crate::context::{Context, HashMap, Violation};
 use crate::links::Links;
 use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
-use crate::wire::{ExchangeId, Lane, SHORT_IDS_MAX};
+use crate::wire::{ExchangeId, Lane, Naming, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, ShortId};
 
 /// Slower than this is a trickle.
@@ -28,6 +29,10 @@ const DOWNLOADS_MAX: usize = 4 * REQUESTED_MAX;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Flood,
+    /// A parent, or something mentioned.
+    Named,
+    /// Another peer failed to send it.
+    Fallback,
     Trade(ExchangeId),
 }
 
@@ -41,6 +46,8 @@ pub(crate) struct Downloads {
 struct Download {
     /// The request that it is part of.
     serial: u64,
+    /// The peer whose announcement it answers, if any.
+    announcer: Option<LinkId>,
     /// Other peers that have it.
     fallbacks: [Option<LinkId>; 2],
 }
@@ -97,12 +104,12 @@ impl Downloads {
     }
 
     /// Adds a transaction to the request and returns true, unless it is on its way already.
+    ///
+    /// A peer that names the same short ID twice means two transactions, so then both are requested.
     pub fn claim(&mut self, request: &mut Request, short_id: ShortId) -> bool {
-        let mut won = false;
-        let download = self.claims.entry(short_id).or_insert_with(|| {
-            won = true;
-            Download { serial: request.serial, fallbacks: [None; 2] }
-        });
+        let (serial, announcer) = (request.serial, (request.purpose == Purpose::Flood).then_some(request.link));
+        let download = self.claims.entry(short_id).or_insert(Download { serial, announcer, fallbacks: [None; 2] });
+        let won = download.serial == serial || announcer.is_some() && download.announcer == announcer;
         if won {
             request.short_ids.push(short_id);
         } else if let Some(free) = download.fallbacks.iter_mut().find(|link| link.is_none_or(|it| it == request.link)) {
@@ -120,6 +127,25 @@ impl Downloads {
         request.expected = request.len();
         context.send(request.link, message);
         queue.requests.push_back(request);
+    }
+
+    /// Requests those of some full IDs that are not on their way. Returns how many that is.
+    pub fn request_named(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        naming: Naming,
+        (link, mut ids): (LinkId, Vec<TransactionId>),
+    ) -> usize {
+        let Some(mut request) = self.begin(context.now, link, Purpose::Named, ids.len()) else { return 0 };
+        ids.sort_unstable();
+        ids.dedup();
+        ids.retain(|id| self.claim(&mut request, naming.short_id(id)));
+        let count = ids.len();
+        if count > 0 {
+            self.send(context, links, request, Lane::Live, Message::WantExactly(ids));
+        }
+        count
     }
 
     /// Accounts for a parcel, and says what it was requested for. Report each transaction in it as [`Self::arrived`].
@@ -202,9 +228,10 @@ impl Downloads {
         for (link, mut wanted) in by_link {
             wanted.sort_unstable();
             for wanted in wanted.chunks(SHORT_IDS_MAX) {
-                let Some(mut request) = self.begin(context.now, link, Purpose::Flood, wanted.len()) else { break };
+                let Some(mut request) = self.begin(context.now, link, Purpose::Fallback, wanted.len()) else { break };
                 for &(short_id, last_resort) in wanted {
-                    self.claims.insert(short_id, Download { serial: request.serial, fallbacks: [last_resort, None] });
+                    let download = Download { serial: request.serial, announcer: None, fallbacks: [last_resort, None] };
+                    self.claims.insert(short_id, download);
                     request.short_ids.push(short_id);
                 }
                 let message = Message::Want(request.short_ids.clone());

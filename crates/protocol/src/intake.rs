@@ -72,7 +72,7 @@ impl Intake {
 
     /// Whether catching up must now go strictly oldest first.
     pub fn is_crowded(holdings: &Holdings<impl Pool>) -> bool {
-        holdings.parked().size() > PARKED_SIZE_MAX / 2
+        holdings.parked.size() > PARKED_SIZE_MAX / 2
     }
 
     /// Judges a submission, in the order that the contract gives.
@@ -120,8 +120,8 @@ impl Intake {
             return Ok(Receipt::Admitted);
         };
         desk.context.counters.count(Event::Parked, 1);
-        desk.holdings.park(transaction, parent, Parked { source, asked: 0 }, desk.context.now);
-        if desk.holdings.parked().size() > PARKED_SIZE_MAX {
+        desk.holdings.parked.add(transaction, parent, Parked { source, asked: 0 }, desk.context.now);
+        if desk.holdings.parked.size() > PARKED_SIZE_MAX {
             desk.shed_parked();
         }
         Ok(Receipt::Parked)
@@ -138,9 +138,9 @@ impl Intake {
             };
             desk.answer(&child.note, &verdict);
         }
-        desk.drop_parked(overdue(desk.holdings.parked(), now, PARKED_AGE_MAX));
+        desk.drop_parked(overdue(&desk.holdings.parked, now, PARKED_AGE_MAX));
         let oldest_alive_ms = desk.oldest_alive_ms();
-        while let Some(parent) = desk.holdings.parked().oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
+        while let Some(parent) = desk.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
             self.release_descendants(desk, parent);
         }
         let shares = desk.parked_shares(|source| matches!(source, Source::Flood(_)));
@@ -170,13 +170,12 @@ impl Intake {
     /// Returns the children that were admitted.
     fn release_parked(&mut self, desk: &mut Desk<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
         let mut admitted = Vec::new();
-        for child in desk.holdings.parked_mut().remove_children_of(parent) {
+        for child in desk.holdings.parked.remove_children_of(parent) {
             let id = *child.transaction.id();
             if let Some(other) = desk.missing_for_peer(&child.transaction).pop() {
-                desk.holdings.park(&child.transaction, other, child.note, child.since);
+                desk.holdings.parked.add(&child.transaction, other, child.note, child.since);
             } else if !desk.is_alive(&id) || desk.holdings.is_full() {
                 desk.context.counters.count(Event::ParkedDropped, 1);
-                desk.holdings.lost(id.slice());
             } else if !desk.holdings.pool.contains(&id) {
                 self.admit(desk, &child.transaction, child.note.source);
                 admitted.push(id);
@@ -235,7 +234,7 @@ impl<P: Pool> Desk<'_, P> {
 
     fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {
         let mut shares = BTreeMap::new();
-        for child in self.holdings.parked().iter().filter(|child| counts(child.note.source)) {
+        for child in self.holdings.parked.iter().filter(|child| counts(child.note.source)) {
             child.note.source.link().into_iter().for_each(|link| *shares.entry(link).or_default() += child.size());
         }
         shares
@@ -252,7 +251,7 @@ impl<P: Pool> Desk<'_, P> {
     /// Drops a peer's parked children, the newest first, until so much memory is free.
     pub fn drop_parked_from(&mut self, link: LinkId, size: usize) {
         let mut freed = 0;
-        let its_own = self.holdings.parked().iter().rev().filter(|child| child.note.source.link() == Some(link));
+        let its_own = self.holdings.parked.iter().rev().filter(|child| child.note.source.link() == Some(link));
         let newest = its_own.take_while(|child| {
             let is_needed = freed < size;
             freed += child.size();
@@ -264,8 +263,7 @@ impl<P: Pool> Desk<'_, P> {
     fn drop_parked(&mut self, ids: Vec<TransactionId>) {
         self.context.counters.count(Event::ParkedDropped, ids.len());
         for id in ids {
-            self.holdings.parked_mut().remove(&id);
-            self.holdings.lost(id.slice());
+            self.holdings.parked.remove(&id);
         }
     }
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use tidewire_transaction::TransactionId;
 
-use crate::downloads::{Downloads, Purpose};
+use crate::downloads::Downloads;
 use crate::intake::Desk;
 use crate::links::Links;
 use crate::repair::Seeker;
-use crate::wire::{Lane, PARENTS_MAX};
-use crate::{Event, LinkId, Message, Pool};
+use crate::wire::FULL_IDS_MAX;
+use crate::{Event, LinkId, Pool};
 
 /// An honest peer needs one request. But a parent that was on its way at that time may have failed to come since.
 const REQUESTS_PER_CHILD_MAX: u8 = 3;
@@ -22,13 +22,13 @@ pub(crate) fn request_lost(
 ) -> Vec<LinkId> {
     let (mut wanted, mut failed) = (BTreeMap::<LinkId, Vec<_>>::new(), Vec::new());
     for id in children {
-        let Some(child) = desk.holdings.parked_mut().get_mut(&id) else { continue };
+        let Some(child) = desk.holdings.parked.get_mut(&id) else { continue };
         let (transaction, asked) = (child.transaction.clone(), child.note.asked);
         // If its sender is gone, the repair will bring the parents.
         let Some(link) = child.note.source.link().filter(|&link| links.get(link).is_some()) else { continue };
         let mut lost = desk.missing_for_peer(&transaction);
         lost.retain(|parent| {
-            !desk.holdings.parked().contains(parent)
+            !desk.holdings.parked.contains(parent)
                 && !downloads.is_on_its_way(&desk.holdings.naming.short_id(parent))
                 && !seeker.is_about_to_bring(parent.slice())
         });
@@ -40,20 +40,14 @@ pub(crate) fn request_lost(
                 desk.drop_parked_from(link, usize::MAX);
                 failed.push(link);
             }
-        } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= PARENTS_MAX {
-            desk.holdings.parked_mut().get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
+        } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX {
+            desk.holdings.parked.get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
             wanted.entry(link).or_default().extend(lost);
         }
     }
-    for (link, mut parents) in wanted {
-        let Some(mut request) = downloads.begin(desk.context.now, link, Purpose::Flood, parents.len()) else {
-            continue;
-        };
-        parents.retain(|parent| downloads.claim(&mut request, desk.holdings.naming.short_id(parent)));
-        if !parents.is_empty() {
-            desk.context.counters.count(Event::ParentRequested, parents.len());
-            downloads.send(desk.context, links, request, Lane::Live, Message::WantParents(parents));
-        }
+    for request in wanted {
+        let count = downloads.request_named(desk.context, links, desk.holdings.naming, request);
+        desk.context.counters.count(Event::ParentRequested, count);
     }
     failed
 }

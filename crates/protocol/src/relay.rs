@@ -77,7 +77,7 @@ impl<P: Pool> Relay<P> {
             uploads: Uploads::default(),
             feeds: Feeds::new(&context),
             announcer: Announcer::default(),
-            requester: Requester::default(),
+            requester: Requester::new(&mut context),
             settling: Settling::new(now.instant, context.config.feeds > 0),
             probes: Probes::default(),
             seeker: Seeker::new(now.instant),
@@ -115,7 +115,7 @@ impl<P: Pool> Relay<P> {
             }
             Input::Served(link) => self.uploads.served(&mut self.context, link),
             Input::Closed(link) => self.close(link, None),
-            Input::Damaged(slice) => self.holdings.lost(slice),
+            Input::Damaged(slice) => self.holdings.damaged(slice),
             Input::Tick => {}
         }
         self.spread_admissions();
@@ -151,7 +151,7 @@ impl<P: Pool> Relay<P> {
             backlog: self.probes.backlog(),
             caught_up: self.probes.is_caught_up(),
             busy: self.busy(),
-            parked_bytes: self.holdings.parked().size(),
+            parked_bytes: self.holdings.parked.size(),
             downloads: self.downloads.len(),
             settling_delay: self.settling.delay(),
         }
@@ -188,15 +188,15 @@ impl<P: Pool> Relay<P> {
         }
         for (link, purpose) in self.downloads.tick(&mut self.context, &self.links) {
             match purpose {
-                Purpose::Flood => self.feeds.failed(&mut self.context, &self.links, link),
                 Purpose::Trade(exchange) => self.seeker.stalled(reach!(self), exchange),
+                _ => self.feeds.failed(&mut self.context, &self.links, link),
             }
         }
         self.feeds.tick(&mut self.context, &self.links);
         self.announcer.tick(now);
         self.intake.sweep(desk!(self));
         self.spread_admissions();
-        self.request_lost_parents(self.holdings.parked().roots().collect());
+        self.request_lost_parents(self.holdings.parked.roots().collect());
         let (bounds, audience) = (self.bounds(), self.announcer.audience(&self.links));
         self.probes.send_due(&mut self.context, (&self.links, &mut self.holdings), bounds, audience);
         for (link, probe) in self.probes.take_ripe(bounds) {
@@ -227,8 +227,17 @@ impl<P: Pool> Relay<P> {
                 if holdings.is_full() || self.intake.is_crowding(link) {
                     self.requester.ignore(context, link, &short_ids);
                 } else {
-                    self.requester.announced(context, (&self.links, holdings, &mut self.downloads), link, &short_ids);
+                    self.requester.announced(
+                        context,
+                        (&self.links, &mut self.downloads),
+                        (link, &short_ids),
+                        holdings.span(),
+                    );
                 }
+            }
+            Message::Mention(mut ids) => {
+                ids.retain(|id| !holdings.is_full() && holdings.span().contains(id.slice()) && !holdings.has(id));
+                self.downloads.request_named(context, &self.links, holdings.naming, (link, ids));
             }
             Message::Request { skipped, selection } => {
                 uploads.serve(context, link, Lane::Live, self.announcer.requested(link, skipped, &selection)?)?;
@@ -238,7 +247,7 @@ impl<P: Pool> Relay<P> {
                 let counter = &mut Counter { context, holdings, uploads, link, peer };
                 self.responder.look_up(counter, wanted, |entry| peer.hello.naming.short_id(&entry.id).tag)?;
             }
-            Message::WantParents(ids) => {
+            Message::WantExactly(ids) => {
                 let wanted = ids.into_iter().map(|id| (id.slice(), id)).collect();
                 self.responder
                     .look_up(&mut Counter { context, holdings, uploads, link, peer }, wanted, |entry| entry.id)?;
@@ -292,25 +301,29 @@ impl<P: Pool> Relay<P> {
         let bytes = transactions.iter().map(Transaction::size).sum();
         self.context.counters.receive(Traffic::Framing, size - bytes);
         let purpose = self.downloads.parcel(self.context.now, (link, lane), transactions.len(), bytes)?;
-        let (source, event) = match (purpose, lane) {
-            (Purpose::Flood, _) => (Source::Flood(link), Event::Flooded),
-            (Purpose::Trade(_), Lane::Live) => (Source::Repair(link), Event::Repaired),
-            (Purpose::Trade(_), Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
+        let source = match (purpose, lane) {
+            (Purpose::Flood | Purpose::Fallback, _) => Source::Flood(link),
+            (_, Lane::Live) => Source::Repair(link),
+            (_, Lane::Bulk) => Source::CatchUp(link),
         };
+        let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());
         for transaction in transactions {
             let short_id = self.holdings.naming.short_id(transaction.id());
             self.downloads.arrived(&short_id);
+            let is_familiar = self.requester.arrived(self.context.now, short_id, announcer);
             let receipt = self.intake.receive(desk!(self), transaction, source)?;
             if receipt == Receipt::Useless {
                 self.context.counters.receive(Traffic::Duplicates, transaction.size());
                 continue;
             }
             new += 1;
+            self.context.counters.count(Event::Collision, is_familiar.into());
             self.context.counters.receive(Traffic::Transactions, transaction.size());
             self.seeker.arrived(short_id);
             parked.extend((receipt == Receipt::Parked).then_some(*transaction.id()));
         }
+        let event = if source == Source::Flood(link) { Event::Flooded } else { Event::Repaired };
         self.context.counters.count(event, new);
         if ends_request {
             self.downloads.end_request(&mut self.context, &self.links, link, lane);
@@ -332,10 +345,14 @@ impl<P: Pool> Relay<P> {
         let flood_ends_at = self.context.now + self.settling.delay() + Duration::from_secs(1);
         for Admission { entry, source } in self.intake.admitted.drain(..) {
             let age_ms = now_ms.checked_sub(entry.id.created_ms);
-            self.announcer.admitted(entry, source);
+            self.announcer.admitted(entry, source, age_ms.map(Duration::from_millis));
             self.settling.admitted();
             match source {
-                Source::Client => self.seeker.arrived(self.holdings.naming.short_id(&entry.id)),
+                Source::Client => {
+                    let short_id = self.holdings.naming.short_id(&entry.id);
+                    self.requester.arrived(self.context.now, short_id, None);
+                    self.seeker.arrived(short_id);
+                }
                 Source::Flood(link) if self.feeds.is_feed(link) => {
                     age_ms.into_iter().for_each(|it| self.settling.fed(it))
                 }

@@ -1,11 +1,11 @@
-//! Salted 32-bit names for transactions.
+//! Short, salted names for transactions.
 //!
-//! Collisions are certain at this width, and anyone who knows a salt can grind for them. So a short ID only ever
+//! Collisions are certain at these widths, and anyone who knows a salt can grind for them. So a short ID only ever
 //! decides that a download can be skipped *for now*. What is held is decided by digests over full IDs, and every
 //! attempt to mend a difference draws a new salt.
 
 use siphasher::sip::SipHasher13;
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::{Entry, Slice, TransactionId};
 
 /// The key of a SipHash-1-3.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,5 +49,20 @@ impl Naming {
     /// The short ID of a transaction.
     pub fn short_id(&self, id: &TransactionId) -> ShortId {
         ShortId { slice: id.slice(), tag: self.salt.hash(&id.hash) & (u32::MAX >> (32 - self.bits)) }
+    }
+
+    /// The short IDs of some members of a list of at most 65,536, in ascending order as the wire has them, and the place
+    /// in the list that each stands for.
+    pub(crate) fn list<'a>(&self, members: impl Iterator<Item = (usize, &'a Entry)>) -> (Vec<ShortId>, Vec<u16>) {
+        // One number sorts several times as fast as a pair of a struct and a place.
+        let pack = |(place, entry): (usize, &Entry)| {
+            let ShortId { slice, tag } = self.short_id(&entry.id);
+            u128::from(slice.0) << 64 | u128::from(tag) << 16 | place as u128
+        };
+        let mut packed: Vec<_> = members.map(pack).collect();
+        packed.sort_unstable();
+        let unpack =
+            |packed: u128| (ShortId { slice: Slice((packed >> 64) as u64), tag: (packed >> 16) as u32 }, packed as u16);
+        packed.into_iter().map(unpack).unzip()
     }
 }

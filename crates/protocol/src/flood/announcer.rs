@@ -6,11 +6,12 @@ use std::time::Duration;
 use tidewire_transaction::Entry;
 
 use super::launch::Launch;
+use super::recents::REMEMBERED_FOR;
 use crate::context::{Context, Violation};
 use crate::holdings::Source;
 use crate::links::Links;
 use crate::uploads::Uploads;
-use crate::wire::{Audience, SHORT_IDS_MAX, Selection};
+use crate::wire::{Audience, FULL_IDS_MAX, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message};
 
 /// A batch with fewer transactions than this is mostly framing, so it waits three intervals for more.
@@ -43,14 +44,26 @@ struct Item {
     entry: Entry,
     /// The peer that it came from, which need not be told.
     sender: Option<LinkId>,
+    /// Subscribers may have had it for so long that they have forgotten its short ID, so they get the full one.
+    is_stale: bool,
 }
 
-/// The announcements to one peer since the last that it answered.
+/// What has been announced to one peer.
 #[derive(Default)]
 struct Told {
-    /// How many of them are too old to be answered.
+    /// Of the announcements since the last that it answered, how many are too old to be answered, and the rest.
     forgotten: u64,
-    recent: VecDeque<(Instant, Arc<[Item]>)>,
+    recent: VecDeque<Announcement>,
+    /// Nothing admitted before this is announced again, since a repeated short ID means a twin. A submission is in both
+    /// batches, and a peer can move from the audience of one to that of the other.
+    next_position: u64,
+}
+
+struct Announcement {
+    sent_at: Instant,
+    batch: Arc<[Item]>,
+    /// For each short ID, its place in the batch.
+    places: Vec<u16>,
 }
 
 impl Announcer {
@@ -82,13 +95,14 @@ impl Announcer {
     }
 
     /// Queues a transaction that has just been admitted.
-    pub fn admitted(&mut self, entry: Entry, source: Source) {
+    pub fn admitted(&mut self, entry: Entry, source: Source, age: Option<Duration>) {
         // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
         if !matches!(source, Source::CatchUp(_)) && !self.subscribers.is_empty() {
-            self.everything.items.push(Item { entry, sender: source.link() });
+            let is_stale = matches!(source, Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
+            self.everything.items.push(Item { entry, sender: source.link(), is_stale });
         }
         if source == Source::Client {
-            self.submissions.items.push(Item { entry, sender: None });
+            self.submissions.items.push(Item { entry, sender: None, is_stale: false });
         }
     }
 
@@ -124,7 +138,8 @@ impl Announcer {
         };
         let at = usize::try_from(at).ok().filter(|&at| at < told.recent.len());
         let at = at.ok_or(Violation("a request for an announcement that was never made"))?;
-        let entries = selection.apply(meant_for(link, &told.recent[at].1)).copied().collect();
+        let Announcement { batch, places, .. } = &told.recent[at];
+        let entries = selection.apply(places.iter()).map(|&place| batch[usize::from(place)].entry).collect();
         told.recent.drain(..=at);
         told.forgotten = 0;
         Ok(entries)
@@ -132,7 +147,7 @@ impl Announcer {
 
     pub fn tick(&mut self, now: Instant) {
         for told in self.told.values_mut() {
-            while told.recent.pop_front_if(|(sent_at, _)| now - *sent_at > ANSWERABLE_FOR).is_some() {
+            while told.recent.pop_front_if(|oldest| now - oldest.sent_at > ANSWERABLE_FOR).is_some() {
                 told.forgotten += 1;
             }
         }
@@ -153,24 +168,26 @@ impl Batch {
     fn take_if_due(&mut self, context: &Context) -> Option<Arc<[Item]>> {
         self.due_at(context).filter(|&due_at| due_at <= context.now)?;
         self.last_sent_at = context.now;
-        let count = self.items.len().min(BATCH_MAX);
-        self.items[..count].sort_by_key(|item| item.entry.id.slice());
-        Some(self.items.drain(..count).collect())
+        Some(self.items.drain(..self.items.len().min(BATCH_MAX)).collect())
     }
 }
 
 impl Told {
     fn announce(&mut self, context: &mut Context, links: &Links, link: LinkId, items: &Arc<[Item]>) {
         let Some(peer) = links.get(link) else { return };
-        let mut short_ids = Vec::with_capacity(items.len());
-        short_ids.extend(meant_for(link, items).map(|entry| peer.hello.naming.short_id(&entry.id)));
+        let told_before = self.next_position;
+        self.next_position = items.last().map_or(0, |last| last.entry.position + 1).max(told_before);
+        let is_news = |item: &Item| item.entry.position >= told_before && item.sender != Some(link);
+        let news = |is_stale: bool| {
+            let news = items.iter().enumerate().filter(move |(_, item)| is_news(item) && item.is_stale == is_stale);
+            news.map(|(place, item)| (place, &item.entry))
+        };
+        let stale: Vec<_> = news(true).map(|(_, entry)| entry.id).collect();
+        stale.chunks(FULL_IDS_MAX).for_each(|ids| context.send(link, Message::Mention(ids.to_vec())));
+        let (short_ids, places) = peer.hello.naming.list(news(false));
         if !short_ids.is_empty() {
-            self.recent.push_back((context.now, items.clone()));
+            self.recent.push_back(Announcement { sent_at: context.now, batch: items.clone(), places });
             context.send(link, Message::Announce(short_ids));
         }
     }
-}
-
-fn meant_for(link: LinkId, items: &[Item]) -> impl Iterator<Item = &Entry> {
-    items.iter().filter(move |item| item.sender != Some(link)).map(|item| &item.entry)
 }

@@ -1,7 +1,6 @@
 //! The pool, with the views of it that the flood and the repair need, kept in step in one place.
 
 mod latecomers;
-mod recognition;
 mod tree;
 mod waiting;
 
@@ -10,9 +9,8 @@ use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::wire::{Claim, Naming};
-use crate::{Instant, LinkId, Pool, Room, Salt, ShortId, Stretch};
+use crate::{Instant, LinkId, Pool, Room, Salt, Stretch};
 use latecomers::Latecomers;
-use recognition::Recognition;
 use tree::Tree;
 pub(crate) use waiting::Waiting;
 
@@ -20,9 +18,9 @@ pub(crate) use waiting::Waiting;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
     Client,
-    /// A peer announced it, or a child of it.
+    /// A peer announced it.
     Flood(LinkId),
-    /// It was among the few that a trade found.
+    /// It was asked for by its full ID, or was among the few that a trade found.
     Repair(LinkId),
     /// It was among the many that a trade found.
     CatchUp(LinkId),
@@ -49,9 +47,8 @@ pub(crate) struct Holdings<P> {
     pub pool: P,
     /// How this node has asked its peers to name transactions.
     pub naming: Naming,
-    parked: Waiting<Parked>,
+    pub parked: Waiting<Parked>,
     tree: Tree,
-    recognition: Recognition,
     latecomers: Latecomers,
     span: Stretch,
 }
@@ -64,7 +61,6 @@ impl<P: Pool> Holdings<P> {
             naming: Naming { salt: context.new_salt(), bits },
             parked: Waiting::default(),
             tree: Tree::default(),
-            recognition: Recognition::new(context.new_hasher()),
             latecomers: Latecomers::default(),
             span: Stretch::of_slice(Slice(0)),
         }
@@ -82,7 +78,6 @@ impl<P: Pool> Holdings<P> {
     pub fn admit(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         let entry = self.pool.insert(transaction, now_ms);
         self.tree.invalidate(entry.id.slice());
-        self.recognition.add(self.naming.short_id(&entry.id));
         entry
     }
 
@@ -91,24 +86,9 @@ impl<P: Pool> Holdings<P> {
         self.latecomers.add(entry, until);
     }
 
-    pub fn parked(&self) -> &Waiting<Parked> {
-        &self.parked
-    }
-
-    pub fn park(&mut self, transaction: &Transaction, awaited: TransactionId, note: Parked, since: Instant) {
-        self.recognition.add(self.naming.short_id(transaction.id()));
-        self.parked.add(transaction, awaited, note, since);
-    }
-
-    /// For taking transactions out. Report each that is then neither admitted nor parked again as [`lost`](Self::lost).
-    pub fn parked_mut(&mut self) -> &mut Waiting<Parked> {
-        &mut self.parked
-    }
-
     /// The node no longer has all that it had in this slice.
-    pub fn lost(&mut self, slice: Slice) {
+    pub fn damaged(&mut self, slice: Slice) {
         self.tree.invalidate(slice);
-        self.recognition.forget(slice);
     }
 
     pub fn tick(&mut self, context: &Context, clock: &Clock) {
@@ -118,24 +98,12 @@ impl<P: Pool> Holdings<P> {
         self.span = Stretch { start, end: Slice::containing(latest_ms).next() };
         self.pool.expire_before(start);
         self.tree.expire_before(start);
-        self.recognition.tick(context.now);
         self.latecomers.tick(context.now);
     }
 
     /// Whether the node has a transaction, admitted or parked.
     pub fn has(&mut self, id: &TransactionId) -> bool {
         self.pool.contains(id) || self.parked.contains(id)
-    }
-
-    /// Whether it has *some* transaction of that name.
-    pub fn recognises(&mut self, short_id: ShortId, now: Instant) -> bool {
-        if let Some(known) = self.recognition.lookup(short_id, now) {
-            return known;
-        }
-        let naming = self.naming;
-        let known = self.ids(Stretch::of_slice(short_id.slice)).map(|id| naming.short_id(&id).tag).collect();
-        self.recognition.load(short_id.slice, known, now);
-        self.recognition.lookup(short_id, now) == Some(true)
     }
 
     /// All that the node has in a stretch, admitted or parked.

@@ -135,9 +135,7 @@ impl Exchange {
         let lane = if offered.len() <= SMALL_OFFER_MAX { Lane::Live } else { Lane::Bulk };
         let selection = Selection::of(offered.iter().map(|&short_id| {
             let is_wanted = reach.holdings.span().contains(short_id.slice) && !overtaken.contains(&short_id);
-            if is_wanted && lane == Lane::Live && reach.holdings.recognises(short_id, now) {
-                reach.context.counters.count(Event::Collision, 1);
-            }
+
             is_wanted && reach.downloads.claim(&mut request, short_id)
         }));
         self.stage = Stage::Fetching { claim, overtaken: (offered.len() - request.len()) as u64 };

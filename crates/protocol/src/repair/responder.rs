@@ -213,9 +213,8 @@ fn offer(at: &mut Counter<impl Pool>, snapshot: Snapshot, is_lacked: impl Fn(u32
         // Those admitted first, so that no child is offered without its parent.
         offered.sort_unstable_by_key(|entry| entry.position);
         offered.truncate(SHORT_IDS_MAX);
-        offered.sort_by_key(|entry| entry.id.slice());
     }
-    offered.shrink_to_fit();
-    let short_ids = offered.iter().map(|entry| at.peer.hello.naming.short_id(&entry.id)).collect();
+    let (short_ids, order) = at.peer.hello.naming.list(offered.iter().enumerate());
+    let offered: Vec<_> = order.into_iter().map(|place| offered[usize::from(place)]).collect();
     (Answer::Offer { claim: snapshot.claim, short_ids }, (!offered.is_empty()).then_some(Trade::Offered(offered)))
 }

@@ -6,9 +6,10 @@
 use bytes::{Buf, Bytes, BytesMut};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
+use super::bits::{BitReader, LENGTH_BITS, gap_bits};
 use super::{
-    Answer, Audience, Claim, Description, ExchangeId, Hello, Lane, List, MESSAGE_SIZE_MAX, Message, Naming,
-    PARENTS_MAX, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
+    Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, List, MESSAGE_SIZE_MAX, Message,
+    Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
 };
 use crate::{Salt, ShortId, Stretch};
 
@@ -70,15 +71,13 @@ impl Reader {
             tag::ANNOUNCE => Message::Announce(self.short_ids()?),
             tag::REQUEST => Message::Request { skipped: self.count()?, selection: self.selection()? },
             tag::WANT => Message::Want(self.short_ids()?),
-            tag::WANT_PARENTS => {
-                require(self.0.len() <= PARENTS_MAX * TransactionId::SIZE, "number of parents")?;
-                Message::WantParents(self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))?)
-            }
+            tag::WANT_EXACTLY => Message::WantExactly(self.full_ids()?),
+            tag::MENTION => Message::Mention(self.full_ids()?),
             tag::CANCEL => Message::Cancel(self.lane()?),
             tag @ tag::BODIES..=tag::BODIES_LAST => Message::Bodies {
                 lane: if tag & 2 == 0 { Lane::Live } else { Lane::Bulk },
                 ends_request: tag & 1 == 1,
-                transactions: self.until_end(Self::transaction)?,
+                transactions: self.transactions()?,
             },
             tag @ tag::SURVEY..=tag::TAKE => Message::Ask { exchange: self.exchange()?, question: self.question(tag)? },
             tag @ tag::PARTS..=tag::REFUSAL => Message::Reply { exchange: self.exchange()?, answer: self.answer(tag)? },
@@ -147,26 +146,52 @@ impl Reader {
         Ok(SyndromeRequest { bits: bits as u8, prefix: (marked ^ 1 << bits) as u16, from, to })
     }
 
-    fn transaction(&mut self) -> Result<Transaction> {
-        let size = self.number()?;
-        if size > self.0.len() as u64 {
-            return Err(WireError::Truncated);
+    fn transactions(&mut self) -> Result<Vec<Transaction>> {
+        let count = self.count()?;
+        let mut bits = BitReader::new(&self.0);
+        let mut length = || Ok((bits.gamma()? - 1).saturating_mul(1 << LENGTH_BITS) | bits.low_bits(LENGTH_BITS)?);
+        let lengths: Vec<u64> = (0..count).map(|_| length()).collect::<Result<_>>()?;
+        self.0.advance(bits.bytes_used());
+        let mut transactions = Vec::with_capacity(lengths.len().min(self.0.len() / Transaction::size_of(0, 0)));
+        for length in lengths {
+            if length > self.0.len() as u64 {
+                return Err(WireError::Truncated);
+            }
+            transactions.push(Transaction::parse(self.0.split_to(length as usize))?);
         }
-        Ok(Transaction::parse(self.0.split_to(size as usize))?)
+        Ok(transactions)
     }
 
     fn short_ids(&mut self) -> Result<Vec<ShortId>> {
-        let mut short_ids = Vec::with_capacity((self.0.len() / 4).min(SHORT_IDS_MAX));
-        let mut slice = Slice(0);
-        while !self.0.is_empty() {
-            slice = self.slice_after(slice)?;
-            let count = self.count()?;
-            require(count > 0 && short_ids.len() as u64 + count <= SHORT_IDS_MAX as u64, "number of short IDs")?;
+        if self.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (width, mut slice, total) = (u32::from(self.byte()?), self.slice_after(Slice(0))?, self.count()?);
+        require(width <= u32::BITS, "width of short IDs")?;
+        require(total <= SHORT_IDS_MAX as u64, "number of short IDs")?;
+        let (mut bits, mut short_ids) =
+            (BitReader::new(&self.0), Vec::with_capacity((total as usize).min(self.0.len())));
+        while let left @ 1.. = total - short_ids.len() as u64 {
+            if !short_ids.is_empty() {
+                slice = Slice(slice.0.saturating_add(bits.gamma()?));
+                require(slice <= Stretch::END_MAX, "slice")?;
+            }
+            let count = bits.gamma()?;
+            require(count <= left, "number of short IDs")?;
+            let (low_count, mut tag) = (gap_bits(width, count), 0);
             for _ in 0..count {
-                short_ids.push(ShortId { slice, tag: self.word()? });
+                tag += bits.unary()? << low_count | bits.low_bits(low_count)?;
+                require(tag >> width == 0, "short ID")?;
+                short_ids.push(ShortId { slice, tag: tag as u32 });
             }
         }
+        self.0.advance(bits.bytes_used());
         Ok(short_ids)
+    }
+
+    fn full_ids(&mut self) -> Result<Vec<TransactionId>> {
+        require(self.0.len() <= FULL_IDS_MAX * TransactionId::SIZE, "number of IDs")?;
+        self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))
     }
 
     fn list(&mut self) -> Result<List> {

@@ -1,5 +1,8 @@
 //! From messages to bytes.
 
+use tidewire_transaction::{Transaction, TransactionId};
+
+use super::bits::{BitWriter, LENGTH_BITS, gap_bits};
 use super::{Answer, Audience, Claim, Description, Hello, Lane, List, Message, Probe, Question, VERSION, tag};
 use crate::{ShortId, Stretch};
 
@@ -64,17 +67,18 @@ trait Writer {
                 self.byte(tag::WANT);
                 self.short_ids(short_ids);
             }
-            Message::WantParents(ids) => {
-                self.byte(tag::WANT_PARENTS);
-                ids.iter().for_each(|id| self.bytes(&id.to_bytes()));
+            Message::WantExactly(ids) => {
+                self.byte(tag::WANT_EXACTLY);
+                self.full_ids(ids);
+            }
+            Message::Mention(ids) => {
+                self.byte(tag::MENTION);
+                self.full_ids(ids);
             }
             Message::Cancel(lane) => self.bytes(&[tag::CANCEL, *lane as u8]),
             Message::Bodies { lane, ends_request, transactions } => {
                 self.byte(tag::BODIES + u8::from(*ends_request) + 2 * u8::from(*lane == Lane::Bulk));
-                for transaction in transactions {
-                    self.number(transaction.size() as u64);
-                    self.bytes(transaction.bytes());
-                }
+                self.transactions(transactions);
             }
             Message::Ask { exchange, question } => self.question(exchange.0.to_le_bytes(), question),
             Message::Reply { exchange, answer } => self.answer(exchange.0.to_le_bytes(), answer),
@@ -163,15 +167,43 @@ trait Writer {
         }
     }
 
-    /// In groups that share a slice, each giving its distance from the one before.
+    /// They must be in ascending order, which is what lets them be written as gaps.
     fn short_ids(&mut self, short_ids: &[ShortId]) {
-        let mut previous = 0;
+        let Some(highest) = short_ids.iter().map(|short_id| short_id.tag).max() else { return };
+        let (width, mut previous_slice) = (u32::BITS - highest.leading_zeros(), None);
+        let mut bits = BitWriter::with_capacity(4 * short_ids.len());
+        self.byte(width as u8);
+        self.number(short_ids[0].slice.0);
+        self.number(short_ids.len() as u64);
         for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
-            self.number(group[0].slice.0 - previous);
-            self.number(group.len() as u64);
-            group.iter().for_each(|short_id| self.bytes(&short_id.tag.to_le_bytes()));
-            previous = group[0].slice.0;
+            if let Some(previous) = previous_slice.replace(group[0].slice.0) {
+                bits.gamma(group[0].slice.0 - previous);
+            }
+            bits.gamma(group.len() as u64);
+            let (low_count, mut previous_tag) = (gap_bits(width, group.len() as u64), 0);
+            for short_id in group {
+                let gap = u64::from(short_id.tag - previous_tag);
+                bits.unary(gap >> low_count);
+                bits.low_bits(gap, low_count);
+                previous_tag = short_id.tag;
+            }
         }
+        self.bytes(&bits.finish());
+    }
+
+    fn transactions(&mut self, transactions: &[Transaction]) {
+        let mut lengths = BitWriter::with_capacity(2 * transactions.len());
+        for length in transactions.iter().map(|transaction| transaction.size() as u64) {
+            lengths.gamma((length >> LENGTH_BITS) + 1);
+            lengths.low_bits(length, LENGTH_BITS);
+        }
+        self.number(transactions.len() as u64);
+        self.bytes(&lengths.finish());
+        transactions.iter().for_each(|transaction| self.bytes(transaction.bytes()));
+    }
+
+    fn full_ids(&mut self, ids: &[TransactionId]) {
+        ids.iter().for_each(|id| self.bytes(&id.to_bytes()));
     }
 
     fn list(&mut self, list: &List) {

@@ -1,5 +1,6 @@
 //! The messages between peers. `docs/protocol.md` gives their bytes and their meaning.
 
+mod bits;
 mod decode;
 mod encode;
 mod selection;
@@ -18,12 +19,12 @@ pub const VERSION: u64 = 1;
 pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 /// The most short IDs in one message.
 pub const SHORT_IDS_MAX: usize = 12_288;
-/// The most parents asked for in one message.
-pub const PARENTS_MAX: usize = 1024;
+/// The most full IDs in one message.
+pub const FULL_IDS_MAX: usize = 1024;
 /// The number of counts in [`Description::Sketch`].
 pub const TALLIES: usize = 32;
 
-const _: () = assert!(SHORT_IDS_MAX * (4 + 1 + 10) < MESSAGE_SIZE_MAX, "short IDs must fit even one to a slice");
+const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs must fit even one to a slice");
 
 /// What one peer says to another.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,14 +40,16 @@ pub enum Message {
     Unsubscribe,
     /// I have too many subscribers.
     Decline,
-    /// I have just admitted these.
+    /// I have just admitted these. Like every list of short IDs, in ascending order.
     Announce(Vec<ShortId>),
+    /// I have just admitted these, which you may have had for too long to know them by a short ID.
+    Mention(Vec<TransactionId>),
     /// A request for part of an announcement: the one after the last that was answered, and `skipped` more.
     Request { skipped: u64, selection: Selection },
     /// A request for what was announced or offered earlier, because another peer failed to send it.
     Want(Vec<ShortId>),
-    /// A request for the parents of something that the receiver sent.
-    WantParents(Vec<TransactionId>),
+    /// A request for what was mentioned, or for the parents of something that the receiver sent.
+    WantExactly(Vec<TransactionId>),
     /// End all my requests in this lane at once.
     Cancel(Lane),
     /// Part of the answer to the oldest open request in a lane.
@@ -224,8 +227,9 @@ mod tag {
     pub const ANNOUNCE: u8 = 5;
     pub const REQUEST: u8 = 6;
     pub const WANT: u8 = 7;
-    pub const WANT_PARENTS: u8 = 8;
+    pub const WANT_EXACTLY: u8 = 8;
     pub const CANCEL: u8 = 9;
+    pub const MENTION: u8 = 10;
     /// Plus 1 if it ends a request, plus 2 in the bulk lane.
     pub const BODIES: u8 = 12;
     pub const BODIES_LAST: u8 = 15;
@@ -248,8 +252,8 @@ impl Message {
         match self {
             Self::Hello(_) | Self::Subscribe | Self::Unsubscribe | Self::Decline => Traffic::Control,
             Self::Probe(_) => Traffic::Probes,
-            Self::Announce(_) => Traffic::Announcements,
-            Self::Request { .. } | Self::Want(_) | Self::WantParents(_) | Self::Cancel(_) => Traffic::Requests,
+            Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
+            Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,
             Self::Bodies { .. } => Traffic::Framing,
             Self::Ask { question: Question::Take { .. }, .. } => Traffic::Requests,
             Self::Ask { question: Question::Survey(_), .. } => Traffic::Surveys,

@@ -9,8 +9,8 @@ use super::*;
 fn examples() -> Vec<(Message, String)> {
     let stretch = |start, end| Stretch { start: Slice(start), end: Slice(end) };
     let short_id = |slice, tag| ShortId { slice: Slice(slice), tag };
-    let short_ids = vec![short_id(300, 1), short_id(300, 2), short_id(302, 0xaabb_ccdd)];
-    let groups = "ac02 02 01000000 02000000 02 01 ddccbbaa";
+    let short_ids = vec![short_id(300, 1), short_id(300, 2), short_id(302, 13)];
+    let groups = "04 ac02 03 da d402";
     let (claim, none) = (Claim { count: 5, fingerprint: 9 }, Claim { count: 0, fingerprint: 0 });
     let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
     let audience = Audience { subscribers: 3, spreads: true };
@@ -35,9 +35,10 @@ fn examples() -> Vec<(Message, String)> {
         (Message::Announce(short_ids.clone()), format!("05 {groups}")),
         (Message::Request { skipped: 2, selection: Selection(vec![5]) }, "06 02 05".into()),
         (Message::Want(short_ids.clone()), format!("07 {groups}")),
-        (Message::WantParents(vec![parent]), format!("08 {parent}")),
+        (Message::WantExactly(vec![parent]), format!("08 {parent}")),
         (Message::Cancel(Lane::Bulk), "09 01".into()),
-        (bodies, "0f 0b 01 0000000000000002 00 ee".into()),
+        (Message::Mention(vec![parent]), format!("0a {parent}")),
+        (bodies, "0f 01 1700 01 0000000000000002 00 ee".into()),
         (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
         (trade(Description::List(list.clone())), format!("11 0201 10 10 {salt_hex} 00 01000000 02000000")),
         (trade(sketch), format!("12 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
@@ -86,12 +87,12 @@ fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
     assert_eq!(decode(&framed("00 02")), Err(WireError::Version(2)));
-    assert_eq!(decode(&framed("0a")), Err(WireError::UnknownType(10)));
+    assert_eq!(decode(&framed("0b")), Err(WireError::UnknownType(11)));
     assert_eq!(decode(&framed("02 00")), Err(WireError::TrailingBytes));
-    assert_eq!(decode(&framed("05 01 02 01000000")), Err(WireError::Truncated));
-    assert_eq!(decode(&framed("05 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
+    assert_eq!(decode(&framed("05 20 01 02 01000000")), Err(WireError::Truncated));
+    assert_eq!(decode(&framed("05 20 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
     assert_eq!(decode(&framed("10 0000 ffffffffffffffff7f 01")), Err(WireError::OutOfRange("slice")));
-    assert_eq!(decode(&framed("0c 0a 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
+    assert_eq!(decode(&framed("0c 01 1500 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
 }
 
 proptest! {

@@ -2,13 +2,13 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tidewire_protocol::wire::Question;
-use tidewire_protocol::{Event, Message, Salt};
+use tidewire_protocol::{Event, Message, Salt, Traffic};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::network::{Network, never_announce};
 use crate::*;
 
-/// Two transactions with the same stamp and the same name. The birthday bound makes that 80,000 tries.
+/// Two transactions with the same stamp and the same name. For 32 bits the birthday bound makes that 80,000 tries.
 fn grind(created_ms: u64, name: impl Fn(&TransactionId) -> u32) -> [Transaction; 2] {
     let mut seen = BTreeMap::new();
     let mut tries = (0u64..).map(|nonce| Transaction::new(created_ms, &[], &nonce.to_le_bytes()).unwrap());
@@ -30,12 +30,23 @@ fn transactions_ground_to_collide_under_a_known_announcement_salt_both_arrive() 
     network.run_for(seconds(2));
 
     let twins = grind(network.now_ms(), |id| overheard.get().unwrap().short_id(id).tag);
-    twins.iter().for_each(|twin| network.accept(ALICE, twin));
+    network.accept(BOB, &twins[0]);
+    network.accept(ALICE, &twins[1]);
     network.run_for(seconds(1));
-    assert_eq!(twins.iter().filter(|twin| network.holds(BOB, twin)).count(), 1, "the flood is fooled");
+    assert!(!network.holds(BOB, &twins[1]), "the flood is fooled");
     network.run_for(seconds(6));
     network.assert_everywhere(&twins);
     assert_eq!(network.events(BOB, Event::Collision), 1);
+}
+
+#[test]
+fn a_feed_that_repeats_a_short_id_is_asked_for_the_twin_at_once() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.short_id_bits = 8);
+    let transactions = network.load(&[ALICE], 2000, seconds(1));
+    network.run_for(milliseconds(400));
+    network.assert_everywhere(&transactions);
+    assert!(network.events(BOB, Event::Collision) > 300);
+    assert_eq!((network.events(BOB, Event::Repaired), network.received(BOB, Traffic::Duplicates)), (0, 0));
 }
 
 #[test]
@@ -73,5 +84,5 @@ fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_st
     let transactions = network.load(&[ALICE, BOB, CAROL], 2000, seconds(5));
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
-    assert!(network.events(5, Event::Repaired) > 1000);
+    assert!(network.events(ALICE, Event::Repaired) > 100);
 }

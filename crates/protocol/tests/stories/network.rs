@@ -324,7 +324,11 @@ impl Network {
 
 /// A meddler that empties every announcement, which leaves delivery to the repair.
 pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
-    Some(if matches!(message, Message::Announce(_)) { Message::Announce(vec![]) } else { message })
+    match message {
+        Message::Announce(_) => Some(Message::Announce(vec![])),
+        Message::Mention(_) => None,
+        other => Some(other),
+    }
 }
 
 /// A meddler that never sends a body.

@@ -1,0 +1,64 @@
+//! The short IDs of what has come lately, each with the peer whose announcement brought it.
+//!
+//! Feeds announce a transaction as they admit it, so all announcements of one transaction come within seconds. A short
+//! ID that matches only something older is therefore a new transaction, and the pool need never be consulted.
+
+use foldhash::fast::FixedState;
+use std::time::Duration;
+
+use crate::context::HashMap;
+use crate::{Instant, LinkId, ShortId};
+
+/// How long a short ID is remembered, at the least. A feed that is later than this has lost its link to silence.
+pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(11);
+/// A generation ends early at this size, which just fills a table of 2 MB: 16 s of the peak.
+const GENERATION_MAX: usize = 114_000;
+
+/// Two generations. The older is dropped whole, so there is no work for each transaction that is forgotten.
+pub(super) struct Recents {
+    newer: HashMap<u64, Announcer>,
+    older: HashMap<u64, Announcer>,
+    newer_since: Instant,
+}
+
+/// The low bits of a link's number, if it was an announcement that brought the transaction.
+type Announcer = Option<u32>;
+
+/// What is known of an announced short ID.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Recollection {
+    New,
+    Known,
+    /// The same peer has announced it before, and no peer announces a transaction twice. So this is another one.
+    Twin,
+}
+
+impl Recents {
+    pub fn new(hasher: FixedState, now: Instant) -> Self {
+        Self { newer: HashMap::with_hasher(hasher.clone()), older: HashMap::with_hasher(hasher), newer_since: now }
+    }
+
+    /// Returns whether the short ID was known already.
+    pub fn add(&mut self, short_id: ShortId, announcer: Option<LinkId>, now: Instant) -> bool {
+        if self.newer.len() >= GENERATION_MAX || now - self.newer_since >= REMEMBERED_FOR {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+            self.newer.shrink_to(self.older.len());
+            self.newer_since = now;
+        }
+        self.newer.insert(key(short_id), announcer.map(|link| link.0 as u32)).is_some()
+    }
+
+    pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
+        match self.newer.get(&key(short_id)).or_else(|| self.older.get(&key(short_id))) {
+            None => Recollection::New,
+            Some(&first) if first == Some(announcer.0 as u32) => Recollection::Twin,
+            Some(_) => Recollection::Known,
+        }
+    }
+}
+
+/// The slice's low 32 bits repeat every eight years.
+fn key(short_id: ShortId) -> u64 {
+    short_id.slice.0 << 32 | u64::from(short_id.tag)
+}
