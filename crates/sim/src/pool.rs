@@ -165,3 +165,44 @@ impl Pool for LeanPool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use tidewire_protocol::MemoryPool;
+
+    #[test]
+    fn it_answers_as_the_simplest_pool_does_and_a_crash_takes_just_the_unsynced() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let made = (0..300_u32).map(|n| Transaction::new(random.random_range(0..6400), &[], &n.to_be_bytes()).unwrap());
+        let catalog = Arc::new(Catalog::new(made.collect()));
+        let (mut lean, mut simple) = (LeanPool::new(catalog.clone(), u64::MAX), MemoryPool::default());
+        let mut unsynced = Vec::new();
+        for step in 0..3000 {
+            let (oldest, transaction) = (Slice(step / 40), catalog.transactions.choose(&mut random).unwrap());
+            lean.expire_before(oldest);
+            simple.expire_before(oldest);
+            assert_eq!(lean.contains(transaction.id()), simple.contains(transaction.id()));
+            if transaction.id().slice() >= oldest && !lean.contains(transaction.id()) {
+                lean.insert(transaction, 0);
+                unsynced.push(simple.insert(transaction, 0).id);
+            }
+            if random.random_ratio(1, 30) {
+                lean.synced(lean.end());
+                unsynced.clear();
+            } else if random.random_ratio(1, 30) {
+                lean.crash();
+                unsynced.drain(..).for_each(|id| simple.remove(&id));
+            }
+            let slice = Slice(random.random_range(0..110));
+            assert_eq!(lean.summary(slice), simple.summary(slice));
+            assert_eq!(lean.first_slice_from(slice), simple.first_slice_from(slice));
+        }
+        let mut entries: Vec<_> = lean.all().collect();
+        entries.sort_by_key(|entry| entry.position);
+        assert!(entries.iter().map(|entry| &entry.id).eq(simple.admitted().into_iter().map(Transaction::id)));
+        assert_eq!(lean.size, entries.iter().map(|entry| u64::from(entry.size)).sum());
+    }
+}

@@ -234,3 +234,15 @@ fn growth_is_judged_between_runs() {
     };
     assert_eq!((outcome([10, 12]), outcome([10, 14])), (Outcome::Pass, Outcome::Fail));
 }
+
+#[test]
+fn what_is_about_to_expire_may_be_fetched_again_only_once_and_only_if_a_restart_lost_it() {
+    for (is_listed, admissions, broken) in [(false, 1, &[][..]), (false, 2, &["order"]), (true, 1, &["order"])] {
+        let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
+        run.relay_soundly();
+        let first = run.ids().next().unwrap();
+        run.checker.restarted(104 * SECOND, 0, FaultKind::Kill, run.ids().filter(|&id| is_listed || id != first));
+        run.checker.admitted(104 * SECOND, 0, vec![first; admissions]);
+        assert_eq!(run.broken(), broken);
+    }
+}

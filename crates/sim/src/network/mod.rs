@@ -7,6 +7,8 @@
 
 mod shaper;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 use foldhash::HashMap;
 use std::collections::VecDeque;
