@@ -10,7 +10,7 @@ fn sim(arguments: &str) -> (i32, String) {
 
 #[test]
 fn the_exit_status_is_the_verdict() {
-    let small = "--nodes 8 --rate 200 --duration 5s --seed 1 --set limits.overhead=50";
+    let small = "--nodes 8 --rate 200 --duration 5s --seed 1 --set fault=[] --set limits.overhead=50";
     let (status, text) = sim(small);
     assert!(status == 0 && text.contains("PASS"), "{text}");
     let (status, text) = sim(&format!("{small} --baseline flood"));

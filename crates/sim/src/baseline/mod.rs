@@ -42,7 +42,7 @@ pub struct Erlay {
 impl Baseline {
     /// Flooding with IDs of this many bytes.
     pub fn flooding(id_bytes: usize) -> Self {
-        Self { id_bytes, batch_interval: Duration::from_secs(2), erlay: None }
+        Self { id_bytes, batch_interval: Duration::from_secs(4), erlay: None }
     }
 
     /// Erlay, reconciling with one peer a second or with every peer every second.

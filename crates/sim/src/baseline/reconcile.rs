@@ -11,8 +11,7 @@ use super::message::{Message, Number};
 const FIRST_Q: f64 = 0.25;
 
 pub(super) struct Reconciliation {
-    /// The difference beyond the gap in sizes, as a share of the smaller set. It rises at once and falls by halves,
-    /// since a failure costs far more than a spare syndrome.
+    /// The last difference beyond the gap in sizes, as a share of the smaller set.
     q: f64,
     is_running: bool,
     syndromes: usize,
@@ -54,8 +53,7 @@ impl Reconciliation {
         // The announcements that follow a failure show the difference just as well.
         let smaller = self.ours.len().min(self.theirs.len());
         if smaller > 0 {
-            let q = 2.0 * only_ours.len().min(only_theirs.len()) as f64 / smaller as f64;
-            self.q = q.max((self.q + q) / 2.0);
+            self.q = 2.0 * only_ours.len().min(only_theirs.len()) as f64 / smaller as f64;
         }
         self.is_running = false;
         self.theirs = Vec::new();
