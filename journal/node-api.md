@@ -1,0 +1,36 @@
+# What the API does when it runs short
+
+## Memory and connections
+
+Any client can send 4 MiB less a byte and stop, or open a stream and never read it. With a plain limit, a few such
+clients hold all of it and everyone else is refused; a timeout only sets how often they must reconnect; and quotas by
+address mean nothing behind a proxy. Those three were only reasoned about.
+
+So memory is lent as bytes really come or go, and when it runs out, the node hangs up on whoever has sat on theirs for
+more than a second. A new connection always gets in, and the quietest one goes. The lobby of unfinished handshakes works alike.
+
+The check, on a node with 150,000 transactions: open each crowd in turn, wait 1.2 s, then submit a batch and read
+`/v1/admissions?follow=false&sample=1000`. One run each; memory is the peak so far.
+
+| The crowd | First version: read, memory | Now |
+|---|---|---|
+| 5,000 idle connections | 0.13 s, 52 MB | 0.12 s, 53 MB |
+| 3,000 unfinished 30 kB heads | 0.11 s, 122 MB | 0.11 s, 61 MB |
+| 300 batches of 4 MiB, nearly finished | 0.12 s, 131 MB | 0.12 s, 84 MB |
+| 300 streams with bodies, never read | **11.2 s**, 139 MB | 0.11 s, 93 MB |
+
+The batch was accepted within 10 ms every time. My mistake in the first version (`ca73fb7`) was to let streams wait for
+memory: each stalled one took its turn at a megabyte for a second, and the honest reader queued behind them all.
+Now a stream that finds no room goes on in chunks of 16 kB. Heads were also cut from 32 to 16 kB.
+
+## A disk whose syncs hang
+
+The store notices a backlog of bytes, but at a low rate a hung sync would take minutes to build one. So a client waits
+2 s for its sync and is then told `busy`, and while any sync is that late, newcomers are told at once. A repeat of what is already on
+the disk is still `accepted`.
+
+## Readiness without peers
+
+A node is ready when it has a peer, has caught up and has room. There is one exception: a node with no seed and no
+`--listen` can never have a peer, so it is ready whenever it has room, and warns at the start that it stands alone. The first version
+had no exception, and failed the acceptance check in which a lone node fills up, empties by expiry, and must be ready again.
