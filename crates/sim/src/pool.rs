@@ -1,5 +1,6 @@
 //! A node's store: which of the catalog's transactions it holds, in what order, and how many of them are on its disk.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +20,8 @@ pub(crate) struct LeanPool {
     counts: Vec<u32>,
     /// No shelf outside these has any.
     stocked: Range<usize>,
+    /// The last summary of each shelf that was incomplete. Between crashes, the same count means the same set.
+    summaries: BTreeMap<usize, Summary>,
     admitted: u32,
     synced: u32,
     size: u64,
@@ -31,18 +34,18 @@ pub(crate) struct LeanPool {
 impl LeanPool {
     pub fn new(catalog: Arc<Catalog>, size_max: u64) -> Self {
         let (positions, counts) = (vec![None; catalog.transactions.len()], vec![0; catalog.shelves.len()]);
-        let (disk_room, unreported) = (Room::Plenty, Vec::new());
         Self {
             catalog,
             positions,
             counts,
             stocked: 0..0,
+            summaries: BTreeMap::new(),
             admitted: 0,
             synced: 0,
             size: 0,
             size_max,
-            disk_room,
-            unreported,
+            disk_room: Room::Plenty,
+            unreported: Vec::new(),
         }
     }
 
@@ -86,6 +89,7 @@ impl LeanPool {
         let synced = self.synced;
         self.remove(self.stocked.clone(), |position| position > synced);
         self.stocked.start = 0;
+        self.summaries.clear();
         self.disk_room = Room::Plenty;
     }
 
@@ -143,11 +147,13 @@ impl Pool for LeanPool {
 
     fn summary(&mut self, slice: Slice) -> Summary {
         let Some(shelf) = self.catalog.shelf_of(slice) else { return Summary::of_slice([]) };
-        let whole = self.catalog.shelves[shelf].summary;
-        if whole.count == u64::from(self.counts[shelf]) {
-            return whole;
+        let mut known = std::iter::once(&self.catalog.shelves[shelf].summary).chain(self.summaries.get(&shelf));
+        if let Some(&summary) = known.find(|summary| summary.count == u64::from(self.counts[shelf])) {
+            return summary;
         }
-        Summary::of_slice(&self.on_shelf(shelf).map(|entry| entry.id.hash).collect::<Vec<_>>())
+        let summary = Summary::of_slice(&self.on_shelf(shelf).map(|entry| entry.id.hash).collect::<Vec<_>>());
+        self.summaries.insert(shelf, summary);
+        summary
     }
 
     fn expire_before(&mut self, slice: Slice) {
