@@ -119,10 +119,13 @@ impl Leads {
     /// The sure leads, the most urgent first: the oldest, since parents are older than their children, and of those the
     /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood has
     /// just missed does not wait behind a backlog.
+    ///
+    /// Age goes by a stretch's end, which puts a part before the whole. So one peer is followed all the way down before
+    /// the next is asked the same wide question.
     pub fn sure(&self, can_park: bool) -> Vec<Lead> {
         let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
         sure.sort_by_key(|lead| {
-            (!(can_park && lead.zone == Zone::Newest), lead.stretch.start, Reverse(lead.gap.lacking()))
+            (!(can_park && lead.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
         });
         sure
     }

@@ -215,7 +215,8 @@ impl Seeker {
             return overlapping().any(Exchange::is_trade);
         }
         let promised: u64 = overlapping().map(|exchange| exchange.lead.sure_gain()).sum();
-        let surveys = overlapping().filter(|exchange| !exchange.is_trade() && exchange.lead.is_sure);
+        let is_as_far = |other: &Lead| other.is_sure && other.stretch.width() < 2 * lead.stretch.width();
+        let surveys = overlapping().filter(|exchange| !exchange.is_trade() && is_as_far(&exchange.lead));
         promised >= lead.gap.lacking() || surveys.count() >= OVERLAPPING_SURVEYS_MAX
     }
 
