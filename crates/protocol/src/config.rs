@@ -22,7 +22,7 @@ pub struct Config {
     pub first_announcements: usize,
     /// How long announcements are collected when traffic is heavy. When it is light they wait three times as long.
     pub batch_interval: Duration,
-    /// The width of the short IDs that this node asks for, from 8 to 32. Narrower ones leave more to the repair.
+    /// The width of the short IDs that this node asks for, from 8 to 28. Narrower ones leave more to the repair.
     pub short_id_bits: u8,
 }
 

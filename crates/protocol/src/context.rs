@@ -10,7 +10,6 @@ use crate::{Config, Counters, Instant, LinkId, Message, Output, Salt};
 
 /// Peers choose the keys of these tables, so each is hashed under a secret from the node's seed.
 pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
-pub(crate) type HashSet<T> = std::collections::HashSet<T, FixedState>;
 
 /// The time, the settings, the dice and the way out.
 pub(crate) struct Context {

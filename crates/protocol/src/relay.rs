@@ -320,7 +320,6 @@ impl<P: Pool> Relay<P> {
             new += 1;
             self.context.counters.count(Event::Collision, is_familiar.into());
             self.context.counters.receive(Traffic::Transactions, transaction.size());
-            self.seeker.arrived(short_id);
             parked.extend((receipt == Receipt::Parked).then_some(*transaction.id()));
         }
         let event = if source == Source::Flood(link) { Event::Flooded } else { Event::Repaired };
@@ -351,7 +350,6 @@ impl<P: Pool> Relay<P> {
                 Source::Client => {
                     let short_id = self.holdings.naming.short_id(&entry.id);
                     self.requester.arrived(self.context.now, short_id, None);
-                    self.seeker.arrived(short_id);
                 }
                 Source::Flood(link) if self.feeds.is_feed(link) => {
                     age_ms.into_iter().for_each(|it| self.settling.fed(it))

@@ -5,7 +5,7 @@
 //! attempt to mend a difference draws a new salt.
 
 use siphasher::sip::SipHasher13;
-use tidewire_transaction::{Entry, Slice, TransactionId};
+use tidewire_transaction::{Slice, TransactionId};
 
 /// The key of a SipHash-1-3.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,25 +44,37 @@ pub struct Naming {
 
 impl Naming {
     /// The widths that a node may ask for.
-    pub const BITS: std::ops::RangeInclusive<u8> = 8..=32;
+    pub const BITS: std::ops::RangeInclusive<u8> = 8..=28;
 
     /// The short ID of a transaction.
     pub fn short_id(&self, id: &TransactionId) -> ShortId {
-        ShortId { slice: id.slice(), tag: self.salt.hash(&id.hash) & (u32::MAX >> (32 - self.bits)) }
+        ShortId { slice: id.slice(), tag: self.salt.hash(&id.hash) & self.mask() }
     }
 
-    /// The short IDs of some members of a list of at most 65,536, in ascending order as the wire has them, and the place
-    /// in the list that each stands for.
-    pub(crate) fn list<'a>(&self, members: impl Iterator<Item = (usize, &'a Entry)>) -> (Vec<ShortId>, Vec<u16>) {
-        // One number sorts several times as fast as a pair of a struct and a place.
-        let pack = |(place, entry): (usize, &Entry)| {
-            let ShortId { slice, tag } = self.short_id(&entry.id);
-            u128::from(slice.0) << 64 | u128::from(tag) << 16 | place as u128
-        };
-        let mut packed: Vec<_> = members.map(pack).collect();
-        packed.sort_unstable();
-        let unpack =
-            |packed: u128| (ShortId { slice: Slice((packed >> 64) as u64), tag: (packed >> 16) as u32 }, packed as u16);
-        packed.into_iter().map(unpack).unzip()
+    /// How offers name a transaction: its short ID, with the rest of the 32 bits taken from its element in the trade.
+    /// The low bits show whether it is on its way already, and the fresh ones tell it from a twin that is held.
+    pub fn widened(&self, id: &TransactionId, element: u32) -> ShortId {
+        let ShortId { slice, tag } = self.short_id(id);
+        ShortId { slice, tag: tag | element & !self.mask() }
     }
+
+    /// The short ID within a widened one.
+    pub fn narrowed(&self, widened: ShortId) -> ShortId {
+        ShortId { tag: widened.tag & self.mask(), ..widened }
+    }
+
+    fn mask(&self) -> u32 {
+        (1 << self.bits) - 1
+    }
+}
+
+/// Puts short IDs in ascending order, as the wire has them, and with them the places in some list that they stand for.
+pub(crate) fn in_wire_order(named: impl Iterator<Item = (ShortId, u16)>) -> (Vec<ShortId>, Vec<u16>) {
+    // One number sorts faster than three fields.
+    let pack = |(ShortId { slice, tag }, place)| u128::from(slice.0) << 64 | u128::from(tag) << 16 | u128::from(place);
+    let unpack =
+        |packed: u128| (ShortId { slice: Slice((packed >> 64) as u64), tag: (packed >> 16) as u32 }, packed as u16);
+    let mut packed: Vec<_> = named.map(pack).collect();
+    packed.sort_unstable();
+    packed.into_iter().map(unpack).unzip()
 }

@@ -88,8 +88,8 @@ struct TuningFlags {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     #[arg(default_value = humantime::format_duration(RelayConfig::default().batch_interval).to_string())]
     batch_interval: Duration,
-    /// The width of the short IDs that this node asks for, from 8 to 32
-    #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=32))]
+    /// The width of the short IDs that this node asks for, from 8 to 28
+    #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=28))]
     #[arg(default_value_t = RelayConfig::default().short_id_bits)]
     short_id_bits: u8,
 }

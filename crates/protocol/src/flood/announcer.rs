@@ -10,6 +10,7 @@ use super::recents::REMEMBERED_FOR;
 use crate::context::{Context, Violation};
 use crate::holdings::Source;
 use crate::links::Links;
+use crate::short_id::in_wire_order;
 use crate::uploads::Uploads;
 use crate::wire::{Audience, FULL_IDS_MAX, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message};
@@ -184,7 +185,8 @@ impl Told {
         };
         let stale: Vec<_> = news(true).map(|(_, entry)| entry.id).collect();
         stale.chunks(FULL_IDS_MAX).for_each(|ids| context.send(link, Message::Mention(ids.to_vec())));
-        let (short_ids, places) = peer.hello.naming.list(news(false));
+        let named = news(false).map(|(place, entry)| (peer.hello.naming.short_id(&entry.id), place as u16));
+        let (short_ids, places) = in_wire_order(named);
         if !short_ids.is_empty() {
             self.recent.push_back(Announcement { sent_at: context.now, batch: items.clone(), places });
             context.send(link, Message::Announce(short_ids));

@@ -132,7 +132,12 @@ impl<P: Pool> Holdings<P> {
         Overview { admitted: summary.count, held_back: self.latecomers.count_in(stretch), digest: summary.digest }
     }
 
-    /// How many more transactions a peer claims in a stretch than this node has, or `None` if there is nothing to gain.
+    /// How many transactions the node has in a stretch, admitted or parked.
+    pub fn count(&mut self, stretch: Stretch) -> u64 {
+        self.tree.summary(&mut self.pool, stretch).count + self.parked.ids_in(stretch).count() as u64
+    }
+
+    /// How a peer's claim about a stretch differs from what this node has, or `None` if there is nothing to gain.
     pub fn gap(&mut self, stretch: Stretch, claim: Claim, salt: &Salt) -> Option<Gap> {
         if claim.count == 0 {
             return None;

@@ -9,11 +9,12 @@
 //! - **Split.** Decoding is quadratic, so the space is cut by prefix into parts of about 16 differences.
 //! - **Extend.** A part that does not decode gets more syndromes, never the same ones twice. When it would grow too
 //!   large it is halved instead, and one half's sketch comes free, as the whole's less the other's.
-//! - **List.** When the syndromes would cost as much as the elements themselves, the decoder asks for those.
+//! - **List.** When the syndromes would cost about as much as naming what the sets have in common, the decoder gives up,
+//!   and its owner lists all that it has.
 
 use tidewire_sketch::{Sketch, syndromes};
 
-use crate::wire::{Description, List, MESSAGE_SIZE_MAX, SyndromeRequest, TALLIES};
+use crate::wire::{Description, MESSAGE_SIZE_MAX, SyndromeRequest, TALLIES};
 
 /// The mean number of differences in a part, at the most.
 const PART_DIFFERENCES: u64 = 16;
@@ -24,10 +25,8 @@ const SPARE: usize = 1;
 /// The most syndromes asked for in one trade, and the most rounds of asking.
 const SYNDROMES_MAX: usize = 16_384;
 pub(super) const ROUNDS_MAX: u8 = 4;
-/// The most elements in a list.
-const LIST_MAX: usize = 32_768;
 
-const _: () = assert!(4 * LIST_MAX < MESSAGE_SIZE_MAX - 64 && SYNDROMES_MAX <= LIST_MAX, "both must fit a message");
+const _: () = assert!(4 * SYNDROMES_MAX < MESSAGE_SIZE_MAX, "they must fit a message");
 
 /// A set of elements, in order, so that each prefix names a run of them.
 pub(super) struct Elements(Vec<u32>);
@@ -44,18 +43,9 @@ impl Elements {
     pub fn describe(&self, their_count: u64) -> Description {
         let count = self.0.len() as u64;
         let least = count.abs_diff(their_count);
-        if count <= syndromes_for(least) + TALLIES as u64 / 4 {
-            return Description::List(self.list());
-        }
         // The smallest possible difference is usually the true one, and then a first sketch saves a round trip.
         let capacity = if least <= PART_DIFFERENCES { least as usize + 4 + SPARE } else { 0 };
-        Description::Sketch { count, tallies: self.tallies(), syndromes: syndromes(&self.0, 0..capacity) }
-    }
-
-    /// A set too large for a message lists a share of the space. Under a fresh salt, that is a fresh sample.
-    pub fn list(&self) -> List {
-        let zero_bits = (0..16).find(|&bits| self.part(bits, 0).len() <= LIST_MAX).unwrap_or(16);
-        List { zero_bits, elements: self.part(zero_bits, 0).to_vec() }
+        Description { count, tallies: self.tallies(), syndromes: syndromes(&self.0, 0..capacity) }
     }
 
     /// The syndromes that a decoder asks for, or `None` if no honest one would ask for so much.
@@ -85,13 +75,8 @@ impl Elements {
     }
 }
 
-pub(super) fn prefix_of(element: u32, bits: u8) -> u64 {
+fn prefix_of(element: u32, bits: u8) -> u64 {
     u64::from(element) >> (32 - bits)
-}
-
-/// About how many syndromes it takes to find a difference of this size, unevenness between parts included.
-fn syndromes_for(difference: u64) -> u64 {
-    difference * 3 / 2
 }
 
 /// What a [`Decoder`] has come to.
@@ -100,7 +85,8 @@ pub(super) enum Progress {
     /// The elements that only one of the sets has, in order.
     Found(Vec<u32>),
     NeedSyndromes(Vec<SyndromeRequest>),
-    NeedList,
+    /// A list is cheaper.
+    GiveUp,
 }
 
 /// The end that works out the difference.
@@ -131,18 +117,20 @@ enum Need {
 }
 
 impl Decoder {
-    pub fn start(own: Elements, count: u64, tallies: &[u8; TALLIES], first: &[u32]) -> (Self, Progress) {
-        let affordable = count.min(SYNDROMES_MAX as u64) as usize;
-        let mut decoder = Self { own, open: vec![], found: vec![], affordable, rounds: 0, failures: 0 };
-        let first = &first[..first.len().min(CAPACITY_MAX)];
+    pub fn start(own: Elements, theirs: &Description) -> (Self, Progress) {
+        let mut decoder = Self { own, open: vec![], found: vec![], affordable: 0, rounds: 0, failures: 0 };
+        let first = &theirs.syndromes[..theirs.syndromes.len().min(CAPACITY_MAX)];
         let whole = Part { bits: 0, prefix: 0, difference: Sketch::from_syndromes(decoder.subtract(0, 0, 0, first)) };
         if !first.is_empty() && decoder.try_decode(&whole) {
             let progress = decoder.progress();
             return (decoder, progress);
         }
-        let estimate = decoder.estimate(count, tallies).max(first.len() as u64).max(1);
-        if syndromes_for(estimate) > affordable as u64 {
-            return (decoder, Progress::NeedList);
+        let estimate = decoder.estimate(theirs.count, &theirs.tallies).max(first.len() as u64).max(1);
+        let common = (decoder.own.0.len() as u64 + theirs.count).saturating_sub(estimate) / 2;
+        // A syndrome costs a little more than a name in a list, and each round of them a round trip.
+        decoder.affordable = (common * 2 / 3).min(SYNDROMES_MAX as u64) as usize;
+        if estimate * 3 / 2 > decoder.affordable as u64 {
+            return (decoder, Progress::GiveUp);
         }
         let bits = estimate.div_ceil(PART_DIFFERENCES).next_power_of_two().ilog2() as u8;
         let mean = estimate.div_ceil(1 << bits) as usize;
@@ -215,7 +203,7 @@ impl Decoder {
         self.rounds += 1;
         match self.affordable.checked_sub(cost).filter(|_| self.rounds <= ROUNDS_MAX) {
             Some(left) => self.affordable = left,
-            None => return Progress::NeedList,
+            None => return Progress::GiveUp,
         }
         Progress::NeedSyndromes(requests)
     }
@@ -243,15 +231,14 @@ mod tests {
     /// Runs both ends. Returns the difference and the syndromes that it took, or `None` if it came to a list.
     fn reconcile(asker: &[u32], decoder: &[u32], tallies: Option<[u8; TALLIES]>) -> Option<(Vec<u32>, usize)> {
         let (asker, own) = (Elements::new(asker.to_vec()), Elements::new(decoder.to_vec()));
-        let Description::Sketch { count, tallies: honest, syndromes } = asker.describe(decoder.len() as u64) else {
-            return None;
-        };
-        let (mut decoder, mut progress) = Decoder::start(own, count, &tallies.unwrap_or(honest), &syndromes);
-        let (mut cost, mut sent) = (syndromes.len(), BTreeSet::new());
+        let mut description = asker.describe(decoder.len() as u64);
+        description.tallies = tallies.unwrap_or(description.tallies);
+        let (mut decoder, mut progress) = Decoder::start(own, &description);
+        let (mut cost, mut sent) = (description.syndromes.len(), BTreeSet::new());
         loop {
             let requests = match progress {
                 Progress::Found(difference) => return Some((difference, cost)),
-                Progress::NeedList => return None,
+                Progress::GiveUp => return None,
                 Progress::NeedSyndromes(requests) => requests,
             };
             let mut numbers =
@@ -276,7 +263,7 @@ mod tests {
 
     #[test]
     fn the_cost_follows_the_difference_even_when_the_counts_match() {
-        for half in [10, 100, 1000] {
+        for half in [10, 100, 500] {
             let costs = (0..20).map(|seed| {
                 let [left, right, difference] = sets(seed, 7000, half, half);
                 let (found, cost) = reconcile(&left, &right, None).expect("a sketch is cheaper");
@@ -291,8 +278,8 @@ mod tests {
     #[test]
     fn disjoint_sets_of_the_same_size_go_straight_to_a_list() {
         let [left, right, _] = sets(1, 0, 3500, 3500);
-        let Description::Sketch { count, tallies, syndromes } = Elements::new(left).describe(3500) else { panic!() };
-        assert_eq!(Decoder::start(Elements::new(right), count, &tallies, &syndromes).1, Progress::NeedList);
+        let description = Elements::new(left).describe(3500);
+        assert_eq!(Decoder::start(Elements::new(right), &description).1, Progress::GiveUp);
     }
 
     #[test]
@@ -312,9 +299,9 @@ mod tests {
         }
 
         #[test]
-        fn nonsense_ends_in_a_few_rounds(seed: u64, count in 0..100_000u64, tallies: [u8; TALLIES], first: Vec<u32>) {
+        fn nonsense_ends_in_a_few_rounds(seed: u64, count in 0..100_000u64, tallies: [u8; TALLIES], syndromes: Vec<u32>) {
             let [own, noise, _] = sets(seed, 0, 500, SYNDROMES_MAX);
-            let (mut decoder, mut progress) = Decoder::start(Elements::new(own), count, &tallies, &first);
+            let (mut decoder, mut progress) = Decoder::start(Elements::new(own), &Description { count, tallies, syndromes });
             while let Progress::NeedSyndromes(requests) = progress {
                 let wanted = requests.iter().map(|request| usize::from(request.to - request.from)).sum();
                 progress = decoder.advance(&noise[..wanted]).unwrap();

@@ -1,13 +1,14 @@
 //! One survey or one trade, from the asking end.
 
-use super::SMALL_OFFER_MAX;
+use super::SMALL_REPAIR_MAX;
 use super::difference::{Elements, ROUNDS_MAX};
 use super::leads::Lead;
 use super::seeker::Reach;
-use crate::context::{HashSet, Violation};
+use crate::context::Violation;
 use crate::downloads::Purpose;
+use crate::holdings::Holdings;
 use crate::wire::{Answer, Claim, ExchangeId, Lane, Question, Selection};
-use crate::{Event, Instant, Message, Pool, ShortId};
+use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch};
 
 pub(super) struct Exchange {
     id: ExchangeId,
@@ -24,25 +25,24 @@ pub(super) struct Exchange {
 enum Stage {
     Surveying,
     Comparing {
+        salt: Salt,
         elements: Elements,
-        /// What has come in other ways since `elements` was made. The peer cannot know of it, and may offer it.
-        overtaken: HashSet<ShortId>,
         rounds: u8,
     },
+    /// With how many of the transactions that it lacked were already coming in other ways.
     Fetching {
         claim: Claim,
-        /// How many of the offered transactions had come, or were coming, in other ways.
-        overtaken: u64,
+        coming: u64,
     },
 }
 
 /// How an exchange ended.
 pub(super) enum Ending {
     Surveyed(Vec<Claim>),
-    /// With the peer's claim as of the trade, and how many transactions that were lacking it showed.
+    /// With the peer's claim as of the trade, and how many of its transactions are still coming in other ways.
     Traded {
         claim: Claim,
-        shown: u64,
+        coming: u64,
     },
     Refused,
     /// The peer took too long.
@@ -57,8 +57,7 @@ impl Exchange {
             let salt = context.new_salt();
             let elements = Elements::new(reach.holdings.ids(stretch).map(|id| salt.element(&id)).collect());
             let description = elements.describe(lead.claim.count);
-            let overtaken = HashSet::with_hasher(context.new_hasher());
-            (Stage::Comparing { elements, overtaken, rounds: 0 }, Question::Trade { stretch, salt, description })
+            (Stage::Comparing { salt, elements, rounds: 0 }, Question::Trade { stretch, salt, description })
         } else {
             context.counters.count(Event::Survey, 1);
             (Stage::Surveying, Question::Survey(stretch))
@@ -76,17 +75,10 @@ impl Exchange {
         self.deadline.is_some_and(|deadline| deadline <= now)
     }
 
-    /// The node has got a transaction in the exchange's stretch.
-    pub fn arrived(&mut self, short_id: ShortId) {
-        if let Stage::Comparing { overtaken, .. } = &mut self.stage {
-            overtaken.insert(short_id);
-        }
-    }
-
     /// The peer has sent all that it will of what was taken.
     pub fn fetched(&self) -> Option<Ending> {
-        let Stage::Fetching { claim, overtaken } = self.stage else { return None };
-        Some(Ending::Traded { claim, shown: overtaken + self.gained })
+        let Stage::Fetching { claim, coming } = self.stage else { return None };
+        Some(Ending::Traded { claim, coming })
     }
 
     pub fn answered(&mut self, reach: &mut Reach<impl Pool>, answer: Answer) -> Result<Option<Ending>, Violation> {
@@ -99,13 +91,8 @@ impl Exchange {
                 *rounds += 1;
                 Question::Syndromes(elements.answer(&requests).ok_or(Violation("a request for too many syndromes"))?)
             }
-            (Answer::NeedList, Stage::Comparing { elements, rounds, .. }) if *rounds <= ROUNDS_MAX => {
-                *rounds = ROUNDS_MAX + 1;
-                Question::List(elements.list())
-            }
-            (Answer::Offer { claim, short_ids }, Stage::Comparing { overtaken, .. }) => {
-                let overtaken = std::mem::take(overtaken);
-                return self.take(reach, claim, &short_ids, &overtaken);
+            (Answer::Offer { claim, short_ids }, &mut Stage::Comparing { salt, .. }) => {
+                return self.take(reach, salt, claim, &short_ids);
             }
             _ => return Err(Violation("an answer that does not fit its exchange")),
         };
@@ -113,32 +100,33 @@ impl Exchange {
         Ok(None)
     }
 
-    /// Requests what is offered. That a short ID is known does not count against it here: the peer has compared under
-    /// another salt and found the transaction lacking, so this is how a collision gets mended.
+    /// Requests what the node lacks of an offer.
     fn take(
         &mut self,
         reach: &mut Reach<impl Pool>,
+        salt: Salt,
         claim: Claim,
         offered: &[ShortId],
-        overtaken: &HashSet<ShortId>,
     ) -> Result<Option<Ending>, Violation> {
-        let (now, link) = (reach.context.now, self.lead.link);
         if !offered.iter().all(|short_id| self.lead.stretch.contains(short_id.slice)) {
             return Err(Violation("an offer outside the stretch that was traded"));
         }
         if offered.is_empty() {
-            return Ok(Some(Ending::Traded { claim, shown: 0 }));
+            return Ok(Some(Ending::Traded { claim, coming: 0 }));
         }
-        let Some(mut request) = reach.downloads.begin(now, link, Purpose::Trade(self.id), offered.len()) else {
+        let (now, naming) = (reach.context.now, reach.holdings.naming);
+        let Some(mut request) = reach.downloads.begin(now, self.lead.link, Purpose::Trade(self.id), offered.len())
+        else {
             return Ok(Some(Ending::Refused));
         };
-        let lane = if offered.len() <= SMALL_OFFER_MAX { Lane::Live } else { Lane::Bulk };
-        let selection = Selection::of(offered.iter().map(|&short_id| {
-            let is_wanted = reach.holdings.span().contains(short_id.slice) && !overtaken.contains(&short_id);
-
-            is_wanted && reach.downloads.claim(&mut request, short_id)
-        }));
-        self.stage = Stage::Fetching { claim, overtaken: (offered.len() - request.len()) as u64 };
+        let is_lacked = lacked(reach.holdings, salt, offered);
+        let lacked_count = is_lacked.iter().filter(|&&is_lacked| is_lacked).count();
+        let claims = offered.iter().zip(is_lacked);
+        let selection = Selection::of(
+            claims.map(|(&name, is_lacked)| is_lacked && reach.downloads.claim(&mut request, naming.narrowed(name))),
+        );
+        let lane = if request.len() <= SMALL_REPAIR_MAX { Lane::Live } else { Lane::Bulk };
+        self.stage = Stage::Fetching { claim, coming: (lacked_count - request.len()) as u64 };
         self.deadline = None;
         let message = Message::Ask { exchange: self.id, question: Question::Take { lane, selection } };
         self.spent += message.encoded_size();
@@ -152,4 +140,16 @@ impl Exchange {
         self.deadline = Some(reach.context.now + reach.links.patience(self.lead.link));
         reach.context.send(self.lead.link, message);
     }
+}
+
+/// For each name in an offer, whether the node has nothing by that name and could take it.
+fn lacked(holdings: &mut Holdings<impl Pool>, salt: Salt, offered: &[ShortId]) -> Vec<bool> {
+    let (naming, span, mut is_lacked) = (holdings.naming, holdings.span(), Vec::with_capacity(offered.len()));
+    for group in offered.chunk_by(|one, next| one.slice == next.slice) {
+        let (slice, ids) = (group[0].slice, holdings.ids(Stretch::of_slice(group[0].slice)));
+        let mut had: Vec<_> = ids.map(|id| naming.widened(&id, salt.element(&id)).tag).collect();
+        had.sort_unstable();
+        is_lacked.extend(group.iter().map(|name| span.contains(slice) && had.binary_search(&name.tag).is_err()));
+    }
+    is_lacked
 }

@@ -4,8 +4,8 @@
 //! node that may lack something that decides whether to follow it, by starting an **exchange**:
 //!
 //! - A **survey** asks for a claim about each part of a wide stretch. The parts that differ become new leads.
-//! - A **trade** describes what the node has in a narrow stretch, by sketch or by list. The peer works out the
-//!   difference and offers it. The next comparison of digests confirms the result.
+//! - A **trade** describes what the node has in a narrow stretch. The peer works out the difference from
+//!   sketches and offers it, or offers its whole list if that is cheaper. The next comparison of digests confirms the result.
 //!
 //! Nothing here ever falls back to flooding, and no peer can make a node send more than it was asked for.
 
@@ -21,8 +21,8 @@ pub(crate) use probes::{Bounds, Probes};
 pub(crate) use responder::{Counter, Responder};
 pub(crate) use seeker::{Reach, Seeker};
 
-/// An offer of up to this many transactions mends a miss of the flood: it travels in the live lane and is announced
+/// A request for up to this many transactions mends a miss of the flood: it travels in the live lane and is announced
 /// onward, since the node's subscribers probably missed it too. A larger one is catching up.
-const SMALL_OFFER_MAX: usize = 64;
+const SMALL_REPAIR_MAX: usize = 64;
 /// How many exchanges a node keeps open with one peer. Several at once hide the round trips of a catch-up.
 const EXCHANGES_PER_PEER_MAX: usize = 4;

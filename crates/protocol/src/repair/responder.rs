@@ -3,18 +3,20 @@
 //! When few nodes hold a backlog, everyone asks them at once, and a node that served them all would finish none for a
 //! long time. So it serves history to a few peers at a time and refuses the rest, who soon find it at those few.
 
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
-use super::difference::{Decoder, Elements, Progress, prefix_of};
-use super::{EXCHANGES_PER_PEER_MAX, SMALL_OFFER_MAX};
+use super::difference::{Decoder, Elements, Progress};
+use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
 use crate::allowance::Allowance;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::Peer;
+use crate::short_id::in_wire_order;
 use crate::uploads::Uploads;
-use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, List, Question, SHORT_IDS_MAX};
+use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Question, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
 
 /// The peers that are served a backlog at one time.
@@ -39,7 +41,6 @@ pub(crate) struct Responder {
 /// A trade that waits for the asker.
 enum Trade {
     Decoding(Snapshot, Box<Decoder>),
-    AwaitingList(Snapshot),
     Offered(Vec<Entry>),
 }
 
@@ -48,8 +49,7 @@ struct Snapshot {
     claim: Claim,
     /// What may be offered, each with its element.
     offerable: Vec<(Entry, u32)>,
-    /// Whether the asker seems to lack a backlog's worth of it.
-    is_backlog: bool,
+    their_count: u64,
 }
 
 /// The parts of the node that answering touches, and the peer that asks.
@@ -72,10 +72,11 @@ impl Responder {
         let (answer, next) = match (question, trade) {
             (Question::Take { lane, selection }, trade) => {
                 let offered = if let Some(Trade::Offered(offered)) = trade { offered } else { Vec::new() };
-                if lane == Lane::Live && offered.len() > SMALL_OFFER_MAX {
+                let taken: Vec<_> = selection.apply(offered.into_iter()).collect();
+                if lane == Lane::Live && taken.len() > SMALL_REPAIR_MAX {
                     return Err(Violation("a backlog requested in the live lane"));
                 }
-                return at.uploads.serve(at.context, at.link, lane, selection.apply(offered.into_iter()).collect());
+                return at.uploads.serve(at.context, at.link, lane, taken);
             }
             (Question::Survey(stretch), _) if self.has_allowance(at) => (self.survey(at, stretch), None),
             (Question::Trade { stretch, salt, description }, _) if self.has_allowance(at) => {
@@ -86,7 +87,6 @@ impl Responder {
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
                 proceed(at, snapshot, decoder, progress)
             }
-            (Question::List(list), Some(Trade::AwaitingList(snapshot))) => offer_unlisted(at, snapshot, list),
             _ => (Answer::Refusal, None),
         };
         self.trades.extend(next.map(|trade| ((at.link, exchange), (at.context.now, trade))));
@@ -136,11 +136,7 @@ impl Responder {
 
     fn open(&mut self, at: &mut Counter<impl Pool>, stretch: Stretch, salt: Salt, description: Description) -> Step {
         let overview = at.holdings.overview(stretch);
-        let their_count = match &description {
-            Description::List(list) => (list.elements.len() as u64) << list.zero_bits,
-            Description::Sketch { count, .. } => *count,
-        };
-        let is_backlog = overview.admitted.saturating_sub(their_count) > BACKLOG_MIN as u64;
+        let is_backlog = overview.admitted.saturating_sub(description.count) > BACKLOG_MIN as u64;
         // The stretch may have grown since it was claimed, but a far larger one should have been surveyed first.
         let is_too_wide = stretch.width() > 1 && overview.admitted > 2 * SHORT_IDS_MAX as u64;
         // An asker that timed out has forgotten trades that are still remembered here.
@@ -153,20 +149,19 @@ impl Responder {
         let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !at.holdings.is_held_back(entry));
-        let snapshot = Snapshot { claim: overview.claim(&at.peer.hello.fingerprint_salt), offerable, is_backlog };
-        match description {
-            Description::List(list) => offer_unlisted(at, snapshot, list),
-            Description::Sketch { count, tallies, syndromes } => {
-                self.charge(at, syndromes.len() as f64 * WORK_PER_SYNDROME);
-                let (decoder, progress) = Decoder::start(Elements::new(elements), count, &tallies, &syndromes);
-                proceed(at, snapshot, Box::new(decoder), progress)
-            }
-        }
+        let snapshot = Snapshot {
+            claim: overview.claim(&at.peer.hello.fingerprint_salt),
+            offerable,
+            their_count: description.count,
+        };
+        self.charge(at, description.syndromes.len() as f64 * WORK_PER_SYNDROME);
+        let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
+        proceed(at, snapshot, Box::new(decoder), progress)
     }
 
     fn can_serve_backlog(&self, at: &Counter<impl Pool>) -> bool {
         let about_to_be_served = self.trades.iter().filter(|(_, (_, trade))| match trade {
-            Trade::Decoding(snapshot, _) | Trade::AwaitingList(snapshot) => snapshot.is_backlog,
+            Trade::Decoding(snapshot, _) => snapshot.claim.count > snapshot.their_count + BACKLOG_MIN as u64,
             Trade::Offered(offered) => offered.len() > BACKLOG_MIN,
         });
         let served: BTreeSet<_> =
@@ -187,34 +182,29 @@ impl Responder {
 /// What to answer, and what to remember if the trade goes on.
 type Step = (Answer, Option<Trade>);
 
-fn proceed(at: &mut Counter<impl Pool>, snapshot: Snapshot, mut decoder: Box<Decoder>, progress: Progress) -> Step {
+fn proceed(at: &mut Counter<impl Pool>, mut snapshot: Snapshot, mut decoder: Box<Decoder>, progress: Progress) -> Step {
     at.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
+    let offerable = &mut snapshot.offerable;
     match progress {
-        Progress::Found(difference) => offer(at, snapshot, |element| difference.binary_search(&element).is_ok()),
         Progress::NeedSyndromes(requests) => {
-            (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)))
+            return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
         }
-        Progress::NeedList => (Answer::NeedList, Some(Trade::AwaitingList(snapshot))),
+        Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
+        Progress::GiveUp => at.context.counters.count(Event::ListFallback, 1),
     }
-}
-
-fn offer_unlisted(at: &mut Counter<impl Pool>, snapshot: Snapshot, mut list: List) -> Step {
-    at.context.counters.count(Event::ListFallback, 1);
-    list.elements.sort_unstable();
-    offer(at, snapshot, |element| {
-        prefix_of(element, list.zero_bits) == 0 && list.elements.binary_search(&element).is_err()
-    })
-}
-
-fn offer(at: &mut Counter<impl Pool>, snapshot: Snapshot, is_lacked: impl Fn(u32) -> bool) -> Step {
-    let lacked = snapshot.offerable.into_iter().filter(|&(_, element)| is_lacked(element));
-    let mut offered: Vec<_> = lacked.map(|(entry, _)| entry).collect();
-    if offered.len() > SHORT_IDS_MAX {
-        // Those admitted first, so that no child is offered without its parent.
-        offered.sort_unstable_by_key(|entry| entry.position);
-        offered.truncate(SHORT_IDS_MAX);
+    if offerable.len() > SHORT_IDS_MAX {
+        // A slice too full for one offer goes a page at a time, in the order admitted so that parents come first. The
+        // asker probably has the earlier pages. In case it has others, every second try is anywhere.
+        offerable.sort_unstable_by_key(|(entry, _)| entry.position);
+        let (count, next) = (offerable.len(), snapshot.their_count as usize);
+        let start =
+            if next == 0 || at.context.random.random() { next } else { at.context.random.random_range(0..count) };
+        offerable.rotate_left(start % count);
+        offerable.truncate(SHORT_IDS_MAX);
     }
-    let (short_ids, order) = at.peer.hello.naming.list(offered.iter().enumerate());
-    let offered: Vec<_> = order.into_iter().map(|place| offered[usize::from(place)]).collect();
+    let naming = at.peer.hello.naming;
+    let named = offerable.iter().zip(0..).map(|((entry, element), place)| (naming.widened(&entry.id, *element), place));
+    let (short_ids, places) = in_wire_order(named);
+    let offered: Vec<_> = places.into_iter().map(|place| offerable[usize::from(place)].0).collect();
     (Answer::Offer { claim: snapshot.claim, short_ids }, (!offered.is_empty()).then_some(Trade::Offered(offered)))
 }

@@ -24,7 +24,7 @@ use crate::holdings::Holdings;
 use crate::intake::Intake;
 use crate::links::Links;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
-use crate::{Event, Instant, LinkId, Pool, ShortId, Stretch};
+use crate::{Event, Instant, LinkId, Pool, Stretch};
 
 const EXCHANGES_MAX: usize = 32;
 const DOUBTFUL_EXCHANGES_MAX: usize = 8;
@@ -99,12 +99,6 @@ impl Seeker {
             self.end(reach, id, ending);
         }
         Ok(())
-    }
-
-    /// The node has got a new transaction, from anywhere.
-    pub fn arrived(&mut self, short_id: ShortId) {
-        let affected = self.exchanges.values_mut().filter(|exchange| exchange.lead.stretch.contains(short_id.slice));
-        affected.for_each(|exchange| exchange.arrived(short_id));
     }
 
     /// A transaction has been admitted, which earns the repair a little more to spend.
@@ -260,7 +254,7 @@ impl Seeker {
         self.budget.settle(&lead, spent, gained);
         match ending {
             Ending::Surveyed(claims) => self.surveyed(reach, lead, &claims),
-            Ending::Traded { claim, shown } => self.traded(reach, lead, claim, (shown, gained)),
+            Ending::Traded { claim, coming } => self.traded(reach, lead, claim, (coming, gained)),
             Ending::Stalled => self.distrust(reach.context.now, lead.link),
             Ending::Refused => {
                 reach.context.counters.count(Event::TradeRefused, 1);
@@ -283,9 +277,10 @@ impl Seeker {
         }
     }
 
-    fn traded(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claim: Claim, (shown, gained): (u64, u64)) {
+    fn traded(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claim: Claim, (coming, gained): (u64, u64)) {
         reach.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
-        // A list of a huge slice shows only a share of what is lacking, so a small part of the promise will do.
+        let shown = (reach.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
+        // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
         if shown * 16 < lead.sure_gain() && !reach.holdings.is_full() {
             return self.distrust(reach.context.now, lead.link);
         }
@@ -295,7 +290,7 @@ impl Seeker {
             // The confirmation: if the digests still differ, by a collision or a cut-off offer, try the next salt.
             let rest = self.appraise(reach, lead.link, lead.zone, lead.stretch, claim);
             self.leads.forget(lead.link, lead.stretch);
-            self.add(rest.filter(|rest| rest.is_sure && shown == gained));
+            self.add(rest.filter(|rest| rest.is_sure && coming == 0));
         }
     }
 

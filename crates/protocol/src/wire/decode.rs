@@ -8,8 +8,8 @@ use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use super::bits::{BitReader, LENGTH_BITS, gap_bits};
 use super::{
-    Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, List, MESSAGE_SIZE_MAX, Message,
-    Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
+    Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX, Message, Naming,
+    Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
 };
 use crate::{Salt, ShortId, Stretch};
 
@@ -115,15 +115,11 @@ impl Reader {
         Ok(match tag {
             tag::SURVEY => Question::Survey(self.stretch()?),
             tag::SYNDROMES => Question::Syndromes(self.words()?),
-            tag::LIST => Question::List(self.list()?),
             tag::TAKE => Question::Take { lane: self.lane()?, selection: self.selection()? },
             _ => Question::Trade {
                 stretch: self.stretch()?,
                 salt: Salt(self.array()?),
-                description: match tag {
-                    tag::TRADE_BY_LIST => Description::List(self.list()?),
-                    _ => Description::Sketch { count: self.count()?, tallies: self.array()?, syndromes: self.words()? },
-                },
+                description: Description { count: self.count()?, tallies: self.array()?, syndromes: self.words()? },
             },
         })
     }
@@ -132,7 +128,6 @@ impl Reader {
         Ok(match tag {
             tag::PARTS => Answer::Parts(self.until_end(Self::claim)?),
             tag::NEED_SYNDROMES => Answer::NeedSyndromes(self.until_end(Self::syndrome_request)?),
-            tag::NEED_LIST => Answer::NeedList,
             tag::OFFER => Answer::Offer { claim: self.claim()?, short_ids: self.short_ids()? },
             _ => Answer::Refusal,
         })
@@ -192,12 +187,6 @@ impl Reader {
     fn full_ids(&mut self) -> Result<Vec<TransactionId>> {
         require(self.0.len() <= FULL_IDS_MAX * TransactionId::SIZE, "number of IDs")?;
         self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))
-    }
-
-    fn list(&mut self) -> Result<List> {
-        let zero_bits = self.byte()?;
-        require(zero_bits <= 16, "share of a list")?;
-        Ok(List { zero_bits, elements: self.words()? })
     }
 
     fn selection(&mut self) -> Result<Selection> {

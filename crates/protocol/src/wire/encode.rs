@@ -3,7 +3,7 @@
 use tidewire_transaction::{Transaction, TransactionId};
 
 use super::bits::{BitWriter, LENGTH_BITS, gap_bits};
-use super::{Answer, Audience, Claim, Description, Hello, Lane, List, Message, Probe, Question, VERSION, tag};
+use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERSION, tag};
 use crate::{ShortId, Stretch};
 
 impl Message {
@@ -115,26 +115,16 @@ trait Writer {
                 self.stretch(stretch);
             }
             Question::Trade { stretch, salt, description } => {
-                let by_list = matches!(description, Description::List(_));
-                self.bytes(&[if by_list { tag::TRADE_BY_LIST } else { tag::TRADE_BY_SKETCH }, low, high]);
+                self.bytes(&[tag::TRADE, low, high]);
                 self.stretch(stretch);
                 self.bytes(&salt.0);
-                match description {
-                    Description::List(list) => self.list(list),
-                    Description::Sketch { count, tallies, syndromes } => {
-                        self.number(*count);
-                        self.bytes(tallies);
-                        self.words(syndromes);
-                    }
-                }
+                self.number(description.count);
+                self.bytes(&description.tallies);
+                self.words(&description.syndromes);
             }
             Question::Syndromes(syndromes) => {
                 self.bytes(&[tag::SYNDROMES, low, high]);
                 self.words(syndromes);
-            }
-            Question::List(list) => {
-                self.bytes(&[tag::LIST, low, high]);
-                self.list(list);
             }
             Question::Take { lane, selection } => {
                 self.bytes(&[tag::TAKE, low, high, *lane as u8]);
@@ -157,7 +147,6 @@ trait Writer {
                     self.bytes(&[request.from, request.to]);
                 }
             }
-            Answer::NeedList => self.bytes(&[tag::NEED_LIST, low, high]),
             Answer::Offer { claim, short_ids } => {
                 self.bytes(&[tag::OFFER, low, high]);
                 self.claim(claim);
@@ -204,11 +193,6 @@ trait Writer {
 
     fn full_ids(&mut self, ids: &[TransactionId]) {
         ids.iter().for_each(|id| self.bytes(&id.to_bytes()));
-    }
-
-    fn list(&mut self, list: &List) {
-        self.byte(list.zero_bits);
-        self.words(&list.elements);
     }
 
     fn stretch(&mut self, stretch: &Stretch) {

@@ -21,7 +21,7 @@ pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 pub const SHORT_IDS_MAX: usize = 12_288;
 /// The most full IDs in one message.
 pub const FULL_IDS_MAX: usize = 1024;
-/// The number of counts in [`Description::Sketch`].
+/// The number of counts in a [`Description`].
 pub const TALLIES: usize = 32;
 
 const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs must fit even one to a slice");
@@ -141,34 +141,19 @@ pub enum Question {
     Trade { stretch: Stretch, salt: Salt, description: Description },
     /// The syndromes that you asked for, end to end.
     Syndromes(Vec<u32>),
-    /// The list that you asked for.
-    List(List),
     /// A request for part of your offer.
     Take { lane: Lane, selection: Selection },
 }
 
-/// How a trade's opening describes a set.
+/// Enough about a set to find a small difference, or to estimate a large one.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Description {
-    /// In full.
-    List(List),
-    /// Well enough to find a small difference, or to estimate a large one.
-    Sketch {
-        /// The number of elements.
-        count: u64,
-        /// The number in each 32nd of the space, modulo 256.
-        tallies: [u8; TALLIES],
-        /// The first syndromes of the whole set, if any.
-        syndromes: Vec<u32>,
-    },
-}
-
-/// All of a set's elements that begin with `zero_bits` zeros. Only a set too large for one message needs any.
-#[derive(Debug, Clone, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the type explains its fields")]
-pub struct List {
-    pub zero_bits: u8,
-    pub elements: Vec<u32>,
+pub struct Description {
+    /// The number of elements.
+    pub count: u64,
+    /// The number in each 32nd of the space, modulo 256.
+    pub tallies: [u8; TALLIES],
+    /// The first syndromes of the whole set, if any.
+    pub syndromes: Vec<u32>,
 }
 
 /// What the other node sends back.
@@ -179,9 +164,7 @@ pub enum Answer {
     Parts(Vec<Claim>),
     /// I need these syndromes to find the difference.
     NeedSyndromes(Vec<SyndromeRequest>),
-    /// The difference is so large that a list is cheaper.
-    NeedList,
-    /// You lack these, and with them you will have what the claim covers.
+    /// What you lack is among these. Their tags are [widened](Naming::widened) by the trade's salt.
     Offer { claim: Claim, short_ids: Vec<ShortId> },
     /// I am too busy now.
     Refusal,
@@ -234,16 +217,13 @@ mod tag {
     pub const BODIES: u8 = 12;
     pub const BODIES_LAST: u8 = 15;
     pub const SURVEY: u8 = 16;
-    pub const TRADE_BY_LIST: u8 = 17;
-    pub const TRADE_BY_SKETCH: u8 = 18;
-    pub const SYNDROMES: u8 = 19;
-    pub const LIST: u8 = 20;
-    pub const TAKE: u8 = 21;
+    pub const TRADE: u8 = 17;
+    pub const SYNDROMES: u8 = 18;
+    pub const TAKE: u8 = 19;
     pub const PARTS: u8 = 24;
     pub const NEED_SYNDROMES: u8 = 25;
-    pub const NEED_LIST: u8 = 26;
-    pub const OFFER: u8 = 27;
-    pub const REFUSAL: u8 = 28;
+    pub const OFFER: u8 = 26;
+    pub const REFUSAL: u8 = 27;
 }
 
 impl Message {

@@ -15,19 +15,18 @@ fn examples() -> Vec<(Message, String)> {
     let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
     let audience = Audience { subscribers: 3, spreads: true };
     let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
-    let hello = Hello { lifetime, listens: true, naming: Naming { salt, bits: 32 }, fingerprint_salt: salt, audience };
+    let hello = Hello { lifetime, listens: true, naming: Naming { salt, bits: 20 }, fingerprint_salt: salt, audience };
     let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
     let transaction = Transaction::new(2, &[], b"\xee").unwrap();
     let bodies = Message::Bodies { lane: Lane::Bulk, ends_request: true, transactions: vec![transaction] };
     let parent = TransactionId { created_ms: 2, hash: [0xab; 32] };
-    let list = List { zero_bits: 0, elements: vec![1, 2] };
-    let sketch = Description::Sketch { count: 6, tallies: [1; TALLIES], syndromes: vec![3] };
+    let sketch = Description { count: 6, tallies: [1; TALLIES], syndromes: vec![3] };
     let ask = |question| Message::Ask { exchange: ExchangeId(0x0102), question };
     let trade = |description| ask(Question::Trade { stretch: stretch(16, 32), salt, description });
     let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
     let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
     vec![
-        (Message::Hello(hello), format!("00 01 e807 64 01 20 {salt_hex} {salt_hex} 83")),
+        (Message::Hello(hello), format!("00 01 e807 64 01 14 {salt_hex} {salt_hex} 83")),
         (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
         (Message::Subscribe, "02".into()),
         (Message::Unsubscribe, "03".into()),
@@ -40,16 +39,13 @@ fn examples() -> Vec<(Message, String)> {
         (Message::Mention(vec![parent]), format!("0a {parent}")),
         (bodies, "0f 01 1700 01 0000000000000002 00 ee".into()),
         (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
-        (trade(Description::List(list.clone())), format!("11 0201 10 10 {salt_hex} 00 01000000 02000000")),
-        (trade(sketch), format!("12 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
-        (ask(Question::Syndromes(vec![3, 4])), "13 0201 03000000 04000000".into()),
-        (ask(Question::List(list)), "14 0201 00 01000000 02000000".into()),
-        (ask(Question::Take { lane: Lane::Live, selection: Selection(vec![]) }), "15 0201 00".into()),
+        (trade(sketch), format!("11 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
+        (ask(Question::Syndromes(vec![3, 4])), "12 0201 03000000 04000000".into()),
+        (ask(Question::Take { lane: Lane::Live, selection: Selection(vec![]) }), "13 0201 00".into()),
         (reply(Answer::Parts(vec![claim, none])), "18 0201 05 09000000 00".into()),
         (reply(Answer::NeedSyndromes(vec![request])), "19 0201 05 04 09".into()),
-        (reply(Answer::NeedList), "1a 0201".into()),
-        (reply(Answer::Offer { claim, short_ids }), format!("1b 0201 05 09000000 {groups}")),
-        (reply(Answer::Refusal), "1c 0201".into()),
+        (reply(Answer::Offer { claim, short_ids }), format!("1a 0201 05 09000000 {groups}")),
+        (reply(Answer::Refusal), "1b 0201".into()),
     ]
 }
 

@@ -161,3 +161,13 @@ fn a_peer_whose_clock_is_behind_does_not_bring_the_expired_back() {
     network.run_for(seconds(30));
     assert_eq!(network.received(BOB, Traffic::Transactions) + network.received(BOB, Traffic::Duplicates), 0);
 }
+
+#[test]
+fn a_slice_stuffed_with_more_than_one_offer_can_name_is_still_caught_up() {
+    let mut network = Network::line(1);
+    let stamp_ms = network.now_ms();
+    let transactions = network.load_with(&[ALICE], 10_000, seconds(5), |network| network.stamped(stamp_ms, &[]));
+    network.join(Config::default(), &[ALICE]);
+    network.run_for(seconds(20));
+    network.assert_everywhere(&transactions);
+}
