@@ -9,52 +9,60 @@ use tokio::time::timeout;
 
 use crate::node::Node;
 
-/// A node that takes longer is paused or down, and is left out.
+/// A node that takes longer is paused, and what it said last will do.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECEIVED_BY_KIND: &str = "peer_received_bytes ";
 
-/// The counters of every node that answered, with the ID of the process that kept them.
-pub(crate) struct Scrape(BTreeMap<usize, (u32, BTreeMap<String, u64>)>);
+/// One node's counters, as each of its processes last gave them.
+#[derive(Default)]
+pub(crate) struct Counters {
+    by_process: BTreeMap<u32, Vec<(String, u64)>>,
+}
 
-impl Scrape {
-    /// Asks all nodes at once, and leaves each answer beside the node's log.
-    pub async fn take(nodes: Vec<Arc<Node>>) -> Self {
-        let scrapes = nodes.into_iter().map(|node| async move {
-            let text = timeout(SCRAPE_TIMEOUT, node.client.metrics()).await.ok()?.ok()?;
-            let scrape = (node.index, (node.process_id()?, parse(&text)));
-            // It is only a courtesy to whoever keeps the folder.
-            tokio::task::spawn_blocking(move || std::fs::write(node.file("metrics"), text));
-            Some(scrape)
-        });
-        Self(scrapes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect())
-    }
-
-    /// Adds how much each counter has risen since `earlier`. What a node counted before a restart is lost.
-    pub fn add_rise_since(&self, earlier: &Self, measurements: &mut Measurements) {
-        for (node, (process, counters)) in &self.0 {
-            let Some((earlier_process, earlier_counters)) = earlier.0.get(node) else { continue };
-            for (name, value) in counters {
-                let before = earlier_counters.get(name).filter(|_| process == earlier_process).unwrap_or(&0);
-                let sum = match name.strip_prefix(RECEIVED_BY_KIND) {
-                    Some(kind) => measurements.received_by_kind.entry(kind.into()),
-                    None => measurements.counters.entry(name.clone()),
-                };
-                *sum.or_default() += value.saturating_sub(*before);
-            }
-        }
+impl Counters {
+    /// Notes the counters in a process's metrics. `tidewire_answers_total{code="busy"}` is called `answers busy`.
+    pub fn update(&mut self, process: u32, metrics: &str) {
+        let counter = |line: &str| {
+            let (series, value) = line.strip_prefix("tidewire_")?.rsplit_once(' ')?;
+            let (name, labels) = series.split_once('{').unwrap_or((series, ""));
+            let label_values = labels.split('"').skip(1).step_by(2);
+            let words: Vec<_> = std::iter::once(name.strip_suffix("_total")?).chain(label_values).collect();
+            Some((words.join(" "), value.parse::<f64>().ok()? as u64))
+        };
+        self.by_process.insert(process, metrics.lines().filter_map(counter).collect());
     }
 }
 
-/// Reads `tidewire_answers_total{code="busy"} 7` as 7 of `answers busy`, and skips all but counters.
-fn parse(text: &str) -> BTreeMap<String, u64> {
-    let counter = |line: &str| {
-        let (series, value) = line.strip_prefix("tidewire_")?.rsplit_once(' ')?;
-        let (name, labels) = series.split_once('{').unwrap_or((series, ""));
-        let words: Vec<_> =
-            [name.strip_suffix("_total")?].into_iter().chain(labels.split('"').skip(1).step_by(2)).collect();
-        Some((words.join(" "), value.parse::<f64>().ok()? as u64))
-    };
-    text.lines().filter_map(counter).collect()
+/// Each counter summed over all nodes and their restarts, at one moment.
+#[derive(Default)]
+pub(crate) struct Sums(BTreeMap<String, u64>);
+
+impl Sums {
+    /// Asks all nodes at once.
+    pub async fn take(nodes: Vec<Arc<Node>>) -> Self {
+        let scrapes = nodes.iter().cloned().map(|node| async move { timeout(SCRAPE_TIMEOUT, node.scrape()).await });
+        scrapes.collect::<JoinSet<_>>().join_all().await;
+        let mut sums = Self::default();
+        nodes.iter().for_each(|node| sums.add(&node.counters.lock()));
+        sums
+    }
+
+    /// Puts into `measurements` how much each counter has risen since `earlier`.
+    pub fn note_rise_since(self, earlier: &Self, measurements: &mut Measurements) {
+        for (name, value) in self.0 {
+            let rise = value.saturating_sub(earlier.0.get(&name).copied().unwrap_or(0));
+            match name.strip_prefix(RECEIVED_BY_KIND) {
+                Some(kind) => measurements.received_by_kind.insert(kind.into(), rise),
+                None => measurements.counters.insert(name, rise),
+            };
+        }
+    }
+
+    fn add(&mut self, counters: &Counters) {
+        for (name, value) in counters.by_process.values().flatten() {
+            *self.0.entry(name.clone()).or_default() += value;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -62,18 +70,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn counters_are_summed_over_nodes_and_start_again_with_their_process() {
-        let node = |process, value| {
-            let text = format!(
+    fn counters_rise_across_a_restart() {
+        let mut counters = Counters::default();
+        let [earlier, _, later] = [(100, 5), (100, 7), (101, 6)].map(|(process, value)| {
+            let metrics = format!(
                 "# HELP tidewire_trades_total x 1\ntidewire_peers 3\ntidewire_trades_total {value}\n\
                  tidewire_peer_received_bytes_total{{kind=\"probes\"}} {value}0\n"
             );
-            (process, parse(&text))
-        };
-        let earlier = Scrape([(0, node(100, 5)), (1, node(101, 5))].into());
-        let later = Scrape([(0, node(100, 7)), (1, node(102, 6)), (2, node(103, 9))].into());
+            counters.update(process, &metrics);
+            let mut sums = Sums::default();
+            sums.add(&counters);
+            sums
+        });
         let mut measurements = Measurements::default();
-        later.add_rise_since(&earlier, &mut measurements);
+        later.note_rise_since(&earlier, &mut measurements);
         assert_eq!(measurements.counters, [("trades".into(), 8)].into());
         assert_eq!(measurements.received_by_kind, [("probes".into(), 80)].into());
     }

@@ -13,6 +13,8 @@ use tidewire_client::Client;
 use tidewire_scenario::NodeSettings;
 use tokio::time::{sleep, timeout};
 
+use crate::counters::Counters;
+
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 5;
@@ -28,6 +30,7 @@ pub(crate) struct Addresses {
 pub(crate) struct Node {
     pub index: usize,
     pub client: Client,
+    pub counters: Mutex<Counters>,
     /// Its files are this path and others that differ from it in their extensions.
     data_dir: PathBuf,
     command: Mutex<Command>,
@@ -52,7 +55,14 @@ impl Node {
         #[cfg(target_os = "linux")]
         die_with_parent(&mut command);
         let client = Client::new(&addresses.api.to_string())?;
-        Ok(Self { index, client, data_dir, command: Mutex::new(command), process: Mutex::default() })
+        Ok(Self {
+            index,
+            client,
+            counters: Mutex::default(),
+            data_dir,
+            command: Mutex::new(command),
+            process: Mutex::default(),
+        })
     }
 
     /// Starts the process, and waits until its API answers.
@@ -77,6 +87,14 @@ impl Node {
         *self.process.lock() =
             Some(process.with_context(|| format!("cannot run {}", command.get_program().display()))?);
         Ok(())
+    }
+
+    /// Brings its counters up to date if it answers, and leaves its metrics beside its log.
+    pub async fn scrape(&self) {
+        let (Some(process), Ok(metrics)) = (self.process_id(), self.client.metrics().await) else { return };
+        self.counters.lock().update(process, &metrics);
+        let file = self.file("metrics");
+        tokio::task::spawn_blocking(move || fs::write(file, metrics));
     }
 
     /// Sends a signal, if it is running.
@@ -116,7 +134,7 @@ impl Node {
     }
 
     /// A file about this node, beside its folder.
-    pub fn file(&self, extension: &str) -> PathBuf {
+    fn file(&self, extension: &str) -> PathBuf {
         self.data_dir.with_extension(extension)
     }
 }

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
-use crate::counters::Scrape;
+use crate::counters::Sums;
 use crate::machine::Gauges;
 use crate::node::{self, Addresses, Node};
 use crate::ports::Ports;
@@ -129,7 +129,7 @@ impl Run {
         let scenario = &self.plan.scenario;
         let (from, until) = (scenario.warm_up, self.checker.measured_until().unwrap_or(Duration::MAX));
         let mut gauges = Gauges::new(self.nodes.len(), [("wires", wires), ("clients", &Handle::current())]);
-        let scrape = || tokio::spawn(Scrape::take(self.nodes.clone()));
+        let scrape = || tokio::spawn(Sums::take(self.nodes.clone()));
         let (mut first_scrape, mut last_scrape, mut links_held) = (None, None, 0);
         let mut load = JoinSet::from_iter([load::send(self.clone())]);
 
@@ -152,7 +152,7 @@ impl Run {
 
         let mut measurements = Measurements { links_held, ..gauges.finish() };
         let first_scrape = first_scrape.context("the measured time never began")?.await?;
-        last_scrape.unwrap_or_else(scrape).await?.add_rise_since(&first_scrape, &mut measurements);
+        last_scrape.unwrap_or_else(scrape).await?.note_rise_since(&first_scrape, &mut measurements);
         if let failures @ 1.. = self.wan.failures() {
             measurements.overloads.push(format!("{failures} dials failed for want of files, ports or memory"));
         }

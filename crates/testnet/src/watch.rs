@@ -12,6 +12,8 @@ use tokio::time::{sleep, timeout};
 use crate::node::Node;
 use crate::run::Run;
 
+/// A node's counters die with it, so they are read this long before a fault strikes it.
+const LAST_LOOK: Duration = Duration::from_millis(100);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// How long a listing may stall before the node counts as not serving it.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,12 +31,18 @@ impl Watch {
 
     /// Tells the checker all that the node admits, and pauses and kills it as the plan says. Runs until it is dropped.
     pub async fn keep(mut self) {
-        let (run, index) = (self.run.clone(), self.node.index);
-        let is_ours = |episode: &&Episode| !episode.kind.is_partition() && episode.strikes(index);
+        let (run, node) = (self.run.clone(), self.node.clone());
+        let is_ours = |episode: &&Episode| !episode.kind.is_partition() && episode.strikes(node.index);
         let outcome = async {
             for episode in run.plan.episodes.iter().filter(is_ours) {
+                let last_look = async {
+                    run.sleep_until(episode.from.saturating_sub(LAST_LOOK)).await;
+                    node.scrape().await;
+                    std::future::pending().await
+                };
                 tokio::select! {
                     failure = self.follow() => failure?,
+                    () = last_look => {}
                     () = run.sleep_until(episode.from) => {}
                 }
                 run.nodes_away.fetch_add(1, Relaxed);
