@@ -6,8 +6,8 @@
 //! transaction. Any thread may call it, and calls about different nodes do not wait for each other.
 //!
 //! Faults make three kinds of arrival. One is *backlog* if a fault between the accepting node and this one ended after
-//! the OK: it counts towards that fault's heal time. It is *fresh* if such a fault had ended just before the OK. All
-//! others are *ordinary*, and the latest of those is the transaction's delivery time.
+//! the OK: it counts towards that fault's heal time. It is *fresh* if such a fault had ended before the OK and was
+//! still healing. All others are *ordinary*, and the latest of those is the transaction's delivery time.
 
 mod bits;
 mod delivery;
@@ -61,7 +61,8 @@ struct Entry {
     family_made_at: Duration,
     accepted: OnceLock<Acceptance>,
     ordinary_arrival: Latest,
-    fresh_arrival: Latest,
+    /// The latest fresh arrival after each episode. Only the end of the run shows which of those were still healing.
+    fresh_arrivals: Mutex<Vec<(usize, Duration)>>,
 }
 
 /// The first OK for a transaction.
@@ -182,7 +183,7 @@ impl Checker {
     /// Unless its folder was wiped, they must include all that it had said OK to.
     pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
         let record = &mut *self.nodes[node].lock();
-        // What has expired cannot be listed again, and keeps the standing that it had.
+        // What has expired need not be listed again, and keeps the standing that it had.
         record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
         record.lapsed = record.held.clone();
         record.orphans.retain(|serial| record.held.contains(serial));
@@ -258,7 +259,7 @@ impl Checker {
             parents,
             accepted: OnceLock::new(),
             ordinary_arrival: Latest::default(),
-            fresh_arrival: Latest::default(),
+            fresh_arrivals: Mutex::default(),
         });
         self.serials.insert(*transaction.id(), serial);
     }

@@ -22,7 +22,7 @@ impl Checker {
             has_forgotten |= matches!(episode.kind, FaultKind::Kill | FaultKind::Wipe) && episode.strikes(node);
         }
         if last.1.until <= accepted.at {
-            return entry.fresh_arrival.include(now);
+            return entry.include_fresh_arrival(last.0, now);
         }
         self.healed_at[last.0].include(now);
         // A fault does not excuse the time before it began, unless the node may have had the transaction and lost it.
@@ -72,12 +72,9 @@ impl Checker {
 
     /// The times to the last node of what was made in the measured time: from its OK, and from its making.
     pub(super) fn delivery_times(&self) -> (Spread, Spread) {
-        let heals: Vec<_> = (0..self.healed_at.len()).map(|index| self.heal_span(index)).collect();
         let measured = self.accepted_entries().filter(|(entry, _)| entry.made_at >= self.plan.scenario.warm_up);
         let times = measured.map(|(entry, accepted)| {
-            // Once a heal is over, the nodes that it concerned count like any other.
-            let is_healing = heals.iter().any(|(from, until)| (from..=until).contains(&&accepted.at));
-            let arrival = if is_healing { entry.ordinary_arrival.get() } else { entry.last_arrival() };
+            let arrival = self.delivered_at(entry, accepted, None);
             (seconds(accepted.at, arrival), seconds(entry.made_at, arrival))
         });
         let (from_ok, from_making) = times.unzip();
@@ -91,10 +88,10 @@ impl Checker {
         for (entry, accepted) in self.accepted_entries() {
             if (episode.from..until).contains(&accepted.at) {
                 let side = if episode.strikes(accepted.node) { &mut struck } else { &mut others };
-                side.push(seconds(accepted.at, entry.ordinary_arrival.get()));
+                side.push(seconds(accepted.at, self.delivered_at(entry, accepted, None)));
             } else if (until..=healed_at).contains(&accepted.at) {
                 let kind = if entry.family_made_at < until { &mut fresh_behind_backlog } else { &mut fresh };
-                kind.push(seconds(accepted.at, entry.last_arrival()));
+                kind.push(seconds(accepted.at, self.delivered_at(entry, accepted, Some(index))));
             }
         }
         Heal {
@@ -114,8 +111,14 @@ impl Checker {
     /// When every backlog, and all that was accepted before `time`, had arrived everywhere. Ask after the report.
     pub fn all_arrived_at(&self, time: Duration) -> Option<Duration> {
         let earlier = self.accepted_entries().filter(|(_, accepted)| accepted.at < time);
-        let arrivals = earlier.map(|(entry, _)| entry.last_arrival()).chain(self.healed_at.iter().map(Latest::get));
+        let arrivals =
+            earlier.map(|(entry, _)| entry.last_arrival(|_| true)).chain(self.healed_at.iter().map(Latest::get));
         Some(arrivals.fold(time, Duration::max)).filter(|&last| last != Latest::NEVER)
+    }
+
+    /// When a transaction reached the last node, leaving out those kept from it by any heal but that of `episode`.
+    fn delivered_at(&self, entry: &Entry, accepted: Acceptance, episode: Option<usize>) -> Duration {
+        entry.last_arrival(|index| Some(index) == episode || self.heal_span(index).1 < accepted.at)
     }
 
     /// From the end of an episode until the last of its backlog arrived.
@@ -130,8 +133,19 @@ impl Checker {
 }
 
 impl Entry {
-    fn last_arrival(&self) -> Duration {
-        self.ordinary_arrival.get().max(self.fresh_arrival.get())
+    /// The last of its ordinary arrivals, and of its fresh ones after the episodes that count.
+    fn last_arrival(&self, counts: impl Fn(usize) -> bool) -> Duration {
+        let fresh_arrivals = self.fresh_arrivals.lock();
+        let counted = fresh_arrivals.iter().filter(|(episode, _)| counts(*episode));
+        counted.map(|(_, at)| *at).fold(self.ordinary_arrival.get(), Duration::max)
+    }
+
+    fn include_fresh_arrival(&self, episode: usize, now: Duration) {
+        let mut arrivals = self.fresh_arrivals.lock();
+        match arrivals.iter_mut().find(|(other, _)| *other == episode) {
+            Some((_, latest)) => *latest = now.max(*latest),
+            None => arrivals.push((episode, now)),
+        }
     }
 }
 
