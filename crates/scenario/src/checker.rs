@@ -11,13 +11,13 @@
 
 mod bits;
 mod delivery;
+mod index;
 mod judge;
 #[cfg(test)]
 mod tests;
 mod traffic;
 
 use bytes::Bytes;
-use dashmap::DashMap;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -28,6 +28,7 @@ use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use crate::report::{Answers, Backlog};
 use crate::{Answer, FaultKind, Plan, Submission};
 use bits::Bits;
+use index::Index;
 pub use traffic::{Measurements, Traffic, Usage};
 use traffic::{Sample, Totals};
 
@@ -39,7 +40,7 @@ pub struct Checker {
     plan: Arc<Plan>,
     epoch_ms: u64,
     lifetime: Lifetime,
-    serials: DashMap<TransactionId, usize, foldhash::fast::FixedState>,
+    index: Index,
     /// By serial number, so parents first.
     entries: boxcar::Vec<Entry>,
     nodes: Vec<Mutex<NodeRecord>>,
@@ -136,7 +137,8 @@ impl Checker {
         Self {
             epoch_ms,
             lifetime: plan.scenario.node.lifetime(),
-            serials: DashMap::default(),
+            // The margin is for chance, and for the families that are made whole before any member is due.
+            index: Index::new((plan.scenario.expected_transactions() + plan.scenario.load.rate) as usize + 1000),
             entries: boxcar::Vec::new(),
             nodes: (0..plan.topology.nodes()).map(|_| Mutex::default()).collect(),
             healed_at: plan.episodes.iter().map(|_| Latest::default()).collect(),
@@ -261,7 +263,7 @@ impl Checker {
             ordinary_arrival: Latest::default(),
             fresh_arrivals: Mutex::default(),
         });
-        self.serials.insert(*transaction.id(), serial);
+        self.index.insert(transaction.id(), serial);
     }
 
     pub(crate) fn answered(&self, now: Duration, submission: &Submission, answer: Answer) {
@@ -330,7 +332,7 @@ impl Checker {
     }
 
     fn serial(&self, id: &TransactionId) -> Option<usize> {
-        self.serials.get(id).map(|serial| *serial)
+        self.index.candidates(id).find(|&serial| self.entries[serial].id == *id)
     }
 
     fn unix_ms(&self, time: Duration) -> u64 {

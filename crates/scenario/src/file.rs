@@ -137,7 +137,7 @@ impl Scenario {
         require("load.submitters", self.first_nodes(load.submitters) > 0, "leaves no node to submit to")?;
         let refused = load.wrong_clocks > 0.0 && load.clock_error >= self.node.max_clock_error;
         require("load.clock_error", !refused, "must be less than `node.max_clock_error`, or nodes refuse the stamps")?;
-        require("load.rate", self.expected_transactions() < 2e9, "makes more transactions than can be checked")?;
+        require("load.rate", self.expected_transactions() < 1e8, "makes more transactions than can be checked")?;
         if let Some(bursts) = load.bursts {
             within("load.bursts.factor", bursts.factor, 1.0..=1000.0)?;
             lasts("load.bursts.every", bursts.every, Duration::from_millis(10))?;

@@ -65,8 +65,12 @@ impl Scenario {
 
     /// About how many transactions the whole run makes.
     pub fn expected_transactions(&self) -> f64 {
-        let bursts = self.load.bursts.map_or(0.0, |it| (it.factor - 1.0) * it.lasting.div_duration_f64(it.every));
-        self.load.rate * (1.0 + bursts) * self.load_end().as_secs_f64()
+        let end = self.load_end().as_secs_f64();
+        let extra_seconds = |Bursts { every, lasting, factor }| {
+            let (every, lasting) = (every.as_secs_f64(), lasting.as_secs_f64());
+            (factor - 1.0) * ((end / every).floor() * lasting + lasting.min(end % every))
+        };
+        self.load.rate * (end + self.load.bursts.map_or(0.0, extra_seconds))
     }
 }
 
