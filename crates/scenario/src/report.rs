@@ -16,7 +16,7 @@ pub struct Report {
     pub outcome: Outcome,
     /// One for each promise that the run tested.
     pub verdicts: Vec<Verdict>,
-    /// Why the figures cannot be trusted, if they cannot.
+    /// How the machine fell short, if it did.
     pub overloads: Vec<String>,
     /// The transactions that clients made, warm-up included.
     pub made: u64,

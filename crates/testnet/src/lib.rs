@@ -43,6 +43,7 @@ pub fn run(plan: Plan, options: &Options) -> Result<Option<Report>> {
     if options.keep {
         eprintln!("The nodes' folders and logs will stay in {}", folder.path().display());
     }
+    machine::take_precedence();
     // The wires have threads of their own, so that a burst of checking cannot delay a message. Both runtimes are dropped
     // before the folder is, and the nodes with them.
     let (wires, harness) = (runtime("wan")?, runtime("harness")?);

@@ -48,6 +48,16 @@ pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// How much nicer the nodes are than the harness. The system shares the cores by thread, so hundreds of busy nodes would
+/// otherwise starve the few threads that carry and time everything.
+pub(crate) const NODE_NICENESS: i32 = 10;
+
+/// Where it is allowed, raises the harness by as much as it lowers the nodes, so that they compete with other programs
+/// as usual. Call it before starting threads.
+pub(crate) fn take_precedence() {
+    _ = rustix::process::setpriority_process(None, -NODE_NICENESS);
+}
+
 /// Readings of the machine, taken about once a second.
 pub(crate) struct Gauges {
     system: System,
@@ -55,9 +65,15 @@ pub(crate) struct Gauges {
     meters: Vec<Meter>,
     measured: Duration,
     read_at: Instant,
-    busy_percents: Vec<f64>,
+    busy: BusyPercents,
     /// How late the timers of each runtime have been, in seconds.
     pulses: Vec<(&'static str, Arc<Mutex<Vec<f64>>>)>,
+}
+
+#[derive(Default)]
+struct BusyPercents {
+    steady: Vec<f64>,
+    healing: Vec<f64>,
 }
 
 #[derive(Default, Clone)]
@@ -78,11 +94,11 @@ impl Gauges {
         let mut system = System::new();
         system.refresh_cpu_usage();
         let (meters, read_at) = (vec![Meter::default(); nodes + 1], Instant::now());
-        Self { system, meters, measured: Duration::ZERO, read_at, busy_percents: Vec::new(), pulses: pulses.into() }
+        Self { system, meters, measured: Duration::ZERO, read_at, busy: BusyPercents::default(), pulses: pulses.into() }
     }
 
     /// Takes a reading. CPU time counts if the time since the last one `is_measured`.
-    pub fn read(&mut self, nodes: &[Arc<Node>], is_measured: bool) {
+    pub fn read(&mut self, nodes: &[Arc<Node>], is_measured: bool, is_healing: bool) {
         let ids = nodes.iter().map(|node| node.process_id()).chain([Some(std::process::id())]);
         let ids: Vec<_> = ids.map(|id| id.map(Pid::from_u32)).collect();
         let running: Vec<_> = ids.iter().flatten().copied().collect();
@@ -98,7 +114,8 @@ impl Gauges {
             meter.usage.peak_memory = meter.usage.peak_memory.max(high_water_mark(id).unwrap_or(process.memory()));
         }
         self.system.refresh_cpu_usage();
-        self.busy_percents.push(self.system.global_cpu_usage().into());
+        let percents = if is_healing { &mut self.busy.healing } else { &mut self.busy.steady };
+        percents.push(self.system.global_cpu_usage().into());
         let last_read_at = std::mem::replace(&mut self.read_at, Instant::now());
         if is_measured {
             self.measured += self.read_at - last_read_at;
@@ -110,14 +127,19 @@ impl Gauges {
         let own = self.meters.pop().unwrap_or_default().usage;
         let usage = self.meters.iter().map(|meter| meter.usage).collect();
         let mut measurements = Measurements { usage, ..Measurements::default() };
-        let Measurements { driver, overloads, .. } = &mut measurements;
+        let Measurements { driver, overloads, strains, .. } = &mut measurements;
         driver.insert("cores used".into(), own.cpu.div_duration_f64(self.measured));
 
-        let stretches = self.busy_percents.windows(BUSY_READINGS);
-        let busiest = stretches.map(|percents| percents.iter().sum::<f64>() / BUSY_READINGS as f64).fold(0.0, f64::max);
-        driver.insert("machine at its busiest, %".into(), busiest);
-        if busiest > BUSY_PERCENT_MAX {
-            overloads.push(format!("the machine's cores were {busiest:.0}% busy for {BUSY_READINGS} s"));
+        // A heal takes all the cores that it can get, so finding them busy then is no fault in the run.
+        for (percents, when, findings) in
+            [(self.busy.steady, "", &mut *overloads), (self.busy.healing, " in a heal", strains)]
+        {
+            let stretches = percents.windows(BUSY_READINGS).map(|it| it.iter().sum::<f64>() / BUSY_READINGS as f64);
+            let Some(busiest) = stretches.reduce(f64::max) else { continue };
+            driver.insert(format!("machine at its busiest{when}, %"), busiest);
+            if busiest > BUSY_PERCENT_MAX {
+                findings.push(format!("the machine's cores were {busiest:.0}% busy for {BUSY_READINGS} s{when}"));
+            }
         }
         for (name, lateness) in self.pulses {
             let late = Duration::from_secs_f64(Spread::of(std::mem::take(&mut lateness.lock())).p99);

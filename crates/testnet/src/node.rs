@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{self, Pid, Signal, kill_process};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -14,6 +14,7 @@ use tidewire_scenario::NodeSettings;
 use tokio::time::{sleep, timeout};
 
 use crate::counters::Counters;
+use crate::machine::NODE_NICENESS;
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -52,8 +53,7 @@ impl Node {
         command.args(flags(addresses, settings)).args(&settings.extra_flags);
         // In a group of its own, it does not get the Ctrl-C that is meant for us.
         command.stdin(Stdio::null()).process_group(0);
-        #[cfg(target_os = "linux")]
-        die_with_parent(&mut command);
+        subordinate(&mut command);
         let client = Client::new(&addresses.api.to_string())?;
         Ok(Self {
             index,
@@ -173,17 +173,19 @@ fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item =
     flags.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)))
 }
 
-/// Has the kernel kill the node when the thread that started it ends, so that not even SIGKILL leaves orphans.
-/// Nodes are therefore started only from threads that last as long as the run.
-#[cfg(target_os = "linux")]
+/// Lowers the node's priority. On Linux it also has the kernel kill the node when the thread that started it ends, so
+/// that not even SIGKILL leaves orphans; nodes are therefore started only from threads that last as long as the run.
 #[allow(unsafe_code, reason = "there is no safe way to act between fork and exec")]
-fn die_with_parent(command: &mut Command) {
-    let parent = rustix::process::getpid();
+fn subordinate(command: &mut Command) {
+    let parent = process::getpid();
     let in_child = move || {
-        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        // A sandbox may forbid it, and the run then says so if it suffers.
+        _ = process::nice(NODE_NICENESS);
+        #[cfg(target_os = "linux")]
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
         // The parent may have died just before that.
-        if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+        if process::getppid() == Some(parent) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
     };
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
     unsafe { command.pre_exec(in_child) };
 }

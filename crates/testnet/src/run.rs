@@ -166,7 +166,9 @@ impl Run {
             for node in &run.nodes {
                 node.has_exited().into_iter().for_each(|how| run.checker.failed(run.now(), node.index, how));
             }
-            gauges.read(&run.nodes, is_measured);
+            let (now, allowed) = (run.now(), run.plan.scenario.limits.heal);
+            let is_healing = run.plan.episodes.iter().any(|it| (it.until..it.until + allowed).contains(&now));
+            gauges.read(&run.nodes, is_measured, is_healing);
             gauges
         });
         Ok(reading.await?)

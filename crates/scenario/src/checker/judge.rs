@@ -29,7 +29,7 @@ impl Checker {
             heals: self.plan.episodes.iter().enumerate().map(|(index, episode)| self.heal(index, episode)).collect(),
             counters: measurements.counters,
             driver: measurements.driver,
-            overloads: measurements.overloads,
+            overloads: [&measurements.overloads[..], &measurements.strains].concat(),
             scenario: self.plan.scenario.clone(),
             backlog,
         };
@@ -37,7 +37,8 @@ impl Checker {
         // A machine that is short of breath explains slowness, even undelivered transactions, but no wrong answer.
         let is_wrong = self.breaches.lock().keys().any(|&rule| rule != Rule::Complete);
         report.outcome = match Outcome::of(&report.verdicts) {
-            _ if !is_wrong && !report.overloads.is_empty() => Outcome::Overloaded,
+            Outcome::Pass if !measurements.overloads.is_empty() => Outcome::Overloaded,
+            Outcome::Fail if !is_wrong && !report.overloads.is_empty() => Outcome::Overloaded,
             outcome => outcome,
         };
         report

@@ -37,6 +37,8 @@ pub struct Measurements {
     pub driver: BTreeMap<String, f64>,
     /// Reasons to think that the driver or its machine could not keep up. With any, a run cannot pass.
     pub overloads: Vec<String>,
+    /// Reasons to think that the machine slowed the nodes in a heal. They leave a pass standing, but not a failure.
+    pub strains: Vec<String>,
 }
 
 /// What one node's process used.
