@@ -73,7 +73,7 @@ fn an_interrupt_leaves_no_node_and_no_folder() {
 fn a_run_that_cannot_be_made_is_refused_with_the_reason() {
     let cases = [
         ("\n[load]\nrat = 5", "line 3"),
-        ("duration = '5h'\nnetwork.nodes = 100000", "the nodes will store about"),
+        ("duration = '1h'\nnetwork.nodes = 100000", "the nodes will store about"),
         ("network.nodes = 3\nload.rate = 1\nnode.extra_flags = ['--no-such-flag']", "--no-such-flag"),
     ];
     for (scenario, reason) in cases {
