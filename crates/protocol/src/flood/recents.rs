@@ -16,13 +16,13 @@ const GENERATION_MAX: usize = 114_000;
 
 /// Two generations. The older is dropped whole, so there is no work for each transaction that is forgotten.
 pub(super) struct Recents {
-    newer: HashMap<u64, Announcer>,
-    older: HashMap<u64, Announcer>,
+    newer: HashMap<u64, LinkId>,
+    older: HashMap<u64, LinkId>,
     newer_since: Instant,
 }
 
-/// The low bits of a link's number, if it was an announcement that brought the transaction.
-type Announcer = Option<u32>;
+/// The announcer of a transaction that came in another way. An `Option` would make the tables half as large again.
+const NOBODY: LinkId = LinkId(u64::MAX);
 
 /// What is known of an announced short ID.
 #[derive(Debug, PartialEq, Eq)]
@@ -46,13 +46,13 @@ impl Recents {
             self.newer.shrink_to(self.older.len());
             self.newer_since = now;
         }
-        self.newer.insert(key(short_id), announcer.map(|link| link.0 as u32)).is_some()
+        self.newer.insert(key(short_id), announcer.unwrap_or(NOBODY)).is_some()
     }
 
     pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
         match self.newer.get(&key(short_id)).or_else(|| self.older.get(&key(short_id))) {
             None => Recollection::New,
-            Some(&first) if first == Some(announcer.0 as u32) => Recollection::Twin,
+            Some(&first) if first == announcer => Recollection::Twin,
             Some(_) => Recollection::Known,
         }
     }
