@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::context::{Context, HashMap, Violation};
 use crate::links::Links;
@@ -135,7 +135,8 @@ impl Downloads {
         context: &mut Context,
         links: &Links,
         naming: Naming,
-        (link, mut ids): (LinkId, Vec<TransactionId>),
+        link: LinkId,
+        mut ids: Vec<TransactionId>,
     ) -> usize {
         let Some(mut request) = self.begin(context.now, link, Purpose::Named, ids.len()) else { return 0 };
         ids.sort_unstable();
@@ -152,14 +153,15 @@ impl Downloads {
     pub fn parcel(
         &mut self,
         now: Instant,
-        (link, lane): (LinkId, Lane),
-        count: usize,
-        bytes: usize,
+        link: LinkId,
+        lane: Lane,
+        transactions: &[Transaction],
     ) -> Result<Purpose, Violation> {
         let unrequested = Violation("transactions that were not requested");
         let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return Err(unrequested) };
         let Some(request) = queue.requests.front_mut() else { return Err(unrequested) };
-        request.expected = request.expected.checked_sub(count).ok_or(unrequested)?;
+        request.expected = request.expected.checked_sub(transactions.len()).ok_or(unrequested)?;
+        let bytes: usize = transactions.iter().map(Transaction::size).sum();
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         queue.deadline = queue.deadline.map(|deadline| (deadline + earned).min(now + queue.patience));
         Ok(request.purpose)

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction, TransactionId};
 
-use crate::clock::Clock;
-use crate::context::{Context, Violation};
+use crate::context::Violation;
 use crate::holdings::{Holdings, Parked, Source, Waiting};
+use crate::node::Node;
 use crate::{Busy, Event, Instant, LinkId, Output, Pool, Room, Ticket, Verdict};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
@@ -28,6 +28,8 @@ const PARKED_SIZE_MAX: usize = 32 << 20;
 const PARKED_SHARE: usize = PARKED_SIZE_MAX / 4;
 /// Twice as long as a heal may take.
 const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
+/// A parked child that waits longer than this has dropped out of the flood.
+const FLOOD_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// A transaction that has entered the pool.
 pub(crate) struct Admission {
@@ -53,13 +55,6 @@ pub(crate) enum Receipt {
     Useless,
 }
 
-/// The parts of the node that admitting touches.
-pub(crate) struct Desk<'a, P> {
-    pub context: &'a mut Context,
-    pub clock: &'a Clock,
-    pub holdings: &'a mut Holdings<P>,
-}
-
 impl Intake {
     /// Why a new submission would be refused, the uplink aside.
     pub fn busy(&self, room: Room) -> Option<Busy> {
@@ -76,108 +71,113 @@ impl Intake {
     }
 
     /// Judges a submission, in the order that the contract gives.
-    pub fn submit(&mut self, desk: &mut Desk<impl Pool>, ticket: Ticket, transaction: Transaction, busy: Option<Busy>) {
-        let (id, lifetime, now_ms) = (*transaction.id(), desk.context.config.lifetime, desk.clock.unix_ms());
+    pub fn submit(&mut self, node: &mut Node<impl Pool>, ticket: Ticket, transaction: Transaction, busy: Option<Busy>) {
+        let (id, lifetime, now_ms) = (*transaction.id(), node.context.config.lifetime, node.clock.unix_ms());
         let verdict = if let Err(invalid) = lifetime.check(&transaction) {
             Verdict::Invalid(invalid)
-        } else if desk.holdings.pool.contains(&id) {
+        } else if node.holdings.pool.contains(&id) {
             Verdict::Held
         } else if id.created_ms.abs_diff(now_ms) > lifetime.max_clock_error_ms
-            || id.slice() < desk.holdings.span().start
+            || id.slice() < node.holdings.span().start
         {
             Verdict::Clock(now_ms)
         } else if let Some(busy) = busy {
             Verdict::Busy(busy)
-        } else if let Some(parent) = desk.missing_for_client(&transaction).pop() {
+        } else if let Some(parent) = node.missing_for_client(&transaction).pop() {
             let has_room = self.submissions.size() < SUBMISSIONS_SIZE_MAX;
             match self.submissions.get_mut(&id).map(|waiting| &mut waiting.note) {
                 Some(tickets) if tickets.len() < TICKETS_MAX => return tickets.push(ticket),
                 None if has_room => {
-                    return self.submissions.add(&transaction, parent, vec![ticket], desk.context.now);
+                    return self.submissions.add(&transaction, parent, vec![ticket], node.context.now);
                 }
                 _ => Verdict::Busy(Busy::TooManyWaiting),
             }
         } else {
-            self.admit_with_descendants(desk, &transaction, Source::Client);
+            self.admit_with_descendants(node, &transaction, Source::Client);
             Verdict::Held
         };
-        desk.context.output(Output::Answer { ticket, verdict });
+        node.context.output(Output::Answer { ticket, verdict });
     }
 
     /// Takes a transaction from a peer.
     pub fn receive(
         &mut self,
-        desk: &mut Desk<impl Pool>,
+        node: &mut Node<impl Pool>,
         transaction: &Transaction,
         source: Source,
     ) -> Result<Receipt, Violation> {
-        desk.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
-        if !desk.is_alive(transaction.id()) || desk.holdings.is_full() || desk.holdings.has(transaction.id()) {
+        node.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
+        if !node.is_alive(transaction.id()) || node.holdings.is_full() || node.holdings.has(transaction.id()) {
             return Ok(Receipt::Useless);
         }
-        let Some(parent) = desk.missing_for_peer(transaction).pop() else {
-            self.admit_with_descendants(desk, transaction, source);
+        let Some(parent) = node.missing_for_peer(transaction).pop() else {
+            self.admit_with_descendants(node, transaction, source);
             return Ok(Receipt::Admitted);
         };
-        desk.context.counters.count(Event::Parked, 1);
-        desk.holdings.parked.add(transaction, parent, Parked { source, asked: 0 }, desk.context.now);
-        if desk.holdings.parked.size() > PARKED_SIZE_MAX {
-            desk.shed_parked();
+        node.context.counters.count(Event::Parked, 1);
+        node.holdings.parked.add(transaction, parent, Parked { source, asked: 0 }, node.context.now);
+        if node.holdings.parked.size() > PARKED_SIZE_MAX {
+            node.shed_parked();
         }
         Ok(Receipt::Parked)
     }
 
     /// Answers the clients that have waited long enough, and frees the parked children whose parent has expired.
-    pub fn sweep(&mut self, desk: &mut Desk<impl Pool>) {
-        let now = desk.context.now;
+    pub fn sweep(&mut self, node: &mut Node<impl Pool>) {
+        let now = node.context.now;
         for id in overdue(&self.submissions, now, SUBMISSION_WAIT) {
             let Some(child) = self.submissions.remove(&id) else { continue };
-            let verdict = match desk.holdings.pool.contains(&id) {
+            let verdict = match node.holdings.pool.contains(&id) {
                 true => Verdict::Held,
-                false => Verdict::MissingParents(desk.missing_for_client(&child.transaction)),
+                false => Verdict::MissingParents(node.missing_for_client(&child.transaction)),
             };
-            desk.answer(&child.note, &verdict);
+            node.answer(&child.note, &verdict);
         }
-        desk.drop_parked(overdue(&desk.holdings.parked, now, PARKED_AGE_MAX));
-        let oldest_alive_ms = desk.oldest_alive_ms();
-        while let Some(parent) = desk.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
-            self.release_descendants(desk, parent);
+        node.drop_parked(overdue(&node.holdings.parked, now, PARKED_AGE_MAX));
+        let oldest_alive_ms = node.oldest_alive_ms();
+        while let Some(parent) = node.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
+            self.release_descendants(node, parent);
         }
-        let shares = desk.parked_shares(|source| matches!(source, Source::Flood(_)));
+        let shares = node.parked_shares(|source| matches!(source, Source::Flood(_)));
         self.crowding = shares.into_iter().filter(|&(_, size)| size > PARKED_SHARE).map(|(link, _)| link).collect();
     }
 
-    fn admit_with_descendants(&mut self, desk: &mut Desk<impl Pool>, transaction: &Transaction, source: Source) {
-        self.admit(desk, transaction, source);
-        self.release_descendants(desk, *transaction.id());
+    fn admit_with_descendants(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {
+        self.admit(node, transaction, source);
+        self.release_descendants(node, *transaction.id());
     }
 
-    fn admit(&mut self, desk: &mut Desk<impl Pool>, transaction: &Transaction, source: Source) {
-        let entry = desk.holdings.admit(transaction, desk.clock.unix_ms());
+    fn admit(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {
+        let entry = node.holdings.admit(transaction, node.clock.unix_ms());
         self.admitted.push(Admission { entry, source });
     }
 
     /// A loop and not a recursion, since a chain may be as long as the waiting rooms allow.
-    fn release_descendants(&mut self, desk: &mut Desk<impl Pool>, ancestor: TransactionId) {
+    fn release_descendants(&mut self, node: &mut Node<impl Pool>, ancestor: TransactionId) {
         let (mut next, mut later) = (Some(ancestor), Vec::new());
         while let Some(parent) = next {
-            later.extend(self.release_parked(desk, &parent));
-            later.extend(self.release_submissions(desk, &parent));
+            later.extend(self.release_parked(node, &parent));
+            later.extend(self.release_submissions(node, &parent));
             next = later.pop();
         }
     }
 
     /// Returns the children that were admitted.
-    fn release_parked(&mut self, desk: &mut Desk<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
+    fn release_parked(&mut self, node: &mut Node<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
         let mut admitted = Vec::new();
-        for child in desk.holdings.parked.remove_children_of(parent) {
+        for child in node.holdings.parked.remove_children_of(parent) {
             let id = *child.transaction.id();
-            if let Some(other) = desk.missing_for_peer(&child.transaction).pop() {
-                desk.holdings.parked.add(&child.transaction, other, child.note, child.since);
-            } else if !desk.is_alive(&id) || desk.holdings.is_full() {
-                desk.context.counters.count(Event::ParkedDropped, 1);
-            } else if !desk.holdings.pool.contains(&id) {
-                self.admit(desk, &child.transaction, child.note.source);
+            if let Some(other) = node.missing_for_peer(&child.transaction).pop() {
+                node.holdings.parked.add(&child.transaction, other, child.note, child.since);
+            } else if !node.is_alive(&id) || node.holdings.is_full() {
+                node.context.counters.count(Event::ParkedDropped, 1);
+            } else if !node.holdings.pool.contains(&id) {
+                // The flood has long moved on, so to the node's subscribers this is no different from a repair.
+                let source = match child.note.source {
+                    Source::Flood(link) if node.context.now - child.since > FLOOD_WAIT_MAX => Source::Repair(link),
+                    source => source,
+                };
+                self.admit(node, &child.transaction, source);
                 admitted.push(id);
             }
         }
@@ -185,21 +185,21 @@ impl Intake {
     }
 
     /// Returns the children that were admitted.
-    fn release_submissions(&mut self, desk: &mut Desk<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
+    fn release_submissions(&mut self, node: &mut Node<impl Pool>, parent: &TransactionId) -> Vec<TransactionId> {
         let mut admitted = Vec::new();
         for child in self.submissions.remove_children_of(parent) {
             let id = *child.transaction.id();
-            if desk.holdings.pool.contains(&id) {
-                desk.answer(&child.note, &Verdict::Held);
-            } else if let Some(other) = desk.missing_for_client(&child.transaction).pop() {
+            if node.holdings.pool.contains(&id) {
+                node.answer(&child.note, &Verdict::Held);
+            } else if let Some(other) = node.missing_for_client(&child.transaction).pop() {
                 self.submissions.add(&child.transaction, other, child.note, child.since);
-            } else if id.created_ms < desk.oldest_alive_ms() {
-                desk.answer(&child.note, &Verdict::Clock(desk.clock.unix_ms()));
-            } else if let Some(busy) = self.busy(desk.holdings.pool.room()) {
-                desk.answer(&child.note, &Verdict::Busy(busy));
+            } else if id.created_ms < node.oldest_alive_ms() {
+                node.answer(&child.note, &Verdict::Clock(node.clock.unix_ms()));
+            } else if let Some(busy) = self.busy(node.holdings.pool.room()) {
+                node.answer(&child.note, &Verdict::Busy(busy));
             } else {
-                self.admit(desk, &child.transaction, Source::Client);
-                desk.answer(&child.note, &Verdict::Held);
+                self.admit(node, &child.transaction, Source::Client);
+                node.answer(&child.note, &Verdict::Held);
                 admitted.push(id);
             }
         }
@@ -207,7 +207,8 @@ impl Intake {
     }
 }
 
-impl<P: Pool> Desk<'_, P> {
+/// The steps of admitting that need none of [`Intake`]'s own state.
+impl<P: Pool> Node<P> {
     fn oldest_alive_ms(&self) -> u64 {
         self.context.config.lifetime.oldest_alive_ms(self.clock.expiry_ms()).max(self.holdings.span().start.start_ms())
     }

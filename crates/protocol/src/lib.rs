@@ -16,6 +16,7 @@
 //! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
 //! | `parents`   | when a parked child's parent has to be asked for                              |
 //! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |
+//! | `node`      | nothing: it is the state that the others share                                |
 
 #![warn(clippy::iter_over_hash_type)]
 
@@ -30,6 +31,7 @@ mod intake;
 mod io;
 mod links;
 mod memory_pool;
+mod node;
 mod parents;
 mod pool;
 mod relay;

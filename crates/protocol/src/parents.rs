@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use tidewire_transaction::TransactionId;
 
-use crate::downloads::Downloads;
-use crate::intake::Desk;
-use crate::links::Links;
+use crate::node::Node;
 use crate::repair::Seeker;
 use crate::wire::FULL_IDS_MAX;
 use crate::{Event, LinkId, Pool};
@@ -16,38 +14,38 @@ const REQUESTS_PER_CHILD_MAX: u8 = 3;
 /// Requests the lost parents of these parked children from whoever sent them. Returns the peers that have been asked
 /// too often in vain, whose parked children are now gone.
 pub(crate) fn request_lost(
-    desk: &mut Desk<impl Pool>,
-    (links, downloads, seeker): (&Links, &mut Downloads, &Seeker),
+    node: &mut Node<impl Pool>,
+    seeker: &Seeker,
     children: impl IntoIterator<Item = TransactionId>,
 ) -> Vec<LinkId> {
     let (mut wanted, mut failed) = (BTreeMap::<LinkId, Vec<_>>::new(), Vec::new());
     for id in children {
-        let Some(child) = desk.holdings.parked.get_mut(&id) else { continue };
+        let Some(child) = node.holdings.parked.get_mut(&id) else { continue };
         let (transaction, asked) = (child.transaction.clone(), child.note.asked);
         // If its sender is gone, the repair will bring the parents.
-        let Some(link) = child.note.source.link().filter(|&link| links.get(link).is_some()) else { continue };
-        let mut lost = desk.missing_for_peer(&transaction);
+        let Some(link) = child.note.source.link().filter(|&link| node.links.get(link).is_some()) else { continue };
+        let mut lost = node.missing_for_peer(&transaction);
         lost.retain(|parent| {
-            !desk.holdings.parked.contains(parent)
-                && !downloads.is_on_its_way(&desk.holdings.naming.short_id(parent))
+            !node.holdings.parked.contains(parent)
+                && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent))
                 && !seeker.is_about_to_bring(parent.slice())
         });
         if asked >= REQUESTS_PER_CHILD_MAX {
             // Clocks disagree, so the peer may have seen a parent expire that has not expired here yet.
-            let lifetime = desk.context.config.lifetime;
-            let oldest_certain_ms = desk.clock.expiry_ms().saturating_sub(lifetime.ttl_ms);
+            let lifetime = node.context.config.lifetime;
+            let oldest_certain_ms = node.clock.expiry_ms().saturating_sub(lifetime.ttl_ms);
             if lost.iter().any(|parent| parent.created_ms > oldest_certain_ms) {
-                desk.drop_parked_from(link, usize::MAX);
+                node.drop_parked_from(link, usize::MAX);
                 failed.push(link);
             }
         } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX {
-            desk.holdings.parked.get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
+            node.holdings.parked.get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
             wanted.entry(link).or_default().extend(lost);
         }
     }
-    for request in wanted {
-        let count = downloads.request_named(desk.context, links, desk.holdings.naming, request);
-        desk.context.counters.count(Event::ParentRequested, count);
+    for (link, parents) in wanted {
+        let count = node.downloads.request_named(&mut node.context, &node.links, node.holdings.naming, link, parents);
+        node.context.counters.count(Event::ParentRequested, count);
     }
     failed
 }

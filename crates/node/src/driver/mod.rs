@@ -134,7 +134,7 @@ impl Driver {
                 }
             }
             Request::Inspect(reply) => {
-                let (status, counters) = (self.relay.status(now), self.relay.counters().clone());
+                let (status, counters) = (self.relay.status(), self.relay.counters().clone());
                 let _ = reply.send(Snapshot { status, counters, shortage: self.relay.pool().shortage() });
             }
         }

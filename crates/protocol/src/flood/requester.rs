@@ -5,13 +5,16 @@
 //! so when it repeats a short ID it means a twin. The few twins that slip through are left to the repair.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::TransactionId;
 
-use super::recents::{Recents, Recollection};
+use super::recents::{REMEMBERED_FOR, Recents, Recollection};
 use crate::context::Context;
-use crate::downloads::{Downloads, Purpose};
-use crate::links::Links;
+use crate::downloads::Purpose;
+use crate::holdings::Source;
+use crate::node::Node;
 use crate::wire::{Lane, Selection};
-use crate::{Event, Instant, LinkId, Message, ShortId, Stretch};
+use crate::{Event, LinkId, Message, Pool, ShortId};
 
 pub(crate) struct Requester {
     recents: Recents,
@@ -25,38 +28,48 @@ impl Requester {
     }
 
     /// The node has got a transaction. Returns whether it has lately had another, or the same, by that name.
-    pub fn arrived(&mut self, now: Instant, short_id: ShortId, announcer: Option<LinkId>) -> bool {
-        self.recents.add(short_id, announcer, now)
+    pub fn arrived(
+        &mut self,
+        node: &Node<impl Pool>,
+        short_id: ShortId,
+        source: Source,
+        announcer: Option<LinkId>,
+    ) -> bool {
+        // Nobody announces history by short ID, and there is so much of it that it would crowd out the present.
+        let age = Duration::from_millis(node.clock.unix_ms().saturating_sub(short_id.slice.start_ms()));
+        let is_history = matches!(source, Source::CatchUp(_)) && age > 2 * REMEMBERED_FOR;
+        !is_history && self.recents.add(short_id, announcer, node.context.now)
     }
 
-    /// Requests what is new in an announcement, and within the `span` of time that the node takes.
-    pub fn announced(
-        &mut self,
-        context: &mut Context,
-        (links, downloads): (&Links, &mut Downloads),
-        (link, short_ids): (LinkId, &[ShortId]),
-        span: Stretch,
-    ) {
-        let Some(mut request) = downloads.begin(context.now, link, Purpose::Flood, short_ids.len()) else {
-            return self.ignore(context, link, short_ids);
+    /// Requests what is new in an announcement. Without room, that is left to the repair.
+    pub fn announced(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId], has_room: bool) {
+        let Node { context, links, holdings, downloads, .. } = node;
+        let skipped = self.skipped.entry(link).or_default();
+        let Some(mut request) =
+            downloads.begin(context.now, link, Purpose::Flood, short_ids.len()).filter(|_| has_room)
+        else {
+            context.counters.count(Event::AnnouncementSkipped, short_ids.len());
+            *skipped += 1;
+            return;
         };
         let selection = Selection::of(short_ids.iter().map(|&short_id| {
-            span.contains(short_id.slice)
+            holdings.span().contains(short_id.slice)
                 && self.recents.recall(short_id, link) != Recollection::Known
                 && downloads.claim(&mut request, short_id)
         }));
         if request.is_empty() {
-            *self.skipped.entry(link).or_default() += 1;
+            *skipped += 1;
         } else {
-            let skipped = self.skipped.remove(&link).unwrap_or(0);
-            downloads.send(context, links, request, Lane::Live, Message::Request { skipped, selection });
+            let message = Message::Request { skipped: std::mem::take(skipped), selection };
+            downloads.send(context, links, request, Lane::Live, message);
         }
     }
 
-    /// Leaves an announcement to the repair.
-    pub fn ignore(&mut self, context: &mut Context, link: LinkId, short_ids: &[ShortId]) {
-        context.counters.count(Event::AnnouncementSkipped, short_ids.len());
-        *self.skipped.entry(link).or_default() += 1;
+    /// Requests what the node lacks of a mention.
+    pub fn mentioned(&self, node: &mut Node<impl Pool>, link: LinkId, mut ids: Vec<TransactionId>) {
+        let holdings = &mut node.holdings;
+        ids.retain(|id| !holdings.is_full() && holdings.span().contains(id.slice()) && !holdings.has(id));
+        node.downloads.request_named(&mut node.context, &node.links, holdings.naming, link, ids);
     }
 
     pub fn link_down(&mut self, link: LinkId) {

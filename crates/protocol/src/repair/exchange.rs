@@ -3,10 +3,10 @@
 use super::SMALL_REPAIR_MAX;
 use super::difference::{Elements, ROUNDS_MAX};
 use super::leads::Lead;
-use super::seeker::Reach;
 use crate::context::Violation;
 use crate::downloads::Purpose;
 use crate::holdings::Holdings;
+use crate::node::Node;
 use crate::wire::{Answer, Claim, ExchangeId, Lane, Question, Selection};
 use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch};
 
@@ -50,12 +50,12 @@ pub(super) enum Ending {
 }
 
 impl Exchange {
-    pub fn start(reach: &mut Reach<impl Pool>, id: ExchangeId, lead: Lead) -> Self {
-        let (stretch, context) = (lead.stretch, &mut *reach.context);
+    pub fn start(node: &mut Node<impl Pool>, id: ExchangeId, lead: Lead) -> Self {
+        let (stretch, context) = (lead.stretch, &mut node.context);
         let (stage, question) = if lead.calls_for_trade() {
             context.counters.count(Event::Trade, 1);
             let salt = context.new_salt();
-            let elements = Elements::new(reach.holdings.ids(stretch).map(|id| salt.element(&id)).collect());
+            let elements = Elements::new(node.holdings.ids(stretch).map(|id| salt.element(&id)).collect());
             let description = elements.describe(lead.claim.count);
             (Stage::Comparing { salt, elements, rounds: 0 }, Question::Trade { stretch, salt, description })
         } else {
@@ -63,7 +63,7 @@ impl Exchange {
             (Stage::Surveying, Question::Survey(stretch))
         };
         let mut exchange = Self { id, lead, spent: 0, gained: 0, deadline: None, stage };
-        exchange.ask(reach, question);
+        exchange.ask(node, question);
         exchange
     }
 
@@ -81,7 +81,7 @@ impl Exchange {
         Some(Ending::Traded { claim, coming })
     }
 
-    pub fn answered(&mut self, reach: &mut Reach<impl Pool>, answer: Answer) -> Result<Option<Ending>, Violation> {
+    pub fn answered(&mut self, node: &mut Node<impl Pool>, answer: Answer) -> Result<Option<Ending>, Violation> {
         let question = match (answer, &mut self.stage) {
             (Answer::Refusal, Stage::Surveying | Stage::Comparing { .. }) => return Ok(Some(Ending::Refused)),
             (Answer::Parts(claims), Stage::Surveying) if claims.len() == self.lead.stretch.parts().len() => {
@@ -92,18 +92,18 @@ impl Exchange {
                 Question::Syndromes(elements.answer(&requests).ok_or(Violation("a request for too many syndromes"))?)
             }
             (Answer::Offer { claim, short_ids }, &mut Stage::Comparing { salt, .. }) => {
-                return self.take(reach, salt, claim, &short_ids);
+                return self.take(node, salt, claim, &short_ids);
             }
             _ => return Err(Violation("an answer that does not fit its exchange")),
         };
-        self.ask(reach, question);
+        self.ask(node, question);
         Ok(None)
     }
 
     /// Requests what the node lacks of an offer.
     fn take(
         &mut self,
-        reach: &mut Reach<impl Pool>,
+        node: &mut Node<impl Pool>,
         salt: Salt,
         claim: Claim,
         offered: &[ShortId],
@@ -114,31 +114,31 @@ impl Exchange {
         if offered.is_empty() {
             return Ok(Some(Ending::Traded { claim, coming: 0 }));
         }
-        let (now, naming) = (reach.context.now, reach.holdings.naming);
-        let Some(mut request) = reach.downloads.begin(now, self.lead.link, Purpose::Trade(self.id), offered.len())
+        let (now, naming) = (node.context.now, node.holdings.naming);
+        let Some(mut request) = node.downloads.begin(now, self.lead.link, Purpose::Trade(self.id), offered.len())
         else {
             return Ok(Some(Ending::Refused));
         };
-        let is_lacked = lacked(reach.holdings, salt, offered);
+        let is_lacked = lacked(&mut node.holdings, salt, offered);
         let lacked_count = is_lacked.iter().filter(|&&is_lacked| is_lacked).count();
         let claims = offered.iter().zip(is_lacked);
         let selection = Selection::of(
-            claims.map(|(&name, is_lacked)| is_lacked && reach.downloads.claim(&mut request, naming.narrowed(name))),
+            claims.map(|(&name, is_lacked)| is_lacked && node.downloads.claim(&mut request, naming.narrowed(name))),
         );
         let lane = if request.len() <= SMALL_REPAIR_MAX { Lane::Live } else { Lane::Bulk };
         self.stage = Stage::Fetching { claim, coming: (lacked_count - request.len()) as u64 };
         self.deadline = None;
         let message = Message::Ask { exchange: self.id, question: Question::Take { lane, selection } };
         self.spent += message.encoded_size();
-        reach.downloads.send(reach.context, reach.links, request, lane, message);
+        node.downloads.send(&mut node.context, &node.links, request, lane, message);
         Ok(None)
     }
 
-    fn ask(&mut self, reach: &mut Reach<impl Pool>, question: Question) {
+    fn ask(&mut self, node: &mut Node<impl Pool>, question: Question) {
         let message = Message::Ask { exchange: self.id, question };
         self.spent += message.encoded_size();
-        self.deadline = Some(reach.context.now + reach.links.patience(self.lead.link));
-        reach.context.send(self.lead.link, message);
+        self.deadline = Some(node.context.now + node.links.patience(self.lead.link));
+        node.context.send(self.lead.link, message);
     }
 }
 

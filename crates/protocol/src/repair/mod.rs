@@ -18,8 +18,8 @@ mod responder;
 mod seeker;
 
 pub(crate) use probes::{Bounds, Probes};
-pub(crate) use responder::{Counter, Responder};
-pub(crate) use seeker::{Reach, Seeker};
+pub(crate) use responder::{Asker, Responder};
+pub(crate) use seeker::Seeker;
 
 /// A request for up to this many transactions mends a miss of the flood: it travels in the live lane and is announced
 /// onward, since the node's subscribers probably missed it too. A larger one is catching up.

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::context::Context;
-use crate::holdings::Holdings;
-use crate::links::Links;
+use crate::node::Node;
 use crate::stretch::BEAT;
 use crate::wire::{Audience, Probe};
 use crate::{Instant, LinkId, Message, Pool, Stretch};
@@ -79,13 +77,8 @@ impl Probes {
     }
 
     /// Sends the probes that are due. They all share one look at the tree.
-    pub fn send_due(
-        &mut self,
-        context: &mut Context,
-        (links, holdings): (&Links, &mut Holdings<impl Pool>),
-        bounds: Bounds,
-        audience: Audience,
-    ) {
+    pub fn send_due(&mut self, node: &mut Node<impl Pool>, bounds: Bounds, audience: Audience) {
+        let Node { context, links, holdings, .. } = node;
         let mut overviews = None;
         let interval = links.probe_interval;
         for (&link, probing) in &mut self.links {

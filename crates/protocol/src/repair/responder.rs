@@ -11,12 +11,10 @@ use tidewire_transaction::{Entry, Slice};
 use super::difference::{Decoder, Elements, Progress};
 use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
 use crate::allowance::Allowance;
-use crate::context::{Context, Violation};
-use crate::holdings::Holdings;
-use crate::links::Peer;
+use crate::context::Violation;
+use crate::node::Node;
 use crate::short_id::in_wire_order;
-use crate::uploads::Uploads;
-use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Question, SHORT_IDS_MAX};
+use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Naming, Question, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
 
 /// The peers that are served a backlog at one time.
@@ -52,23 +50,23 @@ struct Snapshot {
     their_count: u64,
 }
 
-/// The parts of the node that answering touches, and the peer that asks.
-pub(crate) struct Counter<'a, P> {
-    pub context: &'a mut Context,
-    pub holdings: &'a mut Holdings<P>,
-    pub uploads: &'a mut Uploads,
+/// The peer that asks, and how it wants things named.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
     pub link: LinkId,
-    pub peer: &'a Peer,
+    pub naming: Naming,
+    pub fingerprint_salt: Salt,
 }
 
 impl Responder {
     pub fn ask(
         &mut self,
-        at: &mut Counter<impl Pool>,
+        node: &mut Node<impl Pool>,
+        asker: Asker,
         exchange: ExchangeId,
         question: Question,
     ) -> Result<(), Violation> {
-        let trade = self.trades.remove(&(at.link, exchange)).map(|(_, trade)| trade);
+        let trade = self.trades.remove(&(asker.link, exchange)).map(|(_, trade)| trade);
         let (answer, next) = match (question, trade) {
             (Question::Take { lane, selection }, trade) => {
                 let offered = if let Some(Trade::Offered(offered)) = trade { offered } else { Vec::new() };
@@ -76,39 +74,42 @@ impl Responder {
                 if lane == Lane::Live && taken.len() > SMALL_REPAIR_MAX {
                     return Err(Violation("a backlog requested in the live lane"));
                 }
-                return at.uploads.serve(at.context, at.link, lane, taken);
+                return node.uploads.serve(&mut node.context, asker.link, lane, taken);
             }
-            (Question::Survey(stretch), _) if self.has_allowance(at) => (self.survey(at, stretch), None),
-            (Question::Trade { stretch, salt, description }, _) if self.has_allowance(at) => {
-                self.open(at, stretch, salt, description)
+            (Question::Survey(stretch), _) if self.has_allowance(asker.link, node.context.now) => {
+                (self.survey(node, asker, stretch), None)
+            }
+            (Question::Trade { stretch, salt, description }, _) if self.has_allowance(asker.link, node.context.now) => {
+                self.open(node, asker, stretch, salt, description)
             }
             (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder))) => {
-                self.charge(at, syndromes.len() as f64 * WORK_PER_SYNDROME);
+                self.charge(asker.link, node.context.now, syndromes.len() as f64 * WORK_PER_SYNDROME);
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
-                proceed(at, snapshot, decoder, progress)
+                proceed(node, asker, snapshot, decoder, progress)
             }
             _ => (Answer::Refusal, None),
         };
-        self.trades.extend(next.map(|trade| ((at.link, exchange), (at.context.now, trade))));
-        at.context.send(at.link, Message::Reply { exchange, answer });
+        self.trades.extend(next.map(|trade| ((asker.link, exchange), (node.context.now, trade))));
+        node.context.send(asker.link, Message::Reply { exchange, answer });
         Ok(())
     }
 
     /// Serves the transactions that a peer names, in order, by some `key` of their entries.
     pub fn look_up<K: Ord>(
         &mut self,
-        at: &mut Counter<impl Pool>,
+        node: &mut Node<impl Pool>,
+        link: LinkId,
         mut wanted: Vec<(Slice, K)>,
         key: impl Fn(&Entry) -> K,
     ) -> Result<(), Violation> {
         wanted.sort_unstable();
         let mut found = Vec::new();
         for group in wanted.chunk_by(|one, next| one.0 == next.0) {
-            if !self.has_allowance(at) {
+            if !self.has_allowance(link, node.context.now) {
                 break;
             }
-            let entries = at.holdings.entries(Stretch::of_slice(group[0].0));
-            self.charge(at, WORK_PER_PART + entries.len() as f64);
+            let entries = node.holdings.entries(Stretch::of_slice(group[0].0));
+            self.charge(link, node.context.now, WORK_PER_PART + entries.len() as f64);
             // One body for each name, and the latest if two share it: that is the one which was announced lately.
             let mut matches = vec![None::<Entry>; group.len()];
             for entry in entries {
@@ -120,7 +121,7 @@ impl Responder {
             }
             found.extend(matches.into_iter().flatten());
         }
-        at.uploads.serve(at.context, at.link, Lane::Live, found)
+        node.uploads.serve(&mut node.context, link, Lane::Live, found)
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -128,69 +129,79 @@ impl Responder {
         self.work.retain(|_, work| work.level(now) < 1.0);
     }
 
-    fn survey(&mut self, at: &mut Counter<impl Pool>, stretch: Stretch) -> Answer {
-        self.charge(at, stretch.parts().len() as f64 * WORK_PER_PART);
-        let salt = &at.peer.hello.fingerprint_salt;
-        Answer::Parts(stretch.parts().map(|part| at.holdings.overview(part).claim(salt)).collect())
+    fn survey(&mut self, node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer {
+        self.charge(asker.link, node.context.now, stretch.parts().len() as f64 * WORK_PER_PART);
+        let salt = &asker.fingerprint_salt;
+        Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
     }
 
-    fn open(&mut self, at: &mut Counter<impl Pool>, stretch: Stretch, salt: Salt, description: Description) -> Step {
-        let overview = at.holdings.overview(stretch);
+    fn open(
+        &mut self,
+        node: &mut Node<impl Pool>,
+        asker: Asker,
+        stretch: Stretch,
+        salt: Salt,
+        description: Description,
+    ) -> Step {
+        let overview = node.holdings.overview(stretch);
         let is_backlog = overview.admitted.saturating_sub(description.count) > BACKLOG_MIN as u64;
         // The stretch may have grown since it was claimed, but a far larger one should have been surveyed first.
         let is_too_wide = stretch.width() > 1 && overview.admitted > 2 * SHORT_IDS_MAX as u64;
         // An asker that timed out has forgotten trades that are still remembered here.
-        let open = self.trades.range((at.link, ExchangeId(0))..=(at.link, ExchangeId(u16::MAX))).count();
-        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(at) {
+        let open = self.trades.range((asker.link, ExchangeId(0))..=(asker.link, ExchangeId(u16::MAX))).count();
+        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(node, asker) {
             return (Answer::Refusal, None);
         }
-        let entries = at.holdings.entries(stretch);
-        self.charge(at, WORK_PER_PART + entries.len() as f64);
+        let entries = node.holdings.entries(stretch);
+        self.charge(asker.link, node.context.now, WORK_PER_PART + entries.len() as f64);
         let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
         let elements = offerable.iter().map(|&(_, element)| element).collect();
-        offerable.retain(|(entry, _)| !at.holdings.is_held_back(entry));
-        let snapshot = Snapshot {
-            claim: overview.claim(&at.peer.hello.fingerprint_salt),
-            offerable,
-            their_count: description.count,
-        };
-        self.charge(at, description.syndromes.len() as f64 * WORK_PER_SYNDROME);
+        offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
+        let snapshot =
+            Snapshot { claim: overview.claim(&asker.fingerprint_salt), offerable, their_count: description.count };
+        self.charge(asker.link, node.context.now, description.syndromes.len() as f64 * WORK_PER_SYNDROME);
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
-        proceed(at, snapshot, Box::new(decoder), progress)
+        proceed(node, asker, snapshot, Box::new(decoder), progress)
     }
 
-    fn can_serve_backlog(&self, at: &Counter<impl Pool>) -> bool {
+    fn can_serve_backlog(&self, node: &Node<impl Pool>, asker: Asker) -> bool {
         let about_to_be_served = self.trades.iter().filter(|(_, (_, trade))| match trade {
             Trade::Decoding(snapshot, _) => snapshot.claim.count > snapshot.their_count + BACKLOG_MIN as u64,
             Trade::Offered(offered) => offered.len() > BACKLOG_MIN,
         });
         let served: BTreeSet<_> =
-            about_to_be_served.map(|(&(link, _), _)| link).chain(at.uploads.catching_up()).collect();
-        served.len() < CATCHING_UP_MAX || served.contains(&at.link)
+            about_to_be_served.map(|(&(link, _), _)| link).chain(node.uploads.catching_up()).collect();
+        served.len() < CATCHING_UP_MAX || served.contains(&asker.link)
     }
 
-    fn has_allowance(&mut self, at: &Counter<impl Pool>) -> bool {
-        self.work.get_mut(&at.link).is_none_or(|work| work.level(at.context.now) > 0.0)
+    fn has_allowance(&mut self, link: LinkId, now: Instant) -> bool {
+        self.work.get_mut(&link).is_none_or(|work| work.level(now) > 0.0)
     }
 
-    fn charge(&mut self, at: &Counter<impl Pool>, work: f64) {
-        let full = || Allowance::new(WORK_PER_SECOND, WORK_PER_SECOND, at.context.now);
-        self.work.entry(at.link).or_insert_with(full).spend(work);
+    fn charge(&mut self, link: LinkId, now: Instant, work: f64) {
+        let full = || Allowance::new(WORK_PER_SECOND, WORK_PER_SECOND, now);
+        self.work.entry(link).or_insert_with(full).spend(work);
     }
 }
 
 /// What to answer, and what to remember if the trade goes on.
 type Step = (Answer, Option<Trade>);
 
-fn proceed(at: &mut Counter<impl Pool>, mut snapshot: Snapshot, mut decoder: Box<Decoder>, progress: Progress) -> Step {
-    at.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
+fn proceed(
+    node: &mut Node<impl Pool>,
+    asker: Asker,
+    mut snapshot: Snapshot,
+    mut decoder: Box<Decoder>,
+    progress: Progress,
+) -> Step {
+    node.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
     let offerable = &mut snapshot.offerable;
     match progress {
         Progress::NeedSyndromes(requests) => {
             return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
         }
         Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
-        Progress::GiveUp => at.context.counters.count(Event::ListFallback, 1),
+        Progress::GiveUp => node.context.counters.count(Event::ListFallback, 1),
     }
     if offerable.len() > SHORT_IDS_MAX {
         // A slice too full for one offer goes a page at a time, in the order admitted so that parents come first. The
@@ -198,11 +209,11 @@ fn proceed(at: &mut Counter<impl Pool>, mut snapshot: Snapshot, mut decoder: Box
         offerable.sort_unstable_by_key(|(entry, _)| entry.position);
         let (count, next) = (offerable.len(), snapshot.their_count as usize);
         let start =
-            if next == 0 || at.context.random.random() { next } else { at.context.random.random_range(0..count) };
+            if next == 0 || node.context.random.random() { next } else { node.context.random.random_range(0..count) };
         offerable.rotate_left(start % count);
         offerable.truncate(SHORT_IDS_MAX);
     }
-    let naming = at.peer.hello.naming;
+    let naming = asker.naming;
     let named = offerable.iter().zip(0..).map(|((entry, element), place)| (naming.widened(&entry.id, *element), place));
     let (short_ids, places) = in_wire_order(named);
     let offered: Vec<_> = places.into_iter().map(|place| offerable[usize::from(place)].0).collect();

@@ -18,11 +18,9 @@ use super::EXCHANGES_PER_PEER_MAX;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads};
-use crate::context::{Context, Violation};
-use crate::downloads::Downloads;
-use crate::holdings::Holdings;
+use crate::context::Violation;
 use crate::intake::Intake;
-use crate::links::Links;
+use crate::node::Node;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
 use crate::{Event, Instant, LinkId, Pool, Stretch};
 
@@ -54,14 +52,6 @@ struct Standing {
     resting_until: Instant,
 }
 
-/// The parts of the node that seeking touches.
-pub(crate) struct Reach<'a, P> {
-    pub context: &'a mut Context,
-    pub links: &'a Links,
-    pub holdings: &'a mut Holdings<P>,
-    pub downloads: &'a mut Downloads,
-}
-
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
@@ -70,10 +60,10 @@ impl Seeker {
     }
 
     /// Compares a probe with what the node has. Returns how many transactions the node is sure to lack.
-    pub fn probed(&mut self, reach: &mut Reach<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
+    pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
         let mut backlog = 0;
         for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
-            let lead = self.appraise(reach, link, zone, stretch, claim);
+            let lead = self.appraise(node, link, zone, stretch, claim);
             backlog += lead.filter(|lead| lead.is_in_span).map_or(0, |lead| lead.gap.lacking());
             if lead.is_some() && self.leads.is_narrowed(link, zone) {
                 continue;
@@ -87,16 +77,17 @@ impl Seeker {
 
     pub fn answered(
         &mut self,
-        reach: &mut Reach<impl Pool>,
-        (link, id): (LinkId, ExchangeId),
+        node: &mut Node<impl Pool>,
+        link: LinkId,
+        id: ExchangeId,
         answer: Answer,
         size: usize,
     ) -> Result<(), Violation> {
         // An exchange that is unknown has timed out.
         let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else { return Ok(()) };
         exchange.spent += size;
-        if let Some(ending) = exchange.answered(reach, answer)? {
-            self.end(reach, id, ending);
+        if let Some(ending) = exchange.answered(node, answer)? {
+            self.end(node, id, ending);
         }
         Ok(())
     }
@@ -107,22 +98,16 @@ impl Seeker {
     }
 
     /// A trade has brought new transactions, and perhaps its last.
-    pub fn fetched(
-        &mut self,
-        reach: &mut Reach<impl Pool>,
-        (link, id): (LinkId, ExchangeId),
-        new: usize,
-        is_all: bool,
-    ) {
+    pub fn fetched(&mut self, node: &mut Node<impl Pool>, link: LinkId, id: ExchangeId, new: usize, is_all: bool) {
         let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else { return };
         exchange.gained += new as u64;
         if let Some(ending) = exchange.fetched().filter(|_| is_all) {
-            self.end(reach, id, ending);
+            self.end(node, id, ending);
         }
     }
 
-    pub fn stalled(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId) {
-        self.end(reach, id, Ending::Stalled);
+    pub fn stalled(&mut self, node: &mut Node<impl Pool>, id: ExchangeId) {
+        self.end(node, id, Ending::Stalled);
     }
 
     /// Whether the slice is being repaired, or about to be, so that asking for a parent in it would be wasted.
@@ -147,26 +132,26 @@ impl Seeker {
         self.standings.remove(&link);
     }
 
-    pub fn tick(&mut self, reach: &mut Reach<impl Pool>) {
-        let now = reach.context.now;
+    pub fn tick(&mut self, node: &mut Node<impl Pool>) {
+        let now = node.context.now;
         let overdue = self.exchanges.iter().filter(|(_, exchange)| exchange.is_overdue(now));
         for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.end(reach, id, Ending::Stalled);
+            self.end(node, id, Ending::Stalled);
         }
         self.leads.tick(now);
         self.has_news = true;
     }
 
     /// Starts whatever exchanges the rules allow.
-    pub fn pursue(&mut self, reach: &mut Reach<impl Pool>) {
-        if std::mem::take(&mut self.has_news) && !reach.holdings.is_full() {
-            self.pursue_sure(reach);
-            self.pursue_doubtful(reach);
+    pub fn pursue(&mut self, node: &mut Node<impl Pool>) {
+        if std::mem::take(&mut self.has_news) && !node.holdings.is_full() {
+            self.pursue_sure(node);
+            self.pursue_doubtful(node);
         }
     }
 
-    fn pursue_sure(&mut self, reach: &mut Reach<impl Pool>) {
-        let (now, can_park) = (reach.context.now, !Intake::is_crowded(reach.holdings));
+    fn pursue_sure(&mut self, node: &mut Node<impl Pool>) {
+        let (now, can_park) = (node.context.now, !Intake::is_crowded(&node.holdings));
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
         let mut held_up = BTreeSet::new();
         for lead in self.leads.sure(can_park) {
@@ -177,28 +162,28 @@ impl Seeker {
             if !has_room {
                 held_up.insert(lead.link);
             } else if lead.pays_for_itself() || self.budget.allows_sure(now) {
-                self.start(reach, lead);
+                self.start(node, lead);
             }
         }
     }
 
-    fn pursue_doubtful(&mut self, reach: &mut Reach<impl Pool>) {
-        let now = reach.context.now;
+    fn pursue_doubtful(&mut self, node: &mut Node<impl Pool>) {
+        let now = node.context.now;
         let running = |seeker: &Self| seeker.exchanges.values().filter(|exchange| !exchange.lead.is_sure).count();
         while self.budget.allows_doubtful(now) && running(self) < DOUBTFUL_EXCHANGES_MAX {
             let mut leads = std::mem::take(&mut self.leads);
-            let drawn = leads.draw_doubtful(reach.context, |lead| {
+            let drawn = leads.draw_doubtful(&mut node.context, |lead| {
                 if !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead) {
                     return 0;
                 }
-                let is_outbound = reach.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
+                let is_outbound = node.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
                 let is_trusted = self.standing(lead.link).distrusted_until <= now;
                 // A peer that holds less is usually just about to catch up by itself.
                 1 << (u32::from(is_outbound) + u32::from(is_trusted) + u32::from(!lead.gap.peer_lags()))
             });
             self.leads = leads;
             let Some(lead) = drawn else { return };
-            self.start(reach, lead);
+            self.start(node, lead);
         }
     }
 
@@ -230,10 +215,10 @@ impl Seeker {
         }
     }
 
-    fn start(&mut self, reach: &mut Reach<impl Pool>, lead: Lead) {
+    fn start(&mut self, node: &mut Node<impl Pool>, lead: Lead) {
         self.leads.remove(&lead);
         // The node may have gained since the lead was found. If that has changed what it calls for, it queues again.
-        let Some(fresh) = self.appraise(reach, lead.link, lead.zone, lead.stretch, lead.claim) else { return };
+        let Some(fresh) = self.appraise(node, lead.link, lead.zone, lead.stretch, lead.claim) else { return };
         let fresh = Lead { is_whole_zone: lead.is_whole_zone, found_at: lead.found_at, ..fresh };
         if fresh.is_sure != lead.is_sure {
             return;
@@ -245,50 +230,50 @@ impl Seeker {
             self.last_id = self.last_id.wrapping_add(1);
         }
         self.last_id = self.last_id.wrapping_add(1);
-        self.exchanges.insert(ExchangeId(self.last_id), Exchange::start(reach, ExchangeId(self.last_id), fresh));
+        self.exchanges.insert(ExchangeId(self.last_id), Exchange::start(node, ExchangeId(self.last_id), fresh));
     }
 
-    fn end(&mut self, reach: &mut Reach<impl Pool>, id: ExchangeId, ending: Ending) {
+    fn end(&mut self, node: &mut Node<impl Pool>, id: ExchangeId, ending: Ending) {
         let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
         self.has_news = true;
         self.budget.settle(&lead, spent, gained);
         match ending {
-            Ending::Surveyed(claims) => self.surveyed(reach, lead, &claims),
-            Ending::Traded { claim, coming } => self.traded(reach, lead, claim, (coming, gained)),
-            Ending::Stalled => self.distrust(reach.context.now, lead.link),
+            Ending::Surveyed(claims) => self.surveyed(node, lead, &claims),
+            Ending::Traded { claim, coming } => self.traded(node, lead, claim, coming, gained),
+            Ending::Stalled => self.distrust(node.context.now, lead.link),
             Ending::Refused => {
-                reach.context.counters.count(Event::TradeRefused, 1);
+                node.context.counters.count(Event::TradeRefused, 1);
                 self.standings.entry(lead.link).or_default().resting_until =
-                    reach.context.after_about(REST_AFTER_REFUSAL);
+                    node.context.after_about(REST_AFTER_REFUSAL);
                 self.add(Some(lead).filter(|lead| lead.is_sure));
             }
         }
     }
 
-    fn surveyed(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claims: &[Claim]) {
+    fn surveyed(&mut self, node: &mut Node<impl Pool>, lead: Lead, claims: &[Claim]) {
         self.leads.forget(lead.link, lead.stretch);
         for (part, &claim) in lead.stretch.parts().zip(claims) {
-            let narrower = self.appraise(reach, lead.link, lead.zone, part, claim);
+            let narrower = self.appraise(node, lead.link, lead.zone, part, claim);
             self.add(narrower);
         }
         let total: u64 = claims.iter().map(|claim| claim.count).sum();
-        if lead.is_sure && total <= lead.gap.ours && lead.stretch.start >= reach.holdings.span().start {
-            self.distrust(reach.context.now, lead.link);
+        if lead.is_sure && total <= lead.gap.ours && lead.stretch.start >= node.holdings.span().start {
+            self.distrust(node.context.now, lead.link);
         }
     }
 
-    fn traded(&mut self, reach: &mut Reach<impl Pool>, lead: Lead, claim: Claim, (coming, gained): (u64, u64)) {
-        reach.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
-        let shown = (reach.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
+    fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
+        node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
+        let shown = (node.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
         // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
-        if shown * 16 < lead.sure_gain() && !reach.holdings.is_full() {
-            return self.distrust(reach.context.now, lead.link);
+        if shown * 16 < lead.sure_gain() && !node.holdings.is_full() {
+            return self.distrust(node.context.now, lead.link);
         }
         if gained > 0 {
             let standing = self.standings.entry(lead.link).or_default();
-            (standing.letdowns, standing.distrusted_until) = (standing.letdowns.saturating_sub(1), reach.context.now);
+            (standing.letdowns, standing.distrusted_until) = (standing.letdowns.saturating_sub(1), node.context.now);
             // The confirmation: if the digests still differ, by a collision or a cut-off offer, try the next salt.
-            let rest = self.appraise(reach, lead.link, lead.zone, lead.stretch, claim);
+            let rest = self.appraise(node, lead.link, lead.zone, lead.stretch, claim);
             self.leads.forget(lead.link, lead.stretch);
             self.add(rest.filter(|rest| rest.is_sure && coming == 0));
         }
@@ -297,16 +282,16 @@ impl Seeker {
     /// The lead that a claim gives, if it differs from what the node has now.
     fn appraise(
         &self,
-        reach: &mut Reach<impl Pool>,
+        node: &mut Node<impl Pool>,
         link: LinkId,
         zone: Zone,
         stretch: Stretch,
         claim: Claim,
     ) -> Option<Lead> {
-        let (now, span) = (reach.context.now, reach.holdings.span());
+        let (now, span) = (node.context.now, node.holdings.span());
         let salt =
-            reach.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?.link.fingerprint_salt;
-        let gap = reach.holdings.gap(stretch, claim, &salt)?;
+            node.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?.link.fingerprint_salt;
+        let gap = node.holdings.gap(stretch, claim, &salt)?;
         let is_in_span = span.start <= stretch.start && stretch.end <= span.end;
         let is_sure = gap.lacking() > 0 && is_in_span && self.standing(link).distrusted_until <= now;
         Some(Lead { link, stretch, claim, gap, zone, is_whole_zone: false, is_sure, is_in_span, found_at: now })

@@ -206,7 +206,7 @@ impl Network {
     }
 
     pub fn status(&self, node: usize) -> Status {
-        self.nodes[node].relay.status(self.clocks(0))
+        self.nodes[node].relay.status()
     }
 
     /// The nodes at the other end of those of a node's links that `include` picks.

@@ -1,0 +1,253 @@
+//! The whole protocol behind four calls. It decides nothing itself: it hands each event to the machines it concerns.
+
+mod receive;
+
+use std::time::Duration;
+use tidewire_transaction::TransactionId;
+
+use crate::context::Violation;
+use crate::downloads::Purpose;
+use crate::flood::{Announcer, Feeds, Requester, Settling};
+use crate::holdings::Source;
+use crate::intake::{Admission, Intake};
+use crate::node::Node;
+use crate::repair::{Bounds, Probes, Responder, Seeker};
+use crate::wire::Probe;
+use crate::{
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Status,
+    parents,
+};
+
+/// How often timers are looked at. Only announcements keep finer time.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A transaction that the repair brings at less than this age is one that the feeds should have announced.
+const FRESH_FOR_MS: u64 = 6000;
+
+/// One node's side of the protocol.
+///
+/// Call [`handle`](Self::handle) for everything that happens and at each [`deadline`](Self::deadline), and carry out
+/// what [`poll_output`](Self::poll_output) gives. Outputs may be left to pile up between calls. The same seed and inputs
+/// always give the same outputs.
+pub struct Relay<P> {
+    node: Node<P>,
+    tick_at: Instant,
+    intake: Intake,
+    feeds: Feeds,
+    announcer: Announcer,
+    requester: Requester,
+    settling: Settling,
+    probes: Probes,
+    seeker: Seeker,
+    responder: Responder,
+}
+
+impl<P: Pool> Relay<P> {
+    /// A node with no links yet. Salts and every random choice come from `seed`, so keep it secret and use it once.
+    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], pool: P, now: Now) -> Self {
+        let mut node = Node::new(config, key, seed, pool, now);
+        Self {
+            tick_at: now.instant,
+            intake: Intake::default(),
+            feeds: Feeds::new(&node.context),
+            announcer: Announcer::default(),
+            requester: Requester::new(&mut node.context),
+            settling: Settling::new(now.instant, node.context.config.feeds > 0),
+            probes: Probes::default(),
+            seeker: Seeker::new(now.instant),
+            responder: Responder::default(),
+            node,
+        }
+    }
+
+    /// Takes in one event.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.node.clock.advance(now, &self.node.context.config.lifetime);
+        self.node.context.now = self.node.clock.running();
+        if self.tick_at <= self.node.context.now {
+            self.tick();
+        }
+        let is_tick = matches!(input, Input::Tick);
+        match input {
+            Input::Submitted { ticket, transaction } => {
+                let busy = self.busy();
+                self.intake.submit(&mut self.node, ticket, transaction, busy);
+            }
+            Input::Seed(address) => self.node.links.learn(address),
+            Input::Connected(connection) => {
+                let audience = self.announcer.audience(&self.node.links);
+                let displaced =
+                    self.node.links.connected(&mut self.node.context, connection, self.node.holdings.naming, audience);
+                displaced.into_iter().for_each(|(link, reason)| self.close(link, Some(reason)));
+            }
+            Input::DialFailed(address) => self.node.links.dial_failed(&mut self.node.context, &address),
+            Input::Received { link, message } => {
+                if let Err(Violation(what)) = self.receive(link, message) {
+                    self.close(link, Some(CloseReason::Violation(what)));
+                }
+            }
+            Input::Served(link) => self.node.uploads.served(&mut self.node.context, link),
+            Input::Closed(link) => self.close(link, None),
+            Input::Damaged(slice) => self.node.holdings.damaged(slice),
+            Input::Tick => {}
+        }
+        self.spread_admissions();
+        self.seeker.pursue(&mut self.node);
+        // Only at a deadline, so that all of a client's batch goes into one announcement.
+        if is_tick {
+            self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads);
+        }
+    }
+
+    /// The next thing to do, if any.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.node.context.outputs.pop_front()
+    }
+
+    /// When to send [`Input::Tick`]. It changes with every input, and may have passed already.
+    pub fn deadline(&self) -> Instant {
+        let announce_at = self.announcer.deadline(&self.node.context);
+        self.node
+            .clock
+            .for_driver(announce_at.map_or(self.tick_at, |at| at.min(self.tick_at)).max(self.node.context.now))
+    }
+
+    /// How the node is doing, as of the last input.
+    pub fn status(&self) -> Status {
+        let peers = self.node.links.iter().map(|(link, peer)| PeerStatus {
+            link,
+            dialled: peer.link.dialled.clone(),
+            round_trip: peer.link.round_trip,
+            is_feed: self.feeds.is_feed(link),
+            is_subscriber: self.announcer.is_subscriber(link),
+        });
+        Status {
+            peers: peers.collect(),
+            backlog: self.probes.backlog(),
+            caught_up: self.probes.is_caught_up(),
+            busy: self.busy(),
+            parked_bytes: self.node.holdings.parked.size(),
+            downloads: self.node.downloads.len(),
+            settling_delay: self.settling.delay(),
+        }
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> &Counters {
+        &self.node.context.counters
+    }
+
+    /// The pool.
+    pub fn pool(&self) -> &P {
+        &self.node.holdings.pool
+    }
+
+    /// The pool. Report anything that is taken out of it as [`Input::Damaged`], and put nothing in.
+    pub fn pool_mut(&mut self) -> &mut P {
+        &mut self.node.holdings.pool
+    }
+
+    /// Stops the protocol and gives the pool back.
+    pub fn into_pool(self) -> P {
+        self.node.holdings.pool
+    }
+
+    fn tick(&mut self) {
+        let now = self.node.context.now;
+        self.tick_at = now + TICK_INTERVAL;
+        self.node.holdings.tick(&self.node.context, &self.node.clock);
+        self.settling.tick(now);
+        self.node.links.probe_interval = Probes::interval(self.settling.rate());
+        for link in self.node.links.tick(&mut self.node.context) {
+            self.close(link, Some(CloseReason::Silent));
+        }
+        for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
+            match purpose {
+                Purpose::Trade(exchange) => self.seeker.stalled(&mut self.node, exchange),
+                _ => self.feeds.failed(&mut self.node.context, &self.node.links, link),
+            }
+        }
+        self.feeds.tick(&mut self.node.context, &self.node.links);
+        self.announcer.tick(now);
+        self.intake.sweep(&mut self.node);
+        self.spread_admissions();
+        self.request_lost_parents(self.node.holdings.parked.roots().collect());
+        let (bounds, audience) = (self.bounds(), self.announcer.audience(&self.node.links));
+        self.probes.send_due(&mut self.node, bounds, audience);
+        for (link, probe) in self.probes.take_ripe(bounds) {
+            self.compare(link, &probe);
+        }
+        self.probes.review_readiness(self.settling.rate());
+        self.seeker.tick(&mut self.node);
+        self.responder.tick(now);
+    }
+
+    fn compare(&mut self, link: LinkId, probe: &Probe) {
+        let backlog = self.seeker.probed(&mut self.node, link, probe);
+        self.probes.compared(link, backlog);
+    }
+
+    /// Tells the other machines of what has just been admitted.
+    fn spread_admissions(&mut self) {
+        if self.intake.admitted.is_empty() {
+            return;
+        }
+        let (band, now_ms) = (self.bounds().band(), self.node.clock.unix_ms());
+        // A second longer than this node gives the flood, since its peers may be further from the source.
+        let flood_ends_at = self.node.context.now + self.settling.delay() + Duration::from_secs(1);
+        for Admission { entry, source } in self.intake.admitted.drain(..) {
+            let age_ms = now_ms.checked_sub(entry.id.created_ms);
+            self.announcer.admitted(entry, source, age_ms.map(Duration::from_millis));
+            self.settling.admitted();
+            match source {
+                Source::Client => {
+                    let short_id = self.node.holdings.naming.short_id(&entry.id);
+                    self.requester.arrived(&self.node, short_id, source, None);
+                }
+                Source::Flood(link) if self.feeds.is_feed(link) => {
+                    age_ms.into_iter().for_each(|it| self.settling.fed(it))
+                }
+                _ => {}
+            }
+            let is_flooding = matches!(source, Source::Client | Source::Flood(_));
+            if let Some(link) = source.link().filter(|_| is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
+                self.feeds.supplied(link);
+            }
+            let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
+            self.seeker.admitted(is_latecomer);
+            if is_latecomer {
+                self.node.holdings.hold_back(&entry, flood_ends_at);
+            }
+        }
+    }
+
+    fn request_lost_parents(&mut self, children: Vec<TransactionId>) {
+        for link in parents::request_lost(&mut self.node, &self.seeker, children) {
+            self.seeker.distrust(self.node.context.now, link);
+            self.feeds.failed(&mut self.node.context, &self.node.links, link);
+        }
+    }
+
+    /// Forgets a link. If there is a reason, it is this node that ends it.
+    fn close(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        if !self.node.links.remove(&mut self.node.context, link, reason) {
+            return;
+        }
+        reason.into_iter().for_each(|reason| self.node.context.output(Output::Close { link, reason }));
+        self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
+        self.node.uploads.link_down(link);
+        self.feeds.link_down(link);
+        self.announcer.link_down(link);
+        self.requester.link_down(link);
+        self.probes.link_down(link);
+        self.seeker.link_down(link);
+    }
+
+    fn busy(&self) -> Option<Busy> {
+        let is_congested = || self.announcer.is_congested(self.node.context.now, &self.node.links, &self.node.uploads);
+        self.intake.busy(self.node.holdings.pool.room()).or_else(|| is_congested().then_some(Busy::Uplink))
+    }
+
+    fn bounds(&self) -> Bounds {
+        Bounds::new(self.node.holdings.span(), self.node.clock.unix_ms(), self.settling.delay())
+    }
+}

@@ -1,0 +1,120 @@
+//! Which machine each of a peer's messages goes to.
+
+use tidewire_transaction::Transaction;
+
+use super::Relay;
+use crate::context::Violation;
+use crate::downloads::Purpose;
+use crate::holdings::Source;
+use crate::intake::Receipt;
+use crate::repair::Asker;
+use crate::wire::{Lane, Probe};
+use crate::{Event, LinkId, Message, Pool, Traffic};
+
+impl<P: Pool> Relay<P> {
+    pub(super) fn receive(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
+        let (node, size) = (&mut self.node, message.encoded_size());
+        if !matches!(message, Message::Bodies { .. }) {
+            node.context.counters.receive(message.traffic(), size);
+        }
+        let Some(peer) = node.links.heard(link, node.context.now) else { return self.receive_greeting(link, message) };
+        let asker = Asker { link, naming: peer.hello.naming, fingerprint_salt: peer.hello.fingerprint_salt };
+        match message {
+            Message::Hello(_) => return Err(Violation("a second greeting")),
+            Message::Probe(probe) => self.receive_probe(link, probe),
+            Message::Subscribe => self.announcer.subscribe(&mut node.context, link),
+            Message::Unsubscribe => self.announcer.unsubscribe(link),
+            Message::Decline => self.feeds.declined(&mut node.context, &node.links, link),
+            Message::Announce(short_ids) => {
+                self.feeds.announced(link, short_ids.len());
+                let has_room = !node.holdings.is_full() && !self.intake.is_crowding(link);
+                self.requester.announced(node, link, &short_ids, has_room);
+            }
+            Message::Mention(ids) => self.requester.mentioned(node, link, ids),
+            Message::Request { skipped, selection } => {
+                let requested = self.announcer.requested(link, skipped, &selection)?;
+                node.uploads.serve(&mut node.context, link, Lane::Live, requested)?;
+            }
+            Message::Want(short_ids) => {
+                let wanted = short_ids.iter().map(|short_id| (short_id.slice, short_id.tag)).collect();
+                self.responder.look_up(node, link, wanted, |entry| asker.naming.short_id(&entry.id).tag)?;
+            }
+            Message::WantExactly(ids) => {
+                let wanted = ids.into_iter().map(|id| (id.slice(), id)).collect();
+                self.responder.look_up(node, link, wanted, |entry| entry.id)?;
+            }
+            Message::Cancel(lane) => node.uploads.cancel(link, lane),
+            Message::Bodies { lane, ends_request, transactions } => {
+                let bytes: usize = transactions.iter().map(Transaction::size).sum();
+                node.context.counters.receive(Traffic::Framing, size - bytes);
+                self.receive_bodies(link, lane, &transactions, ends_request)?;
+            }
+            Message::Ask { exchange, question } => self.responder.ask(node, asker, exchange, question)?,
+            Message::Reply { exchange, answer } => self.seeker.answered(node, link, exchange, answer, size)?,
+        }
+        Ok(())
+    }
+
+    fn receive_greeting(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
+        // If the link has just been closed, this is ignored along with the message.
+        let Message::Hello(hello) = message else { return Err(Violation("a message before the greeting")) };
+        if let Some((unwanted, reason)) = self.node.links.greeted(&self.node.context, link, hello) {
+            self.close(unwanted, Some(reason));
+        }
+        if self.node.links.get(link).is_some() {
+            self.probes.link_up(link);
+            self.feeds.link_up(&mut self.node.context, &self.node.links, link);
+        }
+        Ok(())
+    }
+
+    fn receive_probe(&mut self, link: LinkId, probe: Probe) {
+        if let Some(peer) = self.node.links.get_mut(link) {
+            peer.audience = probe.audience;
+        }
+        if let Some(probe) = self.probes.received(link, probe, self.bounds()) {
+            self.compare(link, &probe);
+        }
+    }
+
+    fn receive_bodies(
+        &mut self,
+        link: LinkId,
+        lane: Lane,
+        transactions: &[Transaction],
+        ends_request: bool,
+    ) -> Result<(), Violation> {
+        let node = &mut self.node;
+        let purpose = node.downloads.parcel(node.context.now, link, lane, transactions)?;
+        let (source, event) = match (purpose, lane) {
+            (Purpose::Flood | Purpose::Fallback, _) => (Source::Flood(link), Event::Flooded),
+            (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
+            (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
+        };
+        let announcer = (purpose == Purpose::Flood).then_some(link);
+        let (mut new, mut parked) = (0, Vec::new());
+        for transaction in transactions {
+            let short_id = node.holdings.naming.short_id(transaction.id());
+            node.downloads.arrived(&short_id);
+            let is_familiar = self.requester.arrived(node, short_id, source, announcer);
+            let receipt = self.intake.receive(node, transaction, source)?;
+            if receipt == Receipt::Useless {
+                node.context.counters.receive(Traffic::Duplicates, transaction.size());
+                continue;
+            }
+            new += 1;
+            node.context.counters.count(Event::Collision, is_familiar.into());
+            node.context.counters.receive(Traffic::Transactions, transaction.size());
+            parked.extend((receipt == Receipt::Parked).then_some(*transaction.id()));
+        }
+        node.context.counters.count(event, new);
+        if ends_request {
+            node.downloads.end_request(&mut node.context, &node.links, link, lane);
+        }
+        self.request_lost_parents(parked);
+        if let Purpose::Trade(exchange) = purpose {
+            self.seeker.fetched(&mut self.node, link, exchange, new, ends_request);
+        }
+        Ok(())
+    }
+}
