@@ -94,6 +94,12 @@ impl Downloads {
         self.claims.contains_key(short_id)
     }
 
+    /// How long the oldest live request to a peer has been open.
+    pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
+        let oldest = self.lanes.get(&(link, Lane::Live)).and_then(|queue| queue.requests.front());
+        oldest.map_or(Duration::ZERO, |request| now - request.sent_at)
+    }
+
     /// Starts a request for up to `count` transactions, unless the peer or this node has too many open already.
     pub fn begin(&mut self, now: Instant, link: LinkId, purpose: Purpose, count: usize) -> Option<Request> {
         let open = self.lanes.range((link, Lane::Live)..=(link, Lane::Bulk)).flat_map(|(_, queue)| &queue.requests);

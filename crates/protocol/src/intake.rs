@@ -56,7 +56,7 @@ pub(crate) enum Receipt {
 }
 
 impl Intake {
-    /// Why a new submission would be refused, the uplink aside.
+    /// Why a new submission would be refused, as far as the pool goes.
     pub fn busy(&self, room: Room) -> Option<Busy> {
         (room != Room::Plenty).then_some(Busy::NoRoom)
     }

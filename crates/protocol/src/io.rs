@@ -121,6 +121,8 @@ pub enum Busy {
     TooManyWaiting,
     #[error("earlier submissions are still waiting to leave this node")]
     Uplink,
+    #[error("the network is carrying more than this node can keep up with")]
+    Behind,
 }
 
 /// Why the protocol ended a link.

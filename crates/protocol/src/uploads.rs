@@ -33,8 +33,9 @@ pub(crate) struct Uploads {
 struct Upload {
     lanes: [VecDeque<Request>; 2],
     requested: usize,
-    /// For each parcel that is with the driver, when it was requested if it is live.
-    leaving: VecDeque<Option<Instant>>,
+    /// For each parcel that is with the driver, since when it has been waiting. A backlog is meant to take its time, so
+    /// its parcels count only from when they were handed over.
+    leaving: VecDeque<Instant>,
 }
 
 struct Request {
@@ -83,13 +84,10 @@ impl Uploads {
         self.links.remove(&link);
     }
 
-    /// How long the oldest live request on a link has been waiting to leave.
-    pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
-        let oldest = self.links.get(&link).and_then(|upload| {
-            let queued = upload.lanes[Lane::Live as usize].front().map(|request| request.since);
-            upload.leaving.iter().find_map(|&since| since).or(queued)
-        });
-        oldest.map_or(Duration::ZERO, |since| now - since)
+    /// How long what is next to leave on a link has been waiting.
+    pub fn delay(&self, link: LinkId, now: Instant) -> Duration {
+        let oldest = self.links.get(&link).and_then(|upload| upload.leaving.iter().min());
+        oldest.map_or(Duration::ZERO, |&since| now - since)
     }
 
     /// The links that have bulk requests waiting.
@@ -114,7 +112,7 @@ impl Upload {
                 let entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
                 let ends_request = request.entries.is_empty();
                 self.requested -= entries.len();
-                self.leaving.push_back((lane == Lane::Live).then_some(request.since));
+                self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
                 if ends_request {
                     requests.pop_front();
                 }

@@ -107,9 +107,9 @@ impl Announcer {
         }
     }
 
-    /// Whether submissions are leaving this node so slowly that it should take no more.
-    pub fn is_congested(&self, now: Instant, links: &Links, uploads: &Uploads) -> bool {
-        self.launch.is_congested(now, links, uploads)
+    /// The peers that heard first of the latest submissions.
+    pub fn first_hops(&self) -> impl Iterator<Item = LinkId> {
+        self.launch.chosen()
     }
 
     pub fn deadline(&self, context: &Context) -> Option<Instant> {

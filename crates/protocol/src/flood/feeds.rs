@@ -57,6 +57,10 @@ impl Feeds {
         Self { slots, shunned: BTreeMap::new(), review_at: context.now }
     }
 
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.slots.iter().flat_map(|slot| &slot.feed).map(|feed| feed.link)
+    }
+
     pub fn is_feed(&self, link: LinkId) -> bool {
         self.slot_of(link).is_some()
     }

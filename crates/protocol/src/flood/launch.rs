@@ -16,8 +16,6 @@ use crate::{Instant, LinkId};
 const CHANGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A peer whose requests have waited this long is not tempted with more, unless it is the only one.
 const DELAY_BEFORE_SKIPPING: Duration = Duration::from_millis(400);
-/// When even the quickest peer's requests have waited this long, the uplink is the limit.
-const DELAY_BEFORE_BUSY: Duration = Duration::from_millis(1000);
 
 #[derive(Default)]
 pub(super) struct Launch {
@@ -50,15 +48,13 @@ impl Launch {
             others.sort_by_key(|(_, peer)| (!peer.is_outbound(), !peer.audience.spreads));
             self.chosen.extend(others.iter().take(vacancies).map(|&(link, _)| link));
         }
-        let delay = |&link: &LinkId| uploads.live_delay(link, now);
+        let delay = |&link: &LinkId| uploads.delay(link, now);
         let quickest = self.chosen.iter().copied().min_by_key(delay);
         let is_worth_telling = |link: &LinkId| delay(link) < DELAY_BEFORE_SKIPPING || Some(*link) == quickest;
         self.chosen.iter().copied().filter(is_worth_telling).collect()
     }
 
-    /// Peers that have fallen silent do not count: a node that is cut off is not busy.
-    pub fn is_congested(&self, now: Instant, links: &Links, uploads: &Uploads) -> bool {
-        let mut lively = self.chosen.iter().filter(|&&link| links.is_lively(link, now)).peekable();
-        lively.peek().is_some() && lively.all(|&link| uploads.live_delay(link, now) > DELAY_BEFORE_BUSY)
+    pub fn chosen(&self) -> impl Iterator<Item = LinkId> {
+        self.chosen.iter().copied()
     }
 }

@@ -11,6 +11,7 @@ use crate::flood::{Announcer, Feeds, Requester, Settling};
 use crate::holdings::Source;
 use crate::intake::{Admission, Intake};
 use crate::node::Node;
+use crate::pressure::Pressure;
 use crate::repair::{Bounds, Probes, Responder, Seeker};
 use crate::wire::Probe;
 use crate::{
@@ -32,6 +33,7 @@ pub struct Relay<P> {
     node: Node<P>,
     tick_at: Instant,
     intake: Intake,
+    pressure: Pressure,
     feeds: Feeds,
     announcer: Announcer,
     requester: Requester,
@@ -48,6 +50,7 @@ impl<P: Pool> Relay<P> {
         Self {
             tick_at: now.instant,
             intake: Intake::default(),
+            pressure: Pressure::default(),
             feeds: Feeds::new(&node.context),
             announcer: Announcer::default(),
             requester: Requester::new(&mut node.context),
@@ -179,6 +182,7 @@ impl<P: Pool> Relay<P> {
         self.probes.review_readiness(self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
+        self.pressure.tick(&self.node, self.feeds.links(), self.announcer.first_hops(), self.probes.is_caught_up());
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
@@ -243,8 +247,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn busy(&self) -> Option<Busy> {
-        let is_congested = || self.announcer.is_congested(self.node.context.now, &self.node.links, &self.node.uploads);
-        self.intake.busy(self.node.holdings.pool.room()).or_else(|| is_congested().then_some(Busy::Uplink))
+        self.intake.busy(self.node.holdings.pool.room()).or(self.pressure.busy(self.node.context.now))
     }
 
     fn bounds(&self) -> Bounds {
