@@ -10,6 +10,14 @@ arrival. The faults are drawn before the run, so an arrival can be classed at on
 With 120 nodes at 7,000 tx/s the whole harness used 3.6 cores, about half of that for the wires
 (`tidewire testnet scenarios/peak.toml --duration 20s --data-dir /dev/shm`, on a machine that was busy with other work).
 
+**Keeping up with a heal.** In the first heal at full size (`scenarios/partition-even-capped.toml --outbound 8 --seed
+2411961675`, on a machine shared with other work) the harness's timers ran 16 s late at p99, and it said so. I blamed the
+checker's map from ID to serial number, a `DashMap`, which led the profile (it is last in commit `a223cb9`). One array that
+readers only read took `cargo run --release -p tidewire-scenario --example checker_speed` from 4.1, 4.8 and 4.9 million
+admissions a second to 10.9, 9.5 and 10.1. But even the slower figure was several times what the harness had been getting
+through. The larger cause seems to be that cores are shared by thread, and the nodes have hundreds. With both the array and
+nodes ten steps nicer than the harness, the same run on an equally full machine was 8 ms late.
+
 **Overhead under continuous load.** Draining the network before and after would make the count exact, but wrong clocks
 must be measured after 90 s of load, and a pause would let the repair catch up for free. So both ends of the measured time
 lie under load, and each node's bytes are set against what *that node* admitted between the same two moments. A body is
@@ -20,7 +28,7 @@ the peak the outside count came to 12.20 B, within 0.04 B of the sum of the node
 **Children travel alone.** A batch is answered when its slowest member is. A child batched with one that waits for a parent
 would get its OK late, and its time from OK to the last node would look short. The report also gives the time from making.
 
-**Two mistakes**, both found by the first run with many overlapping faults, and both now tests:
+**Two mistakes**, both shown by the first run with many overlapping faults, and both now tests:
 
 ```sh
 tidewire testnet scenarios/churn.toml --nodes 20 --outbound 6 --rate 200 --duration 100s --seed 882486551 \

@@ -9,7 +9,8 @@ const NODES: usize = 40;
 
 fn main() {
     let text = format!(
-        "duration = '100s'\nnetwork.nodes = {NODES}\nload.families = 0\nfault = [{{ kind = 'partition', lasting = '90s', share = 0.5 }}]"
+        "duration = '100s'\nnetwork.nodes = {NODES}\nload.families = 0
+        fault = [{{ kind = 'partition', lasting = '90s', share = 0.5 }}]"
     );
     let checker = Arc::new(Checker::new(Arc::new(Plan::new(Scenario::parse(&text, &[]).unwrap(), 1)), 1 << 40));
     let (mut clients, mut ids) = (Clients::new(checker.clone()), Vec::new());

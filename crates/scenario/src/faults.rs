@@ -102,7 +102,10 @@ mod tests {
     #[test]
     fn random_faults_follow_the_seed_and_never_stop_a_stopped_node() {
         let text = "network.nodes = 10
-            fault = [{ kind = 'kill', every = '2s', lasting = '5s' }, { kind = 'pause', every = '3s', lasting = '4s' }]";
+            fault = [
+                { kind = 'kill', every = '2s', lasting = '5s' },
+                { kind = 'pause', every = '3s', lasting = '4s' },
+            ]";
         let plan = |seed| Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
         assert_eq!(plan(1).episodes, plan(1).episodes);
         assert_ne!(plan(1).episodes, plan(2).episodes);

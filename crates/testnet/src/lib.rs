@@ -44,8 +44,8 @@ pub fn run(plan: Plan, options: &Options) -> Result<Option<Report>> {
         eprintln!("The nodes' folders and logs will stay in {}", folder.path().display());
     }
     machine::take_precedence();
-    // The wires have threads of their own, so that a burst of checking cannot delay a message. Both runtimes are dropped
-    // before the folder is, and the nodes with them.
+    // The wires have threads of their own, so that a burst of checking cannot delay a message. Both runtimes are
+    // dropped before the folder is, and the nodes with them.
     let (wires, harness) = (runtime("wan")?, runtime("harness")?);
     harness.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;

@@ -48,8 +48,8 @@ pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// How much nicer the nodes are than the harness. The system shares the cores by thread, so hundreds of busy nodes would
-/// otherwise starve the few threads that carry and time everything.
+/// How much nicer the nodes are than the harness. The system shares the cores by thread, so hundreds of busy nodes
+/// would otherwise starve the few threads that carry and time everything.
 pub(crate) const NODE_NICENESS: i32 = 10;
 
 /// Where it is allowed, raises the harness by as much as it lowers the nodes, so that they compete with other programs

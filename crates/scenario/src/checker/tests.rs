@@ -264,7 +264,10 @@ fn what_is_about_to_expire_may_be_fetched_again_only_once_and_only_if_a_restart_
 fn one_fault_that_is_still_healing_does_not_excuse_the_victim_of_another() {
     let run = Run::new(
         "load.families = 0
-        fault = [{ kind = 'pause', lasting = '1s', share = 0.5 }, { kind = 'pause', at = '4s', lasting = '1s', share = 0.25 }]",
+        fault = [
+            { kind = 'pause', lasting = '1s', share = 0.5 },
+            { kind = 'pause', at = '4s', lasting = '1s', share = 0.25 },
+        ]",
     );
     // Node 0 takes until 35 s to catch up. Node 1 caught up at once, but is slow from 10 s on.
     run.relay(|_, it, node| match (it.at.as_secs(), it.node, node) {
