@@ -45,6 +45,7 @@ pub(crate) struct Host<'w, P: Protocol> {
 struct Process<P> {
     protocol: P,
     tick_at: Instant,
+    ticked_at: Instant,
     written_back_at: Instant,
     unanswered: BTreeSet<Ticket>,
     /// If it is paused, what it will find when it wakes.
@@ -183,6 +184,7 @@ impl<'w, P: Protocol> Host<'w, P> {
         self.process = Some(Process {
             protocol: P::start(self.settings, Boot { config, key, seed: self.random.random(), pool, now }),
             tick_at: self.now,
+            ticked_at: self.now,
             written_back_at: self.now,
             unanswered: BTreeSet::new(),
             put_off: None,
@@ -217,18 +219,22 @@ impl<'w, P: Protocol> Host<'w, P> {
     }
 
     fn run_process(&mut self) {
-        loop {
-            match self.stack.read() {
-                Some(News::Input(input)) => self.handle(input),
-                Some(News::Frame(link, messages)) => {
-                    for message in messages {
-                        self.step(|protocol, now| protocol.receive(now, link, message));
-                    }
+        self.read_network();
+        if let Some(process) = self.process.as_mut().filter(|process| process.tick_at <= self.now) {
+            process.ticked_at = self.now;
+            self.handle(Input::Tick);
+            // What it sent may count as served already.
+            self.read_network();
+        }
+    }
+
+    fn read_network(&mut self) {
+        while let Some(news) = self.stack.read() {
+            match news {
+                News::Input(input) => self.handle(input),
+                News::Frame(link, messages) => {
+                    messages.into_iter().for_each(|it| self.step(|protocol, now| protocol.receive(now, link, it)));
                 }
-                None if self.process.as_ref().is_some_and(|process| process.tick_at <= self.now) => {
-                    self.handle(Input::Tick);
-                }
-                None => return,
             }
         }
     }
@@ -242,20 +248,16 @@ impl<'w, P: Protocol> Host<'w, P> {
         let now = self.read_clocks();
         let Some(process) = &mut self.process else { return };
         give(&mut process.protocol, now);
-        // A deadline that has passed is met at the timer's next beat, unless it was already being waited for.
-        let earliest = if process.tick_at > self.now { process.tick_at } else { self.now + TIMER_RESOLUTION };
-        process.tick_at = process.protocol.deadline().max(earliest.min(self.now + TIMER_RESOLUTION));
+        process.tick_at = process.protocol.deadline().max(process.ticked_at + TIMER_RESOLUTION);
 
         let pool = process.protocol.pool();
+        let end = pool.end();
         if self.now - process.written_back_at >= WRITE_BACK_EVERY {
             process.written_back_at = self.now;
-            pool.synced(pool.end());
+            pool.synced(end);
         }
-        let (end, admitted) = (pool.end(), pool.take_unreported());
-        if admitted.len() > 0 {
-            self.world.checker.admitted(scenario_time(self.now), self.node, admitted);
-        } else {
-            drop(admitted);
+        if !pool.unreported.is_empty() {
+            self.world.checker.admitted(scenario_time(self.now), self.node, pool.unreported.drain(..));
         }
         while let Some(action) = self.process.as_mut().and_then(|process| process.protocol.poll()) {
             match action {

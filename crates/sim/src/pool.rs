@@ -28,7 +28,8 @@ pub(crate) struct LeanPool {
     size_max: u64,
     /// What the disk allows, whatever the pool's size.
     pub disk_room: Room,
-    unreported: Vec<TransactionId>,
+    /// What has been admitted and the checker has yet to be told of, in order.
+    pub unreported: Vec<TransactionId>,
 }
 
 impl LeanPool {
@@ -66,12 +67,7 @@ impl LeanPool {
 
     /// Everything held, in no particular order.
     pub fn all(&self) -> impl Iterator<Item = Entry> {
-        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf))
-    }
-
-    /// What has been admitted since the last call, in order.
-    pub fn take_unreported(&mut self) -> impl ExactSizeIterator<Item = TransactionId> {
-        self.unreported.drain(..)
+        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf)).map(entry)
     }
 
     /// The end of the log.
@@ -104,14 +100,15 @@ impl LeanPool {
         }
     }
 
-    fn on_shelf(&self, shelf: usize) -> impl Iterator<Item = Entry> {
+    /// With their positions.
+    fn on_shelf(&self, shelf: usize) -> impl Iterator<Item = (&Transaction, u32)> {
         let numbers = self.catalog.shelves[shelf].numbers.clone();
         let shelved = self.catalog.transactions[numbers.clone()].iter().zip(&self.positions[numbers]);
-        shelved.filter_map(|(transaction, &position)| Some(entry(transaction, position?.get())))
+        shelved.filter_map(|(transaction, &position)| Some((transaction, position?.get())))
     }
 }
 
-fn entry(transaction: &Transaction, position: u32) -> Entry {
+fn entry((transaction, position): (&Transaction, u32)) -> Entry {
     Entry { id: *transaction.id(), position: position.into(), size: transaction.size() as u32 }
 }
 
@@ -131,12 +128,13 @@ impl Pool for LeanPool {
         self.stocked.end = self.stocked.end.max(shelf + 1);
         self.size += transaction.size() as u64;
         self.unreported.push(*transaction.id());
-        entry(transaction, self.admitted)
+        entry((transaction, self.admitted))
     }
 
     fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
         if let Some(shelf) = self.catalog.shelf_of(slice) {
-            entries.extend(self.on_shelf(shelf));
+            entries.reserve(self.counts[shelf] as usize);
+            entries.extend(self.on_shelf(shelf).map(entry));
         }
     }
 
@@ -151,7 +149,7 @@ impl Pool for LeanPool {
         if let Some(&summary) = known.find(|summary| summary.count == u64::from(self.counts[shelf])) {
             return summary;
         }
-        let summary = Summary::of_slice(&self.on_shelf(shelf).map(|entry| entry.id.hash).collect::<Vec<_>>());
+        let summary = Summary::of_slice(self.on_shelf(shelf).map(|(transaction, _)| &transaction.id().hash));
         self.summaries.insert(shelf, summary);
         summary
     }

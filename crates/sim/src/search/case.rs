@@ -63,7 +63,7 @@ impl Case {
         let ends = episodes.iter().map(|it| it.until).chain(machines.slow_disks.iter().map(|it| it.until));
         let calm_from = ends.fold(storm.start, Duration::max);
 
-        let limits = limits(&network, &node, storm_lasts);
+        let limits = Limits { busy: busy_max(&network, &load, &machines), ..limits(&network, &node, storm_lasts) };
         let (title, warm_up) = ("A case of the search for bugs".into(), calm_from + HEAL_MAX);
         let scenario =
             Scenario { title, warm_up, duration: MEASURED, network, node, load, limits, ..Scenario::default() };
@@ -81,8 +81,7 @@ fn limits(network: &Network, node: &NodeSettings, storm_lasts: Duration) -> Limi
     Limits {
         // Then the repair does the flood's work, and is held to its own promise.
         delivery_p99: if is_flood_crippled { HEAL_MAX } else { default.delivery_p99 },
-        // These are counted over the whole run, and faults may rightly drive both up.
-        busy: 1.0,
+        // This is counted over the whole run, and a client may well find no node up.
         unaccepted: 1.0,
         // When slots are scarce, the last free ones may be at listeners that a node is linked to already.
         missing_links: if node.max_inbound < network.nodes { 0.25 } else { 0.0 },
@@ -90,6 +89,12 @@ fn limits(network: &Network, node: &NodeSettings, storm_lasts: Duration) -> Limi
         heal: storm_lasts + HEAL_MAX,
         ..default
     }
+}
+
+/// No fault is a reason to be busy. Only a slow disk, a cap, or a waiting room full of large transactions is.
+fn busy_max(network: &Network, load: &Load, machines: &Machines) -> f64 {
+    let has_reason = !machines.slow_disks.is_empty() || network.dial_only_mbit.is_some() || load.mean_size > 1000;
+    if has_reason { 1.0 } else { Limits::default().busy }
 }
 
 struct Dice(ChaCha8Rng);

@@ -1,0 +1,120 @@
+//! Draws the README's charts into `results/charts`, from the reports that `results/regenerate.sh` leaves beside it.
+
+mod chart;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+
+use chart::{Axis, Chart, Series};
+
+const RESULTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../results");
+
+/// Each folder of `results/links`, and its name in the legend.
+const DESIGNS: [(&str, &str); 5] = [
+    ("tidewire", "Tidewire"),
+    ("erlay", "Erlay, one peer a second"),
+    ("flood-short", "Flooding, 4-byte IDs"),
+    ("erlay-every-peer", "Erlay, every peer every second"),
+    ("flood", "Flooding, 32-byte IDs"),
+];
+
+fn main() -> Result<()> {
+    for (name, chart) in charts()? {
+        let path = Path::new(RESULTS).join("charts").join(name);
+        fs::write(&path, chart.to_svg()?).with_context(|| format!("cannot write {}", path.display()))?;
+        println!("results/charts/{name}");
+    }
+    Ok(())
+}
+
+fn charts() -> Result<[(&'static str, Chart); 3]> {
+    Ok([("overhead.svg", overhead()?), ("delivery.svg", delivery()?), ("heal.svg", heal()?)])
+}
+
+fn overhead() -> Result<Chart> {
+    let series = DESIGNS.map(|(folder, name)| {
+        Series::of(name, &reports(&format!("links/{folder}"))?, "/scenario/node/outbound", "/costs/all/overhead")
+    });
+    Ok(Chart {
+        title: format!("Overhead against links: {}", conditions(&reports("links/tidewire")?[0])?),
+        x: Axis::Linear("outbound links"),
+        y: Axis::Logarithmic("bytes received per transaction, beyond its body"),
+        series: series.into_iter().collect::<Result<_>>()?,
+        shaded: None,
+    })
+}
+
+fn delivery() -> Result<Chart> {
+    let reports = reports("size")?;
+    let series = [("max", "slowest transaction"), ("p99", "99th percentile"), ("p50", "median")]
+        .map(|(key, name)| Series::of(name, &reports, "/scenario/network/nodes", &format!("/time_to_last_node/{key}")));
+    Ok(Chart {
+        title: format!(
+            "Delivery time against network size, at {} links",
+            number(&reports[0], "/scenario/node/outbound")?
+        ),
+        x: Axis::Logarithmic("nodes"),
+        y: Axis::Linear("seconds from the OK to the last node"),
+        series: series.into_iter().collect::<Result<_>>()?,
+        shaded: None,
+    })
+}
+
+fn heal() -> Result<Chart> {
+    let report = &reports("heal")?[0];
+    let samples = report["backlog"].as_array().context("the report has no backlog")?;
+    let series = [("/worst", "at the worst node"), ("/mean", "mean over nodes")]
+        .map(|(figure, name)| Series::of(name, samples, "/seconds", figure));
+    Ok(Chart {
+        title: format!("The backlog through a partition (shaded) and its heal: {}", conditions(report)?),
+        x: Axis::Linear("seconds"),
+        y: Axis::Linear("accepted transactions that a node lacks"),
+        series: series.into_iter().collect::<Result<_>>()?,
+        shaded: Some(number(report, "/heals/0/from_seconds")?..number(report, "/heals/0/until_seconds")?),
+    })
+}
+
+impl Series {
+    /// A point for each record, with its coordinates at these JSON pointers.
+    fn of(name: &'static str, records: &[Value], x: &str, y: &str) -> Result<Self> {
+        let points = records.iter().map(|record| Ok((number(record, x)?, number(record, y)?)));
+        let mut points: Vec<_> = points.collect::<Result<_>>().context(name)?;
+        points.sort_by(|one, other| one.0.total_cmp(&other.0));
+        Ok(Self { name, points })
+    }
+}
+
+fn conditions(report: &Value) -> Result<String> {
+    let (nodes, rate) = (number(report, "/scenario/network/nodes")?, number(report, "/scenario/load/rate")?);
+    Ok(format!("{} nodes, {} tx/s", chart::label(nodes), chart::label(rate)))
+}
+
+/// The reports in one folder, of which there is at least one.
+fn reports(folder: &str) -> Result<Vec<Value>> {
+    let files =
+        fs::read_dir(Path::new(RESULTS).join(folder)).with_context(|| format!("cannot read results/{folder}"))?;
+    let mut paths = files.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
+    ensure!(!paths.is_empty(), "results/{folder} is empty");
+    paths.sort();
+    let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    paths.iter().map(|path| read(path).with_context(|| format!("cannot read {}", path.display()))).collect()
+}
+
+fn number(record: &Value, pointer: &str) -> Result<f64> {
+    record.pointer(pointer).and_then(Value::as_f64).with_context(|| format!("a report has no number at {pointer}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_charts_that_are_kept_show_the_results_that_are_kept() {
+        for (name, chart) in charts().unwrap() {
+            let kept = fs::read_to_string(Path::new(RESULTS).join("charts").join(name)).unwrap();
+            assert!(kept == chart.to_svg().unwrap(), "{name} is out of date: run `cargo run -p tidewire-charts`");
+        }
+    }
+}
