@@ -38,13 +38,16 @@ No interval gets under one announcement for each link.
 
 | Margin, at a fanout of 0 | 0% | 20% | 50% | 100% | 300% | 600% | 1200% |
 |---|---|---|---|---|---|---|---|
-| One peer a second | 84.4 B | **82.7 B** | 82.8 B | 84.5 B | 91.7 B | | |
+| One peer a second | 84.4 B | 82.7 B | 82.8 B | 84.5 B | 91.7 B | | |
 | Every peer every second | 459 B | 440 B | 420 B | 400 B | 366 B | **352 B** | 357 B |
 
-At 8 links, one peer a second costs 83.0 B and takes 7.0 s. So Erlay as published is flat in the number of links, as its
+The first row misled me. A link's turn comes only every 32 s, so that run measured little but second rounds. With
+`--warm-up 70s --duration 64s`, margins of 20%, 50%, 100%, **200%** and 400% gave 91.4, 85.6, 82.9, **81.9** and 83.8 B.
+
+At 8 links (and 20%), one peer a second costs 83.0 B and takes 7.0 s. So Erlay as published is flat in the number of links, as its
 authors say, and is cheapest with no flooding at all. 64 B of its cost is the full ID in `inv` and again in `getdata`.
 
-I had guessed that a margin of 20% would suit both. With every peer every second, a transaction is announced over several
+I had guessed that a margin of 20% would do. With every peer every second, a transaction is announced over several
 links at once, differences jump about from round to round, and a failed round announces a whole set at 32 B each, so a
 sketch seven times the estimate pays. That is not an effect of the low rate: at 7,000 tx/s (for 2 s after 5 s) margins of
 100%, 300% and 600% gave 375, 337 and 319 B.

@@ -47,7 +47,7 @@ impl Baseline {
 
     /// Erlay, reconciling with one peer a second or with every peer every second.
     pub fn erlay(every_peer: bool) -> Self {
-        let erlay = Some(Erlay { every_peer, fanout: 0, margin_percent: if every_peer { 600 } else { 20 } });
+        let erlay = Some(Erlay { every_peer, fanout: 0, margin_percent: if every_peer { 600 } else { 200 } });
         Self { id_bytes: 32, batch_interval: Duration::from_millis(100), erlay }
     }
 }
