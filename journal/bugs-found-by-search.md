@@ -4,8 +4,8 @@
 only at the commit where it was seen, so each is given with its commit. That a seed passes after a change is weak
 evidence, since any change throws the dice again; what counts is that its kind stops turning up.
 
-No seed so far has shown a panic, an accepted transaction lost by its node, a child before its parent, or an honest peer
-accused.
+The longest run so far tried about 3,400 seeds, and the twelve that are open below failed. None has shown
+a panic, an accepted transaction lost by its node, a child before its parent, or an honest peer accused.
 
 ## In the protocol
 
@@ -13,10 +13,10 @@ accused.
 |---|---|---|---|
 | 543, 895, 1282 | `f643915` | A few transactions took 40 s or more, or never came, once the repair's one budget was in debt | Pass since `eff48cd` split the budget and capped its debt |
 | 1042, 1595, 1828, 2147, 2355 | `f643915` | With short IDs of 9 to 16 bits and thousands of transactions a second, the heal took up to 72 s or never ended. The cause was not traced | Pass since `355f8f3` changed how collisions are handled |
-| 373, 705, 2546 | `7f4d89e` | **Locked out.** While some nodes are down, the rest fill each other's inbound slots. A full listener makes room only for a peer that it lost to silence, not one that was killed, so those that come back stay alone, or form a network of their own, for good | Open. It needs eviction among inbound peers |
-| 1591, 2219, 2688, 2763 | `7f4d89e` | **A miss hides among wrong clocks.** The last of a backlog took 30 to 50 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one doubtful lead among many. Seed 2157 at `f643915` was alike | Open |
-| 1286, 2591 | `7f4d89e` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes feed only each other, and do not blame their feeds because at that rate the repair brings transactions too late to count as fresh | Open |
-| 90, 1747 | `7f4d89e` | **Busy when cut off.** A node whose only peer stops hearing it answers `busy` until it judges that peer silent, though a node that is cut off is not busy. In a one-way partition that was 20% of the run's answers | Open |
+| 373, 705, 2546 | `742ddfb` | **Locked out.** While some nodes are down, the rest fill each other's inbound slots. A full listener makes room only for a peer that it lost to silence, not one that was killed, so those that come back stay alone, or form a network of their own, for good | Open. It needs eviction among inbound peers |
+| 1591, 2219, 2688, 2763 | `742ddfb` | **A miss hides among wrong clocks.** The last of a backlog took 32 to 42 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one doubtful lead among many. Seed 2157 at `f643915` was alike | Open |
+| 1286, 2591 | `742ddfb` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes feed only each other, and do not blame their feeds because at that rate the repair brings transactions too late to count as fresh | Open |
+| 90, 1747, 3070 | `742ddfb` | **Busy when cut off.** A node whose peers stop hearing it answers `busy` until it judges them silent, though a node that is cut off is not busy. In one-way partitions that was up to 41% of the run's answers | Open |
 
 ## In the checker
 
