@@ -19,7 +19,7 @@ use crate::wire::{ExchangeId, Lane, Naming, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, ShortId};
 
 /// Slower than this is a trickle.
-const BYTES_PER_SECOND_MIN: f64 = 64.0 * 1024.0;
+const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
 /// Transactions on their way from all peers together. They cost 100 B each.
@@ -52,11 +52,11 @@ struct Download {
     fallbacks: [Option<LinkId>; 2],
 }
 
+#[derive(Default)]
 struct Queue {
     requests: VecDeque<Request>,
-    /// `None` once the open requests have all been given up.
-    deadline: Option<Instant>,
-    patience: Duration,
+    /// The time up to which the peer has done its part. `None` once the open requests have all been given up.
+    content_until: Option<Instant>,
 }
 
 /// The transactions that are asked of one peer in one message.
@@ -125,11 +125,10 @@ impl Downloads {
     }
 
     /// Sends the message that asks for what was claimed, and starts waiting.
-    pub fn send(&mut self, context: &mut Context, links: &Links, mut request: Request, lane: Lane, message: Message) {
-        let patience = links.patience(request.link);
-        let queue = self.lanes.entry((request.link, lane));
-        let queue = queue.or_insert_with(|| Queue { requests: VecDeque::new(), deadline: None, patience });
-        queue.deadline.get_or_insert(context.now + patience);
+    pub fn send(&mut self, context: &mut Context, mut request: Request, lane: Lane, message: Message) {
+        let queue = self.lanes.entry((request.link, lane)).or_default();
+
+        queue.content_until.get_or_insert(context.now);
         request.expected = request.len();
         context.send(request.link, message);
         queue.requests.push_back(request);
@@ -139,7 +138,6 @@ impl Downloads {
     pub fn request_named(
         &mut self,
         context: &mut Context,
-        links: &Links,
         naming: Naming,
         link: LinkId,
         mut ids: Vec<TransactionId>,
@@ -150,7 +148,7 @@ impl Downloads {
         ids.retain(|id| self.claim(&mut request, naming.short_id(id)));
         let count = ids.len();
         if count > 0 {
-            self.send(context, links, request, Lane::Live, Message::WantExactly(ids));
+            self.send(context, request, Lane::Live, Message::WantExactly(ids));
         }
         count
     }
@@ -169,7 +167,7 @@ impl Downloads {
         request.expected = request.expected.checked_sub(transactions.len()).ok_or(unrequested)?;
         let bytes: usize = transactions.iter().map(Transaction::size).sum();
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        queue.deadline = queue.deadline.map(|deadline| (deadline + earned).min(now + queue.patience));
+        queue.content_until = queue.content_until.map(|until| (until + earned).min(now));
         Ok(request.purpose)
     }
 
@@ -181,7 +179,7 @@ impl Downloads {
     pub fn end_request(&mut self, context: &mut Context, links: &Links, link: LinkId, lane: Lane) {
         let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return };
         let ended = queue.requests.pop_front();
-        queue.deadline = queue.deadline.map(|_| context.now + queue.patience);
+        queue.content_until = queue.content_until.map(|_| context.now);
         if queue.requests.is_empty() {
             self.lanes.remove(&(link, lane));
         }
@@ -194,8 +192,9 @@ impl Downloads {
         for (&(link, lane), queue) in &mut self.lanes {
             let oldest = queue.requests.iter().find(|request| !request.is_empty());
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
-            if is_stale || queue.deadline.is_some_and(|deadline| deadline <= context.now) {
-                queue.deadline = None;
+            let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
+            if is_late || is_stale && !links.is_congested {
+                queue.content_until = None;
                 context.counters.count(Event::DownloadStalled, 1);
                 context.send(link, Message::Cancel(lane));
                 for request in &mut queue.requests {
@@ -243,7 +242,7 @@ impl Downloads {
                     request.short_ids.push(short_id);
                 }
                 let message = Message::Want(request.short_ids.clone());
-                self.send(context, links, request, Lane::Live, message);
+                self.send(context, request, Lane::Live, message);
             }
         }
     }

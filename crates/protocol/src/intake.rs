@@ -70,8 +70,15 @@ impl Intake {
         holdings.parked.size() > PARKED_SIZE_MAX / 2
     }
 
-    /// Judges a submission, in the order that the contract gives.
-    pub fn submit(&mut self, node: &mut Node<impl Pool>, ticket: Ticket, transaction: Transaction, busy: Option<Busy>) {
+    /// Judges a submission, in the order that the contract gives. Returns whether it was new and has been let in, if
+    /// only to wait.
+    pub fn submit(
+        &mut self,
+        node: &mut Node<impl Pool>,
+        ticket: Ticket,
+        transaction: Transaction,
+        busy: Option<Busy>,
+    ) -> bool {
         let (id, lifetime, now_ms) = (*transaction.id(), node.context.config.lifetime, node.clock.unix_ms());
         let verdict = if let Err(invalid) = lifetime.check(&transaction) {
             Verdict::Invalid(invalid)
@@ -86,17 +93,23 @@ impl Intake {
         } else if let Some(parent) = node.missing_for_client(&transaction).pop() {
             let has_room = self.submissions.size() < SUBMISSIONS_SIZE_MAX;
             match self.submissions.get_mut(&id).map(|waiting| &mut waiting.note) {
-                Some(tickets) if tickets.len() < TICKETS_MAX => return tickets.push(ticket),
+                Some(tickets) if tickets.len() < TICKETS_MAX => {
+                    tickets.push(ticket);
+                    return false;
+                }
                 None if has_room => {
-                    return self.submissions.add(&transaction, parent, vec![ticket], node.context.now);
+                    self.submissions.add(&transaction, parent, vec![ticket], node.context.now);
+                    return true;
                 }
                 _ => Verdict::Busy(Busy::TooManyWaiting),
             }
         } else {
             self.admit_with_descendants(node, &transaction, Source::Client);
-            Verdict::Held
+            node.answer(&[ticket], &Verdict::Held);
+            return true;
         };
-        node.context.output(Output::Answer { ticket, verdict });
+        node.answer(&[ticket], &verdict);
+        false
     }
 
     /// Takes a transaction from a peer.

@@ -1,74 +1,139 @@
 //! When the network, or this node's line to it, cannot carry any more.
 //!
-//! An accepted transaction must reach everyone, so the only place to shed load is the door. No node can see the whole
-//! network, but each can see its own queues, and when the network is overloaded every node's queues show it. A queue to
-//! just one peer shows only that that peer is slow, and a peer that is silent shows nothing: a node that is cut off is
-//! not busy.
+//! An accepted transaction must reach everyone, so the only place to shed load is the door. But the queues of an
+//! overloaded network build up at its listeners, and a node further down sees nothing wrong. So a listener says in its
+//! probes when it is **strained**, and a node turns clients away when most of its outbound peers say so, or when its own
+//! queues in or out are all long.
+//!
+//! Clients that were turned away come back all at once, so opening the door wide would overload the network again before
+//! anyone could tell. It opens to a **quota** instead, which shrinks while there are signs of overload and grows when
+//! there are none, as TCP's window does, and is lifted once it has not been reached for a while.
+//!
+//! A queue to one peer shows only that that peer is slow, and a peer that is silent shows nothing: a node that is cut
+//! off is not busy.
 
 use std::time::Duration;
 
+use crate::flood::{Announcer, Feeds};
 use crate::links::Links;
 use crate::node::Node;
 use crate::{Busy, Instant, LinkId, Pool};
 
 /// A queue is too long when it takes this much more than a round trip.
-const DELAY_MAX: Duration = Duration::from_millis(1000);
-/// Queues empty for a moment when requests are given up, which is no sign of relief.
+const DELAY_MAX: Duration = Duration::from_millis(700);
+/// A queue that has only just shortened is no sign of relief.
 const HOLD: Duration = Duration::from_millis(500);
-/// What was given up shows as a backlog only after this long, once its slices have settled.
-const BACKLOG_SHOWS_WITHIN: Duration = Duration::from_secs(8);
+/// How long after an overload slow peers are still borne with.
+const FORBEARANCE: Duration = Duration::from_secs(10);
+
+/// What the quota is multiplied by in a second, with signs of overload and without.
+const QUOTA_SHRINKS: f64 = 0.8;
+const QUOTA_GROWS: f64 = 1.15;
+/// Submissions a second that the quota never falls below.
+const QUOTA_MIN: f64 = 5.0;
 
 #[derive(Default)]
 pub(crate) struct Pressure {
+    /// Submissions taken in a second, over the last two or so.
+    rate: f64,
+    quota: Option<Quota>,
+    ticked_at: Instant,
+    // When each sign was last seen.
+    strained_at: Option<Instant>,
     behind_at: Option<Instant>,
     clogged_at: Option<Instant>,
 }
 
+struct Quota {
+    per_second: f64,
+    left: f64,
+    reached_at: Instant,
+}
+
 impl Pressure {
-    /// Looks at the queues from the node's feeds, and to the peers that hear first of its submissions.
-    pub fn tick(
-        &mut self,
-        node: &Node<impl Pool>,
-        feeds: impl Iterator<Item = LinkId>,
-        first_hops: impl Iterator<Item = LinkId>,
-        is_caught_up: bool,
-    ) {
+    pub fn tick(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer) {
+        self.look_for_signs(node, feeds, announcer);
         let now = node.context.now;
-        // A backlog alone is no overload: it may come from a restart or a heal. One that overload caused is worked off
-        // before more is taken, or it would grow for as long as the overload lasts.
-        let is_still_behind = !is_caught_up && self.behind_at.is_some_and(|at| now - at < BACKLOG_SHOWS_WITHIN);
-        let has_peers = node.links.iter().any(|(link, _)| node.links.is_lively(link, now));
-        if is_still_behind && has_peers
-            || all_slow(&node.links, now, feeds, |link| node.downloads.live_delay(link, now))
-        {
-            self.behind_at = Some(now);
+        let seconds = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
+        self.rate *= (-seconds / 2.0).exp();
+        if self.overload(now).is_some() {
+            let quota = self.quota.get_or_insert(Quota { per_second: self.rate, left: 0.0, reached_at: now });
+            *quota = Quota {
+                per_second: QUOTA_MIN.max(quota.per_second * QUOTA_SHRINKS.powf(seconds)),
+                left: 0.0,
+                reached_at: now,
+            };
+        } else if let Some(quota) = &mut self.quota {
+            if quota.left < 1.0 {
+                quota.reached_at = now;
+            }
+            quota.per_second *= QUOTA_GROWS.powf(seconds);
+            quota.left = (quota.left + quota.per_second * seconds).min(quota.per_second);
         }
-        if all_slow(&node.links, now, first_hops, |link| node.uploads.delay(link, now)) {
+        self.quota.take_if(|quota| now - quota.reached_at > FORBEARANCE);
+    }
+
+    /// The node has taken a submission.
+    pub fn took(&mut self) {
+        self.rate += 0.5;
+        if let Some(quota) = &mut self.quota {
+            quota.left -= 1.0;
+        }
+    }
+
+    fn look_for_signs(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer) {
+        let (now, links) = (node.context.now, &node.links);
+        let outgoing = |link| node.uploads.delay(link, now);
+        let (slow, subscribers) = count_slow(links, now, announcer.subscribers(), outgoing);
+        if slow >= 2 && 2 * slow >= subscribers {
+            self.strained_at = Some(now);
+        }
+        let (slow, first_hops) = count_slow(links, now, announcer.first_hops(), outgoing);
+        if slow > 0 && slow == first_hops {
             self.clogged_at = Some(now);
+        }
+        let (slow, feeds) = count_slow(links, now, feeds.links(), |link| node.downloads.live_delay(link, now));
+        let outbound = || links.iter().filter(|(link, peer)| peer.is_outbound() && links.is_lively(*link, now));
+        let strained = outbound().filter(|(_, peer)| peer.audience.is_strained).count();
+        if slow > 0 && slow == feeds || 2 * strained > outbound().count() {
+            self.behind_at = Some(now);
         }
     }
 
     /// Why the node should take no more from clients, if so.
     pub fn busy(&self, now: Instant) -> Option<Busy> {
-        let holds = |at: Option<Instant>| at.is_some_and(|at| now - at < HOLD);
-        holds(self.clogged_at).then_some(Busy::Uplink).or(holds(self.behind_at).then_some(Busy::Behind))
+        self.overload(now).or(self.quota.as_ref().filter(|quota| quota.left < 1.0).map(|_| Busy::Behind))
+    }
+
+    fn overload(&self, now: Instant) -> Option<Busy> {
+        let clogged = seen_within(self.clogged_at, now, HOLD).then_some(Busy::Uplink);
+        clogged.or(seen_within(self.behind_at, now, HOLD).then_some(Busy::Behind))
+    }
+
+    /// Whether the queues to many of this node's subscribers are long.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        seen_within(self.strained_at, now, HOLD)
+    }
+
+    /// Whether slowness is general just now. Asking another peer would then only fetch everything twice.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        seen_within(self.behind_at, now, FORBEARANCE)
     }
 }
 
-/// Whether each of these links has a long queue, and some of the peers have been heard from since theirs formed.
-fn all_slow(
+fn seen_within(at: Option<Instant>, now: Instant, duration: Duration) -> bool {
+    at.is_some_and(|at| now - at < duration)
+}
+
+/// How many of these links have a long queue to a peer that has been heard from since it formed, and how many there are.
+fn count_slow(
     links: &Links,
     now: Instant,
     these: impl Iterator<Item = LinkId>,
     delay: impl Fn(LinkId) -> Duration,
-) -> bool {
-    let mut is_any_alive = false;
-    for (link, peer) in these.filter_map(|link| Some((link, links.get(link)?))) {
-        let delay = delay(link).saturating_sub(peer.link.round_trip);
-        if delay < DELAY_MAX {
-            return false;
-        }
-        is_any_alive |= now - peer.link.heard_at < delay / 2;
-    }
-    is_any_alive
+) -> (usize, usize) {
+    these.filter_map(|link| Some((link, &links.get(link)?.link))).fold((0, 0), |(slow, all), (link, state)| {
+        let delay = delay(link).saturating_sub(state.round_trip);
+        (slow + usize::from(delay > DELAY_MAX && now - state.heard_at < delay), all + 1)
+    })
 }

@@ -81,13 +81,17 @@ impl Announcer {
         self.subscribers.remove(&link);
     }
 
+    pub fn subscribers(&self) -> impl Iterator<Item = LinkId> {
+        self.subscribers.iter().copied()
+    }
+
     pub fn is_subscriber(&self, link: LinkId) -> bool {
         self.subscribers.contains(&link)
     }
 
-    pub fn audience(&self, links: &Links) -> Audience {
+    pub fn audience(&self, links: &Links, is_strained: bool) -> Audience {
         let spreads = self.subscribers.iter().any(|&link| links.get(link).is_some_and(|peer| peer.hello.listens));
-        Audience { subscribers: self.subscribers.len().min(127) as u8, spreads }
+        Audience { subscribers: self.subscribers.len().min(u8::MAX.into()) as u8, spreads, is_strained }
     }
 
     pub fn link_down(&mut self, link: LinkId) {

@@ -118,8 +118,9 @@ impl Feeds {
         }
         self.review_at = now + REVIEW_INTERVAL;
         self.shunned.retain(|_, until| *until > now);
-        let failing =
-            self.feeds().filter_map(|feed| (!feed.review() || !links.is_lively(feed.link, now)).then_some(feed.link));
+        let failing = self.feeds().filter_map(|feed| {
+            (!feed.review() && !links.is_congested || !links.is_lively(feed.link, now)).then_some(feed.link)
+        });
         let failing: Vec<_> = failing.collect();
         for &link in &failing {
             self.failed(context, links, link);

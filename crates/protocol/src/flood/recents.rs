@@ -11,8 +11,11 @@ use crate::{Instant, LinkId, ShortId};
 
 /// How long a short ID is remembered, at the least. A feed that is later than this has lost its link to silence.
 pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(11);
-/// A generation ends early at this size, which just fills a table of 2 MB: 16 s of the peak.
-const GENERATION_MAX: usize = 114_000;
+/// A generation lasts until it is that old and this large, which just fills a table of 2 MB: 16 s of the peak. So a
+/// network that is slow because it is thin remembers for longer.
+const GENERATION_MIN: usize = 114_000;
+/// It ends at this size whatever its age. That takes twelve times the peak, and 17 MB.
+const GENERATION_MAX: usize = 8 * GENERATION_MIN;
 
 /// Two generations. The older is dropped whole, so there is no work for each transaction that is forgotten.
 pub(super) struct Recents {
@@ -40,7 +43,8 @@ impl Recents {
 
     /// Returns whether the short ID was known already.
     pub fn add(&mut self, short_id: ShortId, announcer: Option<LinkId>, now: Instant) -> bool {
-        if self.newer.len() >= GENERATION_MAX || now - self.newer_since >= REMEMBERED_FOR {
+        let size_max = if now - self.newer_since >= REMEMBERED_FOR { GENERATION_MIN } else { GENERATION_MAX };
+        if self.newer.len() >= size_max {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
             self.newer.shrink_to(self.older.len());

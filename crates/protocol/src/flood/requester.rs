@@ -43,7 +43,7 @@ impl Requester {
 
     /// Requests what is new in an announcement. Without room, that is left to the repair.
     pub fn announced(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId], has_room: bool) {
-        let Node { context, links, holdings, downloads, .. } = node;
+        let Node { context, holdings, downloads, .. } = node;
         let skipped = self.skipped.entry(link).or_default();
         let Some(mut request) =
             downloads.begin(context.now, link, Purpose::Flood, short_ids.len()).filter(|_| has_room)
@@ -61,7 +61,7 @@ impl Requester {
             *skipped += 1;
         } else {
             let message = Message::Request { skipped: std::mem::take(skipped), selection };
-            downloads.send(context, links, request, Lane::Live, message);
+            downloads.send(context, request, Lane::Live, message);
         }
     }
 
@@ -69,7 +69,7 @@ impl Requester {
     pub fn mentioned(&self, node: &mut Node<impl Pool>, link: LinkId, mut ids: Vec<TransactionId>) {
         let holdings = &mut node.holdings;
         ids.retain(|id| !holdings.is_full() && holdings.span().contains(id.slice()) && !holdings.has(id));
-        node.downloads.request_named(&mut node.context, &node.links, holdings.naming, link, ids);
+        node.downloads.request_named(&mut node.context, holdings.naming, link, ids);
     }
 
     pub fn link_down(&mut self, link: LinkId) {

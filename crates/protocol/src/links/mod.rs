@@ -23,6 +23,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 pub(crate) struct Links {
     /// How often this node probes. Its peers see the same traffic, and so keep about the same pace.
     pub probe_interval: Duration,
+    /// Whether all links are slow just now, and not just some peer's.
+    pub is_congested: bool,
     key: NodeKey,
     /// Links whose peer has not greeted yet.
     greeting: BTreeMap<LinkId, Link>,
@@ -61,7 +63,7 @@ impl Peer {
 impl Links {
     pub fn new(key: NodeKey) -> Self {
         let (greeting, peers, dialer, missed) = Default::default();
-        Self { probe_interval: SILENCE_MAX, key, greeting, peers, dialer, missed }
+        Self { probe_interval: SILENCE_MAX, is_congested: false, key, greeting, peers, dialer, missed }
     }
 
     pub fn get(&self, link: LinkId) -> Option<&Peer> {
@@ -93,7 +95,8 @@ impl Links {
     /// How long to wait for an answer: time for TCP to notice a lost packet and send it again.
     pub fn patience(&self, link: LinkId) -> Duration {
         let round_trip = self.get(link).map_or(Duration::ZERO, |peer| peer.link.round_trip);
-        Duration::from_millis(1200) + 3 * round_trip.min(Duration::from_millis(600))
+        let usual = Duration::from_millis(1200) + 3 * round_trip.min(Duration::from_millis(600));
+        if self.is_congested { SILENCE_MAX } else { usual }
     }
 
     pub fn learn(&mut self, address: Address) {

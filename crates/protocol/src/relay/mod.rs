@@ -13,7 +13,7 @@ use crate::intake::{Admission, Intake};
 use crate::node::Node;
 use crate::pressure::Pressure;
 use crate::repair::{Bounds, Probes, Responder, Seeker};
-use crate::wire::Probe;
+use crate::wire::{Audience, Probe};
 use crate::{
     Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Status,
     parents,
@@ -73,11 +73,13 @@ impl<P: Pool> Relay<P> {
         match input {
             Input::Submitted { ticket, transaction } => {
                 let busy = self.busy();
-                self.intake.submit(&mut self.node, ticket, transaction, busy);
+                if self.intake.submit(&mut self.node, ticket, transaction, busy) {
+                    self.pressure.took();
+                }
             }
             Input::Seed(address) => self.node.links.learn(address),
             Input::Connected(connection) => {
-                let audience = self.announcer.audience(&self.node.links);
+                let audience = self.audience();
                 let displaced =
                     self.node.links.connected(&mut self.node.context, connection, self.node.holdings.naming, audience);
                 displaced.into_iter().for_each(|(link, reason)| self.close(link, Some(reason)));
@@ -163,6 +165,8 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
+        self.pressure.tick(&self.node, &self.feeds, &self.announcer);
+        self.node.links.is_congested = self.pressure.is_congested(now);
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
                 Purpose::Trade(exchange) => self.seeker.stalled(&mut self.node, exchange),
@@ -174,7 +178,7 @@ impl<P: Pool> Relay<P> {
         self.intake.sweep(&mut self.node);
         self.spread_admissions();
         self.request_lost_parents(self.node.holdings.parked.roots().collect());
-        let (bounds, audience) = (self.bounds(), self.announcer.audience(&self.node.links));
+        let (bounds, audience) = (self.bounds(), self.audience());
         self.probes.send_due(&mut self.node, bounds, audience);
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
@@ -182,7 +186,6 @@ impl<P: Pool> Relay<P> {
         self.probes.review_readiness(self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
-        self.pressure.tick(&self.node, self.feeds.links(), self.announcer.first_hops(), self.probes.is_caught_up());
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
@@ -248,6 +251,10 @@ impl<P: Pool> Relay<P> {
 
     fn busy(&self) -> Option<Busy> {
         self.intake.busy(self.node.holdings.pool.room()).or(self.pressure.busy(self.node.context.now))
+    }
+
+    fn audience(&self) -> Audience {
+        self.announcer.audience(&self.node.links, self.pressure.is_strained(self.node.context.now))
     }
 
     fn bounds(&self) -> Bounds {

@@ -130,7 +130,7 @@ impl Exchange {
         self.deadline = None;
         let message = Message::Ask { exchange: self.id, question: Question::Take { lane, selection } };
         self.spent += message.encoded_size();
-        node.downloads.send(&mut node.context, &node.links, request, lane, message);
+        node.downloads.send(&mut node.context, request, lane, message);
         Ok(None)
     }
 

@@ -214,7 +214,7 @@ impl Reader {
 
     fn audience(&mut self) -> Result<Audience> {
         let byte = self.byte()?;
-        Ok(Audience { subscribers: byte & 127, spreads: byte >= 128 })
+        Ok(Audience { subscribers: byte & 63, is_strained: byte & 64 != 0, spreads: byte >= 128 })
     }
 
     fn lane(&mut self) -> Result<Lane> {

@@ -208,7 +208,7 @@ trait Writer {
     }
 
     fn audience(&mut self, audience: Audience) {
-        self.byte(audience.subscribers.min(127) | u8::from(audience.spreads) << 7);
+        self.byte(audience.subscribers.min(63) | u8::from(audience.is_strained) << 6 | u8::from(audience.spreads) << 7);
     }
 
     fn words(&mut self, words: &[u32]) {

@@ -78,10 +78,12 @@ pub struct Hello {
 /// How many peers a node feeds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Audience {
-    /// All of them, counted up to 127.
+    /// All of them, counted up to 63.
     pub subscribers: u8,
     /// Whether any of them is a listener, so that what the node is told goes further than one more hop.
     pub spreads: bool,
+    /// Whether many of them are being kept waiting.
+    pub is_strained: bool,
 }
 
 /// A node's claims about all of time, but for the band around now in which the flood is still at work.

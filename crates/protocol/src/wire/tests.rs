@@ -13,7 +13,7 @@ fn examples() -> Vec<(Message, String)> {
     let groups = "04 ac02 03 da d402";
     let (claim, none) = (Claim { count: 5, fingerprint: 9 }, Claim { count: 0, fingerprint: 0 });
     let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
-    let audience = Audience { subscribers: 3, spreads: true };
+    let audience = Audience { subscribers: 3, spreads: true, is_strained: false };
     let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
     let hello = Hello { lifetime, listens: true, naming: Naming { salt, bits: 20 }, fingerprint_salt: salt, audience };
     let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
