@@ -72,9 +72,8 @@ impl Announcer {
     pub fn subscribe(&mut self, context: &mut Context, link: LinkId) {
         if self.subscribers.len() < context.config.max_subscribers {
             self.subscribers.insert(link);
-        } else if !self.is_subscriber(link) {
-            context.send(link, Message::Decline);
         }
+        context.send(link, if self.is_subscriber(link) { Message::Confirm } else { Message::Decline });
     }
 
     pub fn unsubscribe(&mut self, link: LinkId) {

@@ -4,22 +4,31 @@
 //! paths short. Each is the less loaded of two draws. Outbound peers come first, since an attacker can make inbound ones
 //! at will.
 //!
-//! A feed is judged by what the node gets elsewhere: one that announces less than half as much is silent, lagging or
-//! withholding, and it does not matter which.
+//! A feed is judged by what the node gets from all its peers: one that announces much less is lagging, withholding or
+//! starved, and it does not matter which. But a partition silences both feeds at once, and leaves nothing to compare
+//! with. So a feed that pauses while traffic is brisk is also asked whether it is still there.
 
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::downloads::Downloads;
 use crate::links::{Links, Peer};
 use crate::{Event, Instant, LinkId, Message, NodeKey};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer transactions than this say nothing about a feed.
 const EVIDENCE_MIN: u64 = 8;
+/// A feed that takes longer to send what it has announced is doing poorly too.
+const DELAY_MAX: Duration = Duration::from_secs(1);
 /// One poor review may only mean that a burst reached the other feed first.
 const POOR_REVIEWS_MAX: u8 = 2;
+/// A pause in which this many transactions were to be expected, and no shorter than this, calls for that question.
+const PAUSE_TRANSACTIONS: f32 = 10.0;
+const PAUSE_MIN: Duration = Duration::from_millis(500);
+/// How long the answer may take, beside two round trips.
+const ANSWER_TIME: Duration = Duration::from_millis(400);
 /// How long a peer that failed as a feed, or declined, is passed over.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 /// Even a good feed is drawn again now and then, so that load evens out and no unlucky graph lasts.
@@ -45,9 +54,11 @@ struct Feed {
     /// How many outbound peers it was drawn from. The nearest answer first, so an early draw is a biased one.
     drawn_from: usize,
     redraw_at: Instant,
+    /// When it was last sent a subscription, which it must answer.
+    asked_at: Instant,
     announced: u64,
-    /// Fresh transactions that other peers supplied.
-    elsewhere: u64,
+    /// Fresh transactions that any peer supplied.
+    expected: u64,
     poor_reviews: u8,
 }
 
@@ -70,8 +81,8 @@ impl Feeds {
     }
 
     /// A peer supplied a transaction that every good feed has announced, or is about to.
-    pub fn supplied(&mut self, link: LinkId) {
-        self.feeds().filter(|feed| feed.link != link).for_each(|feed| feed.elsewhere += 1);
+    pub fn supplied(&mut self) {
+        self.feeds().for_each(|feed| feed.expected += 1);
     }
 
     pub fn link_up(&mut self, context: &mut Context, links: &Links, link: LinkId) {
@@ -98,40 +109,57 @@ impl Feeds {
         }
     }
 
-    /// Replaces a feed that has done badly, if there is anyone to replace it with.
+    /// Replaces a feed that has done badly, if there is anyone better to replace it with.
     pub fn failed(&mut self, context: &mut Context, links: &Links, link: LinkId) {
         let Some(slot) = self.slot_of(link) else { return };
-        let Some(successor) = self.draw(context, links, slot) else { return };
-        if let Some(peer) = links.get(link).filter(|peer| context.now - peer.link.heard_at > REVIEW_INTERVAL) {
-            self.slots[slot].missed.get_or_insert(peer.link.key);
+        let silent = links.get(link).map(|peer| &peer.link).filter(|link| context.now - link.heard_at > PAUSE_MIN);
+        let Some(successor) = self.draw(context, links, slot, silent.map(|link| link.heard_at)) else { return };
+        if silent.is_none() && links.get(successor).is_some_and(|peer| peer.audience.is_strained) {
+            return;
         }
+        self.slots[slot].missed = self.slots[slot].missed.or(silent.map(|link| link.key));
         context.counters.count(Event::FeedReplaced, 1);
         self.shunned.insert(link, context.after_about(SHUNNED_FOR));
         self.appoint(context, links, slot, successor);
     }
 
-    pub fn tick(&mut self, context: &mut Context, links: &Links) {
+    /// `rate` is the transactions a second that the node has been seeing. Returns the feeds that did not answer.
+    pub fn tick(&mut self, context: &mut Context, links: &Links, downloads: &Downloads, rate: f32) -> Vec<LinkId> {
         self.fill(context, links);
-        let now = context.now;
-        if now < self.review_at {
-            return;
-        }
-        self.review_at = now + REVIEW_INTERVAL;
-        self.shunned.retain(|_, until| *until > now);
-        let failing = self.feeds().filter_map(|feed| {
-            (!feed.review() && !links.is_congested || !links.is_lively(feed.link, now)).then_some(feed.link)
-        });
-        let failing: Vec<_> = failing.collect();
-        for &link in &failing {
+        let pause_max = Duration::from_secs_f32(PAUSE_TRANSACTIONS / rate.max(1.0)).max(PAUSE_MIN);
+        let gone =
+            self.feeds().filter_map(|feed| (!feed.check_presence(context, links, pause_max)).then_some(feed.link));
+        let gone: Vec<_> = gone.collect();
+        for &link in &gone {
             self.failed(context, links, link);
         }
-        // A change of feed leaves a small gap, which the other feeds cover. So they are redrawn one at a time.
+        if self.review_at <= context.now {
+            self.review(context, links, downloads);
+        }
+        gone
+    }
+
+    fn review(&mut self, context: &mut Context, links: &Links, downloads: &Downloads) {
+        let now = context.now;
+        self.review_at = now + REVIEW_INTERVAL;
+        self.shunned.retain(|_, until| *until > now);
+        let mut failing = None;
+        for feed in self.feeds() {
+            if !feed.review(downloads.live_delay(feed.link, now)) || !links.is_lively(feed.link, now) {
+                failing = Some(feed.link);
+            }
+        }
+        // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time.
+        if let Some(link) = failing {
+            return self.failed(context, links, link);
+        }
         let outbound = outbound_count(links);
         let is_due = |feed: &Feed| feed.redraw_at <= now || outbound * 4 > feed.drawn_from * 5;
         let due = self.slots.iter().position(|slot| slot.feed.as_ref().is_some_and(is_due));
-        if let Some(slot) = due.filter(|_| failing.is_empty()) {
+        if let Some(slot) = due {
             let kept = self.slots[slot].feed.as_ref().map(|feed| feed.link);
-            if let Some(link) = self.draw(context, links, slot).filter(|&link| is_outbound(links, link)).or(kept) {
+            if let Some(link) = self.draw(context, links, slot, None).filter(|&link| is_outbound(links, link)).or(kept)
+            {
                 self.appoint(context, links, slot, link);
             }
         }
@@ -140,21 +168,24 @@ impl Feeds {
     fn fill(&mut self, context: &mut Context, links: &Links) {
         for slot in 0..self.slots.len() {
             if self.slots[slot].feed.is_none()
-                && let Some(link) = self.draw(context, links, slot)
+                && let Some(link) = self.draw(context, links, slot, None)
             {
                 self.appoint(context, links, slot, link);
             }
         }
     }
 
-    fn draw(&self, context: &mut Context, links: &Links, slot: usize) -> Option<LinkId> {
+    fn draw(&self, context: &mut Context, links: &Links, slot: usize, silent_since: Option<Instant>) -> Option<LinkId> {
         let is_taken =
             |peer: &Peer| self.slots.iter().flat_map(|slot| &slot.feed).any(|feed| feed.key == peer.link.key);
         let is_eligible = |link: LinkId| links.is_lively(link, context.now) && !self.shunned.contains_key(&link);
         let mut candidates: Vec<_> =
             links.iter().filter(|(link, peer)| is_eligible(*link) && !is_taken(peer)).collect();
-        if candidates.iter().any(|(_, peer)| peer.is_outbound()) {
-            candidates.retain(|(_, peer)| peer.is_outbound());
+        prefer(&mut candidates, Peer::is_outbound);
+        prefer(&mut candidates, |peer| !peer.audience.is_strained);
+        // Whatever silenced the last feed may have silenced others too.
+        if let Some(silent_since) = silent_since {
+            prefer(&mut candidates, |peer| peer.link.heard_at > silent_since + PAUSE_MIN);
         }
         if slot == 0 {
             candidates.sort_by_key(|(_, peer)| peer.link.round_trip);
@@ -173,14 +204,14 @@ impl Feeds {
             key: peer.link.key,
             drawn_from: outbound_count(links),
             redraw_at: context.after_about(TENURE),
+            asked_at: context.now,
             announced: 0,
-            elsewhere: 0,
+            expected: 0,
             poor_reviews: 0,
         };
-        let predecessor = self.slots[slot].feed.replace(successor).map(|feed| feed.link);
-        if predecessor != Some(link) {
-            context.send(link, Message::Subscribe);
-            predecessor.into_iter().for_each(|link| context.send(link, Message::Unsubscribe));
+        context.send(link, Message::Subscribe);
+        if let Some(predecessor) = self.slots[slot].feed.replace(successor).filter(|feed| feed.link != link) {
+            context.send(predecessor.link, Message::Unsubscribe);
         }
     }
 
@@ -194,14 +225,34 @@ impl Feeds {
 }
 
 impl Feed {
-    /// Whether it is still good enough.
-    fn review(&mut self) -> bool {
-        if self.elsewhere >= EVIDENCE_MIN {
-            let is_poor = self.announced * 2 < self.elsewhere;
+    /// Asks the feed whether it is there if it has paused for too long. Returns false if it has not answered that.
+    fn check_presence(&mut self, context: &mut Context, links: &Links, pause_max: Duration) -> bool {
+        let Some(link) = links.get(self.link).map(|peer| &peer.link) else { return false };
+        if link.heard_at <= self.asked_at {
+            return links.is_congested || context.now - self.asked_at < ANSWER_TIME + 2 * link.round_trip;
+        }
+        if context.now - link.heard_at > pause_max {
+            self.asked_at = context.now;
+            context.send(self.link, Message::Subscribe);
+        }
+        true
+    }
+
+    /// Whether it is still good enough, given how long it has been keeping a request waiting.
+    fn review(&mut self, delay: Duration) -> bool {
+        if self.expected >= EVIDENCE_MIN {
+            let is_poor = delay > DELAY_MAX || self.announced * 4 < self.expected * 3;
             self.poor_reviews = if is_poor { self.poor_reviews.saturating_add(1) } else { 0 };
-            (self.announced, self.elsewhere) = (0, 0);
+            (self.announced, self.expected) = (0, 0);
         }
         self.poor_reviews < POOR_REVIEWS_MAX
+    }
+}
+
+/// Keeps only the candidates that pass a test, unless none does.
+fn prefer(candidates: &mut Vec<(LinkId, &Peer)>, test: impl Fn(&Peer) -> bool) {
+    if candidates.iter().any(|(_, peer)| test(peer)) {
+        candidates.retain(|(_, peer)| test(peer));
     }
 }
 

@@ -10,9 +10,10 @@ use crate::Instant;
 
 const DELAY_MIN: Duration = Duration::from_millis(1000);
 const DELAY_AT_FIRST: Duration = Duration::from_millis(2000);
-pub(crate) const DELAY_MAX: Duration = Duration::from_millis(5000);
-/// Added to the age by which all but one transaction in a hundred have come.
-const MARGIN: Duration = Duration::from_millis(500);
+const DELAY_MAX: Duration = Duration::from_millis(5000);
+/// Added to the age by which nine transactions in ten have come. The tail is not waited for: it is mostly children that
+/// waited for a parent, and in any trouble it would stretch the delay just when the repair is needed.
+const MARGIN: Duration = Duration::from_millis(700);
 const BUCKET: Duration = Duration::from_millis(100);
 const BUCKETS: usize = (DELAY_MAX.as_millis() / BUCKET.as_millis()) as usize;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,7 +70,7 @@ impl Settling {
             let mut older = 0.0;
             let slowest = self.ages.iter().rposition(|weight| {
                 older += weight;
-                older > total / 100.0
+                older > total / 10.0
             });
             self.delay = (BUCKET * (slowest.unwrap_or(0) as u32 + 1) + MARGIN).clamp(DELAY_MIN, DELAY_MAX);
             self.ages.iter_mut().for_each(|weight| *weight *= MEMORY);
@@ -91,7 +92,7 @@ mod tests {
     #[test]
     fn a_few_wrong_clocks_do_not_stretch_the_delay_and_many_only_to_its_ceiling() {
         let wrong = || (0..90_000).step_by(90);
-        assert_eq!(delay_after((0..20_000).map(|n| n % 1200).chain(wrong())), Duration::from_millis(1700));
+        assert_eq!(delay_after((0..20_000).map(|n| n % 1200).chain(wrong())), Duration::from_millis(1800));
         assert_eq!(delay_after(wrong()), DELAY_MAX);
     }
 }

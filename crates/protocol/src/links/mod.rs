@@ -19,6 +19,8 @@ use dialer::{Dialer, Ending};
 
 /// Probes come every 4 s at the least, so this is more than two missed in a row.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A peer that has also left a question unanswered gets less time, since the node may have no other way out.
+const SUSPECT_SILENCE_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Links {
     /// How often this node probes. Its peers see the same traffic, and so keep about the same pace.
@@ -42,6 +44,8 @@ pub(crate) struct Link {
     /// The key of the fingerprints that this node is sent.
     pub fingerprint_salt: Salt,
     pub heard_at: Instant,
+    /// Since then it has failed to answer a question.
+    is_suspect: bool,
     /// When the peer was first linked. It keeps that date through a partition, and the most junior peer makes way.
     seniority: Instant,
 }
@@ -81,15 +85,22 @@ impl Links {
     /// Notes a sign of life.
     pub fn heard(&mut self, link: LinkId, now: Instant) -> Option<&Peer> {
         let peer = self.peers.get_mut(&link)?;
-        peer.link.heard_at = now;
+        (peer.link.heard_at, peer.link.is_suspect) = (now, false);
         Some(peer)
+    }
+
+    /// Notes that a peer has not answered in time.
+    pub fn unanswered(&mut self, link: LinkId) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.link.is_suspect = true;
+        }
     }
 
     /// Whether a peer has been heard from as recently as its probes would have it. One that has not may be paused or cut
     /// off, and is given nothing new to do long before its link is declared dead.
     pub fn is_lively(&self, link: LinkId, now: Instant) -> bool {
-        self.get(link)
-            .is_some_and(|peer| now - peer.link.heard_at <= self.probe_interval * 3 / 2 + Duration::from_secs(1))
+        let silence_max = self.probe_interval * 3 / 2 + Duration::from_secs(1);
+        self.get(link).is_some_and(|peer| !peer.link.is_suspect && now - peer.link.heard_at <= silence_max)
     }
 
     /// How long to wait for an answer: time for TCP to notice a lost packet and send it again.
@@ -138,8 +149,10 @@ impl Links {
         let hello = Hello { lifetime: config.lifetime, listens: config.listens, naming, fingerprint_salt, audience };
         context.send(link, Message::Hello(hello));
         let seniority = seniority.unwrap_or(context.now);
-        self.greeting
-            .insert(link, Link { key, dialled, round_trip, fingerprint_salt, heard_at: context.now, seniority });
+        self.greeting.insert(
+            link,
+            Link { key, dialled, round_trip, fingerprint_salt, heard_at: context.now, is_suspect: false, seniority },
+        );
         displaced
     }
 
@@ -209,7 +222,8 @@ impl Links {
     /// Dials as needed, and returns the links that have fallen silent.
     pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
         self.dialer.tick(context);
-        self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id).collect()
+        let silence_max = |link: &Link| if link.is_suspect { SUSPECT_SILENCE_MAX } else { SILENCE_MAX };
+        self.all().filter(|(_, link)| context.now - link.heard_at > silence_max(link)).map(|(id, _)| id).collect()
     }
 
     fn all(&self) -> impl Iterator<Item = (LinkId, &Link)> {

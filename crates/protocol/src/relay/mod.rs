@@ -22,7 +22,7 @@ use crate::{
 /// How often timers are looked at. Only announcements keep finer time.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A transaction that the repair brings at less than this age is one that the feeds should have announced.
-const FRESH_FOR_MS: u64 = 6000;
+const FRESH_FOR_MS: u64 = 10_000;
 
 /// One node's side of the protocol.
 ///
@@ -173,7 +173,10 @@ impl<P: Pool> Relay<P> {
                 _ => self.feeds.failed(&mut self.node.context, &self.node.links, link),
             }
         }
-        self.feeds.tick(&mut self.node.context, &self.node.links);
+        let node = &mut self.node;
+        for link in self.feeds.tick(&mut node.context, &node.links, &node.downloads, self.settling.rate()) {
+            node.links.unanswered(link);
+        }
         self.announcer.tick(now);
         self.intake.sweep(&mut self.node);
         self.spread_admissions();
@@ -213,11 +216,12 @@ impl<P: Pool> Relay<P> {
                 Source::Flood(link) if self.feeds.is_feed(link) => {
                     age_ms.into_iter().for_each(|it| self.settling.fed(it))
                 }
+                Source::CatchUp(_) => self.probes.caught_up_on_some(self.node.context.now),
                 _ => {}
             }
             let is_flooding = matches!(source, Source::Client | Source::Flood(_));
-            if let Some(link) = source.link().filter(|_| is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
-                self.feeds.supplied(link);
+            if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
+                self.feeds.supplied();
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(is_latecomer);

@@ -24,6 +24,8 @@ impl<P: Pool> Relay<P> {
             Message::Probe(probe) => self.receive_probe(link, probe),
             Message::Subscribe => self.announcer.subscribe(&mut node.context, link),
             Message::Unsubscribe => self.announcer.unsubscribe(link),
+            // A sign of life is all that it is.
+            Message::Confirm => {}
             Message::Decline => self.feeds.declined(&mut node.context, &node.links, link),
             Message::Announce(short_ids) => {
                 self.feeds.announced(link, short_ids.len());

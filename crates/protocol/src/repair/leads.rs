@@ -18,8 +18,8 @@ const DOUBTFUL_LEAD_LIFE: Duration = Duration::from_secs(3);
 /// A doubtful stretch is surveyed down to this size before it is traded. That is cheaper than hashing it, and often
 /// turns up a part in which the peer does hold more.
 const DOUBTFUL_TRADE_MAX: u64 = 512;
-/// A trade that gains this many has paid for itself.
-const GAIN_WORTHWHILE: u64 = 8;
+/// From this gain on, a trade counts as catching up.
+const GAIN_LARGE: u64 = 8;
 
 /// One peer's claim about one stretch, which does not match what this node has.
 #[derive(Debug, Clone, Copy)]
@@ -53,8 +53,8 @@ impl Lead {
         if self.is_sure && self.calls_for_trade() { self.gap.lacking().min(SHORT_IDS_MAX as u64) } else { 0 }
     }
 
-    pub fn pays_for_itself(&self) -> bool {
-        self.sure_gain() >= GAIN_WORTHWHILE
+    pub fn is_large_trade(&self) -> bool {
+        self.sure_gain() >= GAIN_LARGE
     }
 }
 
@@ -100,12 +100,12 @@ impl Leads {
         leads.any(|lead| lead.zone == zone && lead.is_sure && !lead.is_whole_zone)
     }
 
-    /// Whether some peer is sure to hold a worthwhile amount in a stretch around this slice.
+    /// Whether some peer is sure to hold a good deal in a stretch around this slice.
     pub fn promise_around(&self, slice: Slice) -> bool {
         let nearest = self.peers.values().filter_map(|leads| leads.range(..=slice).next_back());
         nearest
             .into_iter()
-            .any(|(_, lead)| lead.stretch.contains(slice) && lead.is_sure && lead.gap.lacking() >= GAIN_WORTHWHILE)
+            .any(|(_, lead)| lead.stretch.contains(slice) && lead.is_sure && lead.gap.lacking() >= GAIN_LARGE)
     }
 
     pub fn tick(&mut self, now: Instant) {

@@ -1,5 +1,6 @@
 //! Sending probes, and holding a peer's probe until it can be compared fairly.
 
+use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -12,6 +13,8 @@ use crate::{Instant, LinkId, Message, Pool, Stretch};
 /// At this rate and above, a link carries a probe every second, and 120 links cost under 1.5 B a transaction.
 const BUSY_RATE: f32 = 3500.0;
 const INTERVAL_MAX_SECONDS: f32 = 4.0;
+/// A node that has just caught up on something probes every second for this long, since its peers may lack it too.
+const EAGER_FOR: Duration = Duration::from_secs(3);
 /// The newest zone is about as wide as one survey can resolve into beats.
 const NEWEST_WIDTH: u64 = 15 * BEAT;
 /// Slices this close to expiry, or this little ahead of now, are left out, since good clocks differ by a little.
@@ -51,6 +54,7 @@ impl Bounds {
 pub(crate) struct Probes {
     links: BTreeMap<LinkId, Probing>,
     caught_up: bool,
+    eager_until: Instant,
 }
 
 #[derive(Default)]
@@ -68,6 +72,11 @@ impl Probes {
         Duration::from_secs_f32((BUSY_RATE / rate.max(1.0)).clamp(1.0, INTERVAL_MAX_SECONDS))
     }
 
+    /// The node has admitted something that it will not announce.
+    pub fn caught_up_on_some(&mut self, now: Instant) {
+        self.eager_until = now + EAGER_FOR;
+    }
+
     pub fn link_up(&mut self, link: LinkId) {
         self.links.insert(link, Probing::default());
     }
@@ -80,9 +89,11 @@ impl Probes {
     pub fn send_due(&mut self, node: &mut Node<impl Pool>, bounds: Bounds, audience: Audience) {
         let Node { context, links, holdings, .. } = node;
         let mut overviews = None;
-        let interval = links.probe_interval;
+        let interval = if context.now < self.eager_until { Self::interval(BUSY_RATE) } else { links.probe_interval };
         for (&link, probing) in &mut self.links {
-            probing.send_at = probing.send_at.min(context.now + interval * 3 / 2);
+            if probing.send_at > context.now + interval * 3 / 2 {
+                probing.send_at = context.now + interval.mul_f64(context.random.random());
+            }
             let Some(peer) = links.get(link).filter(|_| probing.send_at <= context.now) else { continue };
             let overviews = overviews.get_or_insert_with(|| bounds.0.map(|stretch| holdings.overview(stretch)));
             let zones =

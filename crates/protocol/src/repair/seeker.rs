@@ -5,7 +5,7 @@
 //! - Each stretch is traded with **one peer at a time**.
 //! - Exchanges that bring nothing draw on **one budget for the whole node**. More links bring more leads, but no more
 //!   spending.
-//! - Trades that are sure to pay for themselves need no budget, only room in a **window** of transactions on their way.
+//! - Trades that bring transactions pay for themselves, and are paced only by a **window** of transactions on their way.
 //!
 //! A peer can make a lead look sure by lying about its count. When the lead comes to nothing, its word counts for
 //! nothing for a while, and for twice as long each time.
@@ -161,7 +161,7 @@ impl Seeker {
             let has_room = self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
             if !has_room {
                 held_up.insert(lead.link);
-            } else if lead.pays_for_itself() || self.budget.allows_sure(now) {
+            } else if self.budget.allows_sure(now) {
                 self.start(node, lead);
             }
         }
@@ -207,8 +207,8 @@ impl Seeker {
 
     /// With no room to park, a large trade must be the oldest under way: only that one is sure to free some.
     fn fits_window(&self, lead: &Lead, can_park: bool) -> bool {
-        let mut large = self.exchanges.values().map(|exchange| &exchange.lead).filter(|it| it.pays_for_itself());
-        match (lead.pays_for_itself(), can_park) {
+        let mut large = self.exchanges.values().map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
+        match (lead.is_large_trade(), can_park) {
             (false, _) => true,
             (true, true) => large.map(Lead::sure_gain).sum::<u64>() + lead.sure_gain() <= WINDOW,
             (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
@@ -223,7 +223,7 @@ impl Seeker {
         if fresh.is_sure != lead.is_sure {
             return;
         }
-        if (fresh.calls_for_trade(), fresh.pays_for_itself()) != (lead.calls_for_trade(), lead.pays_for_itself()) {
+        if fresh.calls_for_trade() != lead.calls_for_trade() {
             return self.add(Some(fresh));
         }
         while self.exchanges.contains_key(&ExchangeId(self.last_id.wrapping_add(1))) {

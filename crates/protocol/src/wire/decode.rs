@@ -67,6 +67,7 @@ impl Reader {
             tag::PROBE => Message::Probe(self.probe()?),
             tag::SUBSCRIBE => Message::Subscribe,
             tag::UNSUBSCRIBE => Message::Unsubscribe,
+            tag::CONFIRM => Message::Confirm,
             tag::DECLINE => Message::Decline,
             tag::ANNOUNCE => Message::Announce(self.short_ids()?),
             tag::REQUEST => Message::Request { skipped: self.count()?, selection: self.selection()? },

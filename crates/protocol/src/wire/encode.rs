@@ -53,6 +53,7 @@ trait Writer {
             Message::Probe(probe) => self.probe(probe),
             Message::Subscribe => self.byte(tag::SUBSCRIBE),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
+            Message::Confirm => self.byte(tag::CONFIRM),
             Message::Decline => self.byte(tag::DECLINE),
             Message::Announce(short_ids) => {
                 self.byte(tag::ANNOUNCE);

@@ -34,10 +34,12 @@ pub enum Message {
     Hello(Hello),
     /// What the sender holds, in brief. Also its sign of life.
     Probe(Probe),
-    /// Announce everything to me.
+    /// Announce everything to me. Sent again, it asks a silent feed whether it is still there.
     Subscribe,
     /// Stop that.
     Unsubscribe,
+    /// You are a subscriber.
+    Confirm,
     /// I have too many subscribers.
     Decline,
     /// I have just admitted these. Like every list of short IDs, in ascending order.
@@ -215,6 +217,7 @@ mod tag {
     pub const WANT_EXACTLY: u8 = 8;
     pub const CANCEL: u8 = 9;
     pub const MENTION: u8 = 10;
+    pub const CONFIRM: u8 = 11;
     /// Plus 1 if it ends a request, plus 2 in the bulk lane.
     pub const BODIES: u8 = 12;
     pub const BODIES_LAST: u8 = 15;
@@ -232,7 +235,7 @@ impl Message {
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::Subscribe | Self::Unsubscribe | Self::Decline => Traffic::Control,
+            Self::Hello(_) | Self::Subscribe | Self::Unsubscribe | Self::Confirm | Self::Decline => Traffic::Control,
             Self::Probe(_) => Traffic::Probes,
             Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
             Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,

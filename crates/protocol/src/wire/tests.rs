@@ -37,6 +37,7 @@ fn examples() -> Vec<(Message, String)> {
         (Message::WantExactly(vec![parent]), format!("08 {parent}")),
         (Message::Cancel(Lane::Bulk), "09 01".into()),
         (Message::Mention(vec![parent]), format!("0a {parent}")),
+        (Message::Confirm, "0b".into()),
         (bodies, "0f 01 1700 01 0000000000000002 00 ee".into()),
         (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
         (trade(sketch), format!("11 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
@@ -83,7 +84,7 @@ fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
     assert_eq!(decode(&framed("00 02")), Err(WireError::Version(2)));
-    assert_eq!(decode(&framed("0b")), Err(WireError::UnknownType(11)));
+    assert_eq!(decode(&framed("14")), Err(WireError::UnknownType(20)));
     assert_eq!(decode(&framed("02 00")), Err(WireError::TrailingBytes));
     assert_eq!(decode(&framed("05 20 01 02 01000000")), Err(WireError::Truncated));
     assert_eq!(decode(&framed("05 20 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
