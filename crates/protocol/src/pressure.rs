@@ -51,8 +51,8 @@ struct Quota {
 }
 
 impl Pressure {
-    pub fn tick(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer) {
-        self.look_for_signs(node, feeds, announcer);
+    pub fn tick(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer, is_caught_up: bool) {
+        self.look_for_signs(node, feeds, announcer, is_caught_up);
         let now = node.context.now;
         let seconds = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
         self.rate *= (-seconds / 2.0).exp();
@@ -81,11 +81,14 @@ impl Pressure {
         }
     }
 
-    fn look_for_signs(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer) {
+    fn look_for_signs(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer, is_caught_up: bool) {
         let (now, links) = (node.context.now, &node.links);
         let outgoing = |link| node.uploads.delay(link, now);
         let (slow, subscribers) = count_slow(links, now, announcer.subscribers(), outgoing);
-        if slow >= 2 && 2 * slow >= subscribers {
+        // A backlog alone is no overload: it may come from a restart or a heal. But one that an overload left behind is
+        // worked off first, or fresh traffic would take all the room for as long as clients press.
+        let has_backlog = !is_caught_up || node.uploads.catching_up().count() >= 2;
+        if slow >= 2 && 2 * slow >= subscribers || has_backlog && self.is_congested(now) {
             self.strained_at = Some(now);
         }
         let (slow, first_hops) = count_slow(links, now, announcer.first_hops(), outgoing);

@@ -165,7 +165,7 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
-        self.pressure.tick(&self.node, &self.feeds, &self.announcer);
+        self.pressure.tick(&self.node, &self.feeds, &self.announcer, self.probes.is_caught_up());
         self.node.links.is_congested = self.pressure.is_congested(now);
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
