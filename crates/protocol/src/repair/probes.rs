@@ -36,7 +36,10 @@ impl Bounds {
             previous = slice.max(previous).min(Stretch::END_MAX.0);
             Slice(previous)
         };
-        let oldest = border((span.start.0 + CLOCK_MARGIN).next_multiple_of(BEAT));
+        // A peer may hold a probe back, and can be sure of nothing if the zone has begun to expire by then. A network
+        // with a short ttl cannot spare so much of it.
+        let holding_margin = LEAD_MAX.min(span.width() / 256);
+        let oldest = border((span.start.0 + CLOCK_MARGIN + holding_margin).next_multiple_of(BEAT));
         let newest =
             Stretch { start: border(settled.saturating_sub(NEWEST_WIDTH) / BEAT * BEAT), end: border(settled) };
         let soonest = border((Slice::containing(now_ms).0 + CLOCK_MARGIN).next_multiple_of(BEAT));

@@ -171,3 +171,18 @@ fn a_slice_stuffed_with_more_than_one_offer_can_name_is_still_caught_up() {
     network.run_for(seconds(20));
     network.assert_everywhere(&transactions);
 }
+
+#[test]
+fn a_node_that_waits_longer_than_its_peer_for_slices_to_settle_still_sees_its_backlog() {
+    let mut network = Network::line(2);
+    network.load(&[BOB], 100, seconds(5));
+    let late = |network: &mut Network| network.stamped(network.now_ms() - 4500, &[]);
+    let transactions = network.load_with(&[ALICE], 200, seconds(5), late);
+    network.run_for(seconds(30));
+    assert!(network.status(BOB).settling_delay > network.status(ALICE).settling_delay + seconds(3));
+
+    network.meddle(ALICE, withhold_bodies);
+    transactions.iter().for_each(|transaction| network.damage(BOB, transaction));
+    network.run_for(seconds(10));
+    assert_eq!(network.status(BOB).backlog, Some(1000));
+}
