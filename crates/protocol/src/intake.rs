@@ -26,7 +26,8 @@ const TICKETS_MAX: usize = 64;
 const PARKED_SIZE_MAX: usize = 32 << 20;
 /// Beyond this a peer's announcements are ignored.
 const PARKED_SHARE: usize = PARKED_SIZE_MAX / 4;
-/// Twice as long as a heal may take.
+/// Twice as long as a heal may take. A child gets the greatest clock error on top, since its parent may have expired
+/// everywhere else, and then all that helps is to wait until it does here.
 const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
 /// A parked child that waits longer than this has dropped out of the flood.
 const FLOOD_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -84,9 +85,7 @@ impl Intake {
             Verdict::Invalid(invalid)
         } else if node.holdings.pool.contains(&id) {
             Verdict::Held
-        } else if id.created_ms.abs_diff(now_ms) > lifetime.max_clock_error_ms
-            || id.slice() < node.holdings.span().start
-        {
+        } else if !node.is_timely(&id) {
             Verdict::Clock(now_ms)
         } else if let Some(busy) = busy {
             Verdict::Busy(busy)
@@ -146,7 +145,8 @@ impl Intake {
             };
             node.answer(&child.note, &verdict);
         }
-        node.drop_parked(overdue(&node.holdings.parked, now, PARKED_AGE_MAX));
+        let clock_error = Duration::from_millis(node.context.config.lifetime.max_clock_error_ms);
+        node.drop_parked(overdue(&node.holdings.parked, now, PARKED_AGE_MAX + clock_error));
         let oldest_alive_ms = node.oldest_alive_ms();
         while let Some(parent) = node.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
             self.release_descendants(node, parent);
@@ -206,7 +206,7 @@ impl Intake {
                 node.answer(&child.note, &Verdict::Held);
             } else if let Some(other) = node.missing_for_client(&child.transaction).pop() {
                 self.submissions.add(&child.transaction, other, child.note, child.since);
-            } else if id.created_ms < node.oldest_alive_ms() {
+            } else if !node.is_timely(&id) {
                 node.answer(&child.note, &Verdict::Clock(node.clock.unix_ms()));
             } else if let Some(busy) = self.busy(node.holdings.pool.room()) {
                 node.answer(&child.note, &Verdict::Busy(busy));
@@ -229,6 +229,12 @@ impl<P: Pool> Node<P> {
     fn is_alive(&self, id: &TransactionId) -> bool {
         let latest_ms = self.clock.unix_ms().saturating_add(self.context.config.lifetime.ttl_ms);
         (self.oldest_alive_ms()..=latest_ms).contains(&id.created_ms)
+    }
+
+    /// Whether a submission may be accepted now. One with an older stamp would not live for a whole `ttl`.
+    fn is_timely(&self, id: &TransactionId) -> bool {
+        id.created_ms.abs_diff(self.clock.unix_ms()) <= self.context.config.lifetime.max_clock_error_ms
+            && id.slice() >= self.holdings.span().start
     }
 
     fn missing_for_client(&mut self, child: &Transaction) -> Vec<TransactionId> {

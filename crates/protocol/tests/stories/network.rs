@@ -76,6 +76,11 @@ impl Network {
         node
     }
 
+    /// Tells a node of a listener.
+    pub fn introduce(&mut self, node: usize, listener: usize) {
+        self.handle(node, Input::Seed(Address(listener.to_string().into())));
+    }
+
     /// Kills a node and starts it again at once, with the same pool and new salts.
     pub fn restart(&mut self, node: usize) {
         for (link, ends) in self.links.clone().into_iter().enumerate().filter(|(_, ends)| ends.contains(&node)) {
@@ -243,7 +248,7 @@ impl Network {
 
     fn give_seeds(&mut self, node: usize) {
         for seed in self.nodes[node].seeds.clone() {
-            self.handle(node, Input::Seed(Address(seed.to_string().into())));
+            self.introduce(node, seed);
         }
     }
 
