@@ -61,7 +61,9 @@ impl Pool for MemoryPool {
     }
 
     fn summary(&mut self, slice: Slice) -> Summary {
-        Summary::of_slice(self.held.range(Stretch::of_slice(slice).ids()).map(|(id, _)| &id.hash))
+        let mut hashes: Vec<_> = self.held.range(Stretch::of_slice(slice).ids()).map(|(id, _)| &id.hash).collect();
+        hashes.sort_unstable();
+        Summary::of_slice(hashes)
     }
 
     fn expire_before(&mut self, slice: Slice) {

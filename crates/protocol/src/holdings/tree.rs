@@ -79,6 +79,20 @@ mod tests {
     use proptest::prelude::*;
     use tidewire_transaction::Transaction;
 
+    /// Peers compare these digests, so they are part of the wire format.
+    #[test]
+    fn a_digest_is_built_as_the_protocol_specifies() {
+        let (mut pool, mut hashes) = (MemoryPool::default(), Vec::new());
+        for created_ms in 0..Slice::MS {
+            hashes.push(pool.insert(&Transaction::new(created_ms, &[], b"").unwrap(), 0).id.hash);
+        }
+        hashes.sort_unstable();
+        let combine = |level: u8, digest: &[u8]| Sha256::digest([&[level], digest].concat());
+        let expected = combine(1, &combine(0, &Sha256::digest(hashes.concat())));
+        let summary = Tree::default().summary(&mut pool, Stretch { start: Slice(0), end: Slice(20) });
+        assert_eq!(summary, Summary { count: Slice::MS, digest: expected.into() });
+    }
+
     proptest! {
         #[test]
         fn a_tree_kept_up_agrees_with_a_fresh_one(steps in prop::collection::vec((0..9, 0..5000u64, 0..5000u64), 1..80)) {
