@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::prefer;
 use crate::context::Context;
 use crate::downloads::Downloads;
 use crate::links::{Links, Peer};
@@ -51,7 +52,7 @@ struct Slot {
 struct Feed {
     link: LinkId,
     key: NodeKey,
-    /// How many outbound peers it was drawn from. The nearest answer first, so an early draw is a biased one.
+    /// How many outbound peers it was drawn from.
     drawn_from: usize,
     redraw_at: Instant,
     /// When it was last sent a subscription, which it must answer.
@@ -153,8 +154,7 @@ impl Feeds {
         if let Some(link) = failing {
             return self.failed(context, links, link);
         }
-        let outbound = outbound_count(links);
-        let is_due = |feed: &Feed| feed.redraw_at <= now || outbound * 4 > feed.drawn_from * 5;
+        let is_due = |feed: &Feed| feed.redraw_at <= now || links.has_outgrown(feed.drawn_from);
         let due = self.slots.iter().position(|slot| slot.feed.as_ref().is_some_and(is_due));
         if let Some(slot) = due {
             let kept = self.slots[slot].feed.as_ref().map(|feed| feed.link);
@@ -202,7 +202,7 @@ impl Feeds {
         let successor = Feed {
             link,
             key: peer.link.key,
-            drawn_from: outbound_count(links),
+            drawn_from: links.outbound_count(),
             redraw_at: context.after_about(TENURE),
             asked_at: context.now,
             announced: 0,
@@ -247,17 +247,6 @@ impl Feed {
         }
         self.poor_reviews < POOR_REVIEWS_MAX
     }
-}
-
-/// Keeps only the candidates that pass a test, unless none does.
-fn prefer(candidates: &mut Vec<(LinkId, &Peer)>, test: impl Fn(&Peer) -> bool) {
-    if candidates.iter().any(|(_, peer)| test(peer)) {
-        candidates.retain(|(_, peer)| test(peer));
-    }
-}
-
-fn outbound_count(links: &Links) -> usize {
-    links.iter().filter(|(_, peer)| peer.is_outbound()).count()
 }
 
 fn is_outbound(links: &Links, link: LinkId) -> bool {

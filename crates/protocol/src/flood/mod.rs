@@ -15,3 +15,13 @@ pub(crate) use announcer::Announcer;
 pub(crate) use feeds::Feeds;
 pub(crate) use requester::Requester;
 pub(crate) use settling::Settling;
+
+use crate::LinkId;
+use crate::links::Peer;
+
+/// Keeps only the candidates that pass a test, unless none does.
+fn prefer(candidates: &mut Vec<(LinkId, &Peer)>, test: impl Fn(&Peer) -> bool) {
+    if candidates.iter().any(|(_, peer)| test(peer)) {
+        candidates.retain(|(_, peer)| test(peer));
+    }
+}

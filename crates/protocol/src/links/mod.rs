@@ -82,6 +82,15 @@ impl Links {
         self.peers.iter().map(|(&link, peer)| (link, peer))
     }
 
+    pub fn outbound_count(&self) -> usize {
+        self.peers.values().filter(|peer| peer.is_outbound()).count()
+    }
+
+    /// Whether a draw from so many outbound peers should be made again. The nearest answer first, so an early one is biased.
+    pub fn has_outgrown(&self, outbound_count: usize) -> bool {
+        self.outbound_count() * 4 > outbound_count * 5
+    }
+
     /// Notes a sign of life.
     pub fn heard(&mut self, link: LinkId, now: Instant) -> Option<&Peer> {
         let peer = self.peers.get_mut(&link)?;
