@@ -16,7 +16,7 @@ pub struct Config {
     pub max_inbound: usize,
     /// How many peers it asks to announce everything to it. With none, it learns by reconciliation alone.
     pub feeds: usize,
-    /// How many peers may have this node as a feed. Each costs about half the network's traffic in upload.
+    /// How many peers may have this node as a feed, if they have no other. Each costs about half the network's traffic in upload.
     pub max_subscribers: usize,
     /// How many peers, beside its subscribers, hear of a transaction that this node accepted from a client.
     pub first_announcements: usize,
@@ -34,7 +34,7 @@ impl Default for Config {
             outbound: 32,
             max_inbound: 120,
             feeds: 2,
-            max_subscribers: 16,
+            max_subscribers: 24,
             first_announcements: 4,
             batch_interval: Duration::from_millis(40),
             short_id_bits: 20,

@@ -187,7 +187,12 @@ impl Trial {
             40..45 => Message::Want(self.short_ids()),
             45..52 => Message::Mention(self.several(Self::id)),
             52..57 => Message::WantExactly(self.several(Self::id)),
-            57..67 => self.pick([Message::Subscribe, Message::Unsubscribe, Message::Confirm, Message::Decline]),
+            57..67 => self.pick([
+                Message::Subscribe { insists: true },
+                Message::Unsubscribe,
+                Message::Confirm,
+                Message::Decline,
+            ]),
             67..70 => Message::Cancel(self.lane()),
             70..76 => ask(Question::Survey(self.stretch())),
             76..92 => {

@@ -15,6 +15,9 @@ use crate::uploads::Uploads;
 use crate::wire::{Audience, FULL_IDS_MAX, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message};
 
+/// Beyond this many subscribers, only those with nowhere else to go are taken. Where 30% of the nodes listen the mean is
+/// 6.7, and no listener then uploads more than three times the mean.
+const SUBSCRIBERS_FAIR: usize = 9;
 /// A batch with fewer transactions than this is mostly framing, so it waits three intervals for more.
 const BATCH_WORTHWHILE: usize = 48;
 /// A batch leaves at once when it reaches this size.
@@ -69,8 +72,9 @@ struct Announcement {
 
 impl Announcer {
     /// Takes a subscriber on, if there is room.
-    pub fn subscribe(&mut self, context: &mut Context, link: LinkId) {
-        if self.subscribers.len() < context.config.max_subscribers {
+    pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool) {
+        let count = self.subscribers.len();
+        if count < context.config.max_subscribers && (insists || count < SUBSCRIBERS_FAIR) {
             self.subscribers.insert(link);
         }
         context.send(link, if self.is_subscriber(link) { Message::Confirm } else { Message::Decline });

@@ -144,6 +144,12 @@ impl Feeds {
         let now = context.now;
         self.review_at = now + REVIEW_INTERVAL;
         self.shunned.retain(|_, until| *until > now);
+        if self.links().next().is_none() && !self.slots.is_empty() {
+            let shunned: Vec<_> = self.shunned.keys().copied().filter(|&link| links.is_lively(link, now)).collect();
+            if let Some(&link) = shunned.choose(&mut context.random) {
+                return self.appoint(context, links, 0, link);
+            }
+        }
         let mut failing = None;
         for feed in self.feeds() {
             if !feed.review(downloads.live_delay(feed.link, now)) || !links.is_lively(feed.link, now) {
@@ -209,7 +215,7 @@ impl Feeds {
             expected: 0,
             poor_reviews: 0,
         };
-        context.send(link, Message::Subscribe);
+        context.send(link, Message::Subscribe { insists: self.shunned.contains_key(&link) });
         if let Some(predecessor) = self.slots[slot].feed.replace(successor).filter(|feed| feed.link != link) {
             context.send(predecessor.link, Message::Unsubscribe);
         }
@@ -233,7 +239,7 @@ impl Feed {
         }
         if context.now - link.heard_at > pause_max {
             self.asked_at = context.now;
-            context.send(self.link, Message::Subscribe);
+            context.send(self.link, Message::Subscribe { insists: false });
         }
         true
     }

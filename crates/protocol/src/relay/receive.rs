@@ -22,7 +22,7 @@ impl<P: Pool> Relay<P> {
         match message {
             Message::Hello(_) => return Err(Violation("a second greeting")),
             Message::Probe(probe) => self.receive_probe(link, probe),
-            Message::Subscribe => self.announcer.subscribe(&mut node.context, link),
+            Message::Subscribe { insists } => self.announcer.subscribe(&mut node.context, link, insists),
             Message::Unsubscribe => self.announcer.unsubscribe(link),
             // A sign of life is all that it is.
             Message::Confirm => {}

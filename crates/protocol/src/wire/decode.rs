@@ -65,7 +65,7 @@ impl Reader {
         Ok(match self.byte()? {
             tag::HELLO => Message::Hello(self.hello()?),
             tag::PROBE => Message::Probe(self.probe()?),
-            tag::SUBSCRIBE => Message::Subscribe,
+            tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
             tag::CONFIRM => Message::Confirm,
             tag::DECLINE => Message::Decline,

@@ -51,7 +51,7 @@ trait Writer {
         match message {
             Message::Hello(hello) => self.hello(hello),
             Message::Probe(probe) => self.probe(probe),
-            Message::Subscribe => self.byte(tag::SUBSCRIBE),
+            Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
             Message::Confirm => self.byte(tag::CONFIRM),
             Message::Decline => self.byte(tag::DECLINE),

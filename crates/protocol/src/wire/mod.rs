@@ -34,8 +34,9 @@ pub enum Message {
     Hello(Hello),
     /// What the sender holds, in brief. Also its sign of life.
     Probe(Probe),
-    /// Announce everything to me. Sent again, it asks a silent feed whether it is still there.
-    Subscribe,
+    /// Announce everything to me. Sent again, it asks a silent feed whether it is still there. A node that has been
+    /// declined by everyone `insists`.
+    Subscribe { insists: bool },
     /// Stop that.
     Unsubscribe,
     /// You are a subscriber.
@@ -235,7 +236,9 @@ impl Message {
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::Subscribe | Self::Unsubscribe | Self::Confirm | Self::Decline => Traffic::Control,
+            Self::Hello(_) | Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::Decline => {
+                Traffic::Control
+            }
             Self::Probe(_) => Traffic::Probes,
             Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
             Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,

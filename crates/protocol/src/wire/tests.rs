@@ -28,7 +28,7 @@ fn examples() -> Vec<(Message, String)> {
     vec![
         (Message::Hello(hello), format!("00 01 e807 64 01 14 {salt_hex} {salt_hex} 83")),
         (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
-        (Message::Subscribe, "02".into()),
+        (Message::Subscribe { insists: true }, "02 01".into()),
         (Message::Unsubscribe, "03".into()),
         (Message::Decline, "04".into()),
         (Message::Announce(short_ids.clone()), format!("05 {groups}")),
@@ -85,7 +85,7 @@ fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
     assert_eq!(decode(&framed("00 02")), Err(WireError::Version(2)));
     assert_eq!(decode(&framed("14")), Err(WireError::UnknownType(20)));
-    assert_eq!(decode(&framed("02 00")), Err(WireError::TrailingBytes));
+    assert_eq!(decode(&framed("03 00")), Err(WireError::TrailingBytes));
     assert_eq!(decode(&framed("05 20 01 02 01000000")), Err(WireError::Truncated));
     assert_eq!(decode(&framed("05 20 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
     assert_eq!(decode(&framed("10 0000 ffffffffffffffff7f 01")), Err(WireError::OutOfRange("slice")));

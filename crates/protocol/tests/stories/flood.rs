@@ -90,3 +90,10 @@ fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
     network.run_for(milliseconds(300));
     assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
 }
+
+#[test]
+fn a_lone_listener_feeds_more_than_its_fair_share_when_they_have_nowhere_else_to_go() {
+    let seeds: Vec<&[usize]> = (0..20).map(|node| if node == ALICE { &[][..] } else { &[ALICE][..] }).collect();
+    let network = Network::new(&seeds, |_, _| {});
+    assert_eq!(network.peers(ALICE, |peer| peer.is_subscriber).len(), 19);
+}
