@@ -9,7 +9,7 @@
 //! anyone could tell. It opens to a **quota** instead, which shrinks while there are signs of overload and grows when
 //! there are none, as TCP's window does, and is lifted once it has not been reached for a while.
 //!
-//! A queue to one peer shows only that that peer is slow, and a peer that is silent shows nothing: a node that is cut
+//! A queue to one peer shows only that that peer is slow, and a queue that does not move at all shows nothing: a node that is cut
 //! off is not busy.
 
 use std::time::Duration;
@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::{Busy, Instant, LinkId, Pool};
 
 /// A queue is too long when it takes this much more than a round trip.
-const DELAY_MAX: Duration = Duration::from_millis(700);
+const DELAY_MAX: Duration = Duration::from_millis(600);
 /// A queue that has only just shortened is no sign of relief.
 const HOLD: Duration = Duration::from_millis(500);
 /// How long after an overload slow peers are still borne with.
@@ -83,19 +83,20 @@ impl Pressure {
 
     fn look_for_signs(&mut self, node: &Node<impl Pool>, feeds: &Feeds, announcer: &Announcer, is_caught_up: bool) {
         let (now, links) = (node.context.now, &node.links);
-        let outgoing = |link| node.uploads.delay(link, now);
-        let (slow, subscribers) = count_slow(links, now, announcer.subscribers(), outgoing);
+        let outgoing = |link, delay_max| node.uploads.is_slow(link, now, delay_max);
+        let (slow, subscribers) = count_slow(links, announcer.subscribers(), outgoing);
         // A backlog alone is no overload: it may come from a restart or a heal. But one that an overload left behind is
         // worked off first, or fresh traffic would take all the room for as long as clients press.
         let has_backlog = !is_caught_up || node.uploads.catching_up().count() >= 2;
         if slow >= 2 && 2 * slow >= subscribers || has_backlog && self.is_congested(now) {
             self.strained_at = Some(now);
         }
-        let (slow, first_hops) = count_slow(links, now, announcer.first_hops(), outgoing);
+        let (slow, first_hops) = count_slow(links, announcer.first_hops(), outgoing);
         if slow > 0 && slow == first_hops {
             self.clogged_at = Some(now);
         }
-        let (slow, feeds) = count_slow(links, now, feeds.links(), |link| node.downloads.live_delay(link, now));
+        let (slow, feeds) =
+            count_slow(links, feeds.links(), |link, delay_max| node.downloads.is_slow(link, now, delay_max));
         let outbound = || links.iter().filter(|(link, peer)| peer.is_outbound() && links.is_lively(*link, now));
         let strained = outbound().filter(|(_, peer)| peer.audience.is_strained).count();
         if slow > 0 && slow == feeds || 2 * strained > outbound().count() {
@@ -128,15 +129,17 @@ fn seen_within(at: Option<Instant>, now: Instant, duration: Duration) -> bool {
     at.is_some_and(|at| now - at < duration)
 }
 
-/// How many of these links have a long queue to a peer that has been heard from since it formed, and how many there are.
+/// Whether a queue, whose head has waited for `delay` and which last moved `idle` ago, has moved since it grew too long.
+pub(crate) fn is_long_but_moving(delay: Duration, idle: Duration, delay_max: Duration) -> bool {
+    delay.saturating_sub(idle) > delay_max
+}
+
+/// How many of these links are slow, and how many there are.
 fn count_slow(
     links: &Links,
-    now: Instant,
     these: impl Iterator<Item = LinkId>,
-    delay: impl Fn(LinkId) -> Duration,
+    is_slow: impl Fn(LinkId, Duration) -> bool,
 ) -> (usize, usize) {
-    these.filter_map(|link| Some((link, &links.get(link)?.link))).fold((0, 0), |(slow, all), (link, state)| {
-        let delay = delay(link).saturating_sub(state.round_trip);
-        (slow + usize::from(delay > DELAY_MAX && now - state.heard_at < delay), all + 1)
-    })
+    let slow = these.filter_map(|link| Some(is_slow(link, DELAY_MAX + links.get(link)?.link.round_trip)));
+    slow.fold((0, 0), |(slow, all), is_slow| (slow + usize::from(is_slow), all + 1))
 }
