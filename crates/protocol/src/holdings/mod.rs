@@ -181,9 +181,11 @@ impl Gap {
         self.theirs.saturating_sub(self.ours)
     }
 
-    /// Whether the peer claims fewer than this node would.
-    pub fn peer_lags(&self) -> bool {
-        self.theirs + self.held_back < self.ours
+    /// From 1/4 to 4: how much likelier than usual it is that the peer has something, given that both ends leave about
+    /// as many latecomers out. A peer that claims less than this node would is mostly about to catch up by itself.
+    pub fn promise(&self) -> f32 {
+        let excess = (self.theirs + self.held_back) as f32 - self.ours as f32;
+        (excess / (1.0 + self.held_back as f32).sqrt()).clamp(-2.0, 2.0).exp2()
     }
 
     pub fn larger(&self) -> u64 {

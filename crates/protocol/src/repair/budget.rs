@@ -18,6 +18,8 @@ const DOUBTFUL_PER_SECOND: f64 = 400.0;
 const DOUBTFUL_PER_ADMISSION: f64 = 0.15;
 /// The more latecomers there are, the more searching it takes to find a miss among them.
 const DOUBTFUL_PER_LATECOMER: f64 = 12.0;
+/// Where one miss was hidden there are usually more, so a find pays for the next dozen tries.
+const DOUBTFUL_PER_FIND: f64 = 4000.0;
 
 /// What each transaction that a trade brings pays back: for the trade, and for the surveys that find the next.
 const REFUND_PER_GAIN: f64 = 40.0;
@@ -56,7 +58,8 @@ impl Budget {
     /// Pays for an exchange that has ended, having sent and received so many bytes and gained so many transactions.
     pub fn settle(&mut self, lead: &Lead, bytes: usize, gained: u64) {
         let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
+        let reward = if gained > 0 && !lead.is_sure { DOUBTFUL_PER_FIND } else { 0.0 };
         let purse = if lead.is_sure { &mut self.sure } else { &mut self.doubtful };
-        purse.earn(gained as f64 * REFUND_PER_GAIN - bytes as f64 - TRANSPORT_BYTES - hashing);
+        purse.earn(gained as f64 * REFUND_PER_GAIN + reward - bytes as f64 - TRANSPORT_BYTES - hashing);
     }
 }

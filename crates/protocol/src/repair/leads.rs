@@ -17,7 +17,9 @@ const SURE_LEAD_LIFE: Duration = Duration::from_secs(10);
 const DOUBTFUL_LEAD_LIFE: Duration = Duration::from_secs(3);
 /// A doubtful stretch is surveyed down to this size before it is traded. That is cheaper than hashing it, and often
 /// turns up a part in which the peer does hold more.
-const DOUBTFUL_TRADE_MAX: u64 = 512;
+const DOUBTFUL_TRADE_MAX: u64 = 2048;
+/// But each latecomer makes one more part differ for nothing, and one sketch of the whole sees past them all.
+const DOUBTFUL_TRADE_PER_LATECOMER: u64 = 512;
 /// From this gain on, a trade counts as catching up.
 const GAIN_LARGE: u64 = 8;
 
@@ -42,9 +44,8 @@ pub(super) struct Lead {
 impl Lead {
     /// Whether the next step is a trade, or a survey.
     pub fn calls_for_trade(&self) -> bool {
-        // With latecomers in most slices, no count at any depth would tell a miss from the noise.
-        let is_noisy = self.gap.held_back * 2 >= self.stretch.width();
-        let size_max = if self.is_sure || is_noisy { SHORT_IDS_MAX as u64 } else { DOUBTFUL_TRADE_MAX };
+        let doubtful_max = DOUBTFUL_TRADE_MAX + DOUBTFUL_TRADE_PER_LATECOMER * self.gap.held_back;
+        let size_max = if self.is_sure { u64::MAX } else { doubtful_max }.min(SHORT_IDS_MAX as u64);
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
     }
 
@@ -135,14 +136,14 @@ impl Leads {
     /// Wrong clocks make an endless supply of them, so any fixed order would starve something. Instead the kinds take
     /// turns: surveys of the newest zone, other surveys, and trades. Within a kind the narrowest go first, so that a
     /// search is finished before the next begins.
-    pub fn draw_doubtful(&mut self, context: &mut Context, weight: impl Fn(&Lead) -> u32) -> Option<Lead> {
+    pub fn draw_doubtful(&mut self, context: &mut Context, weight: impl Fn(&Lead) -> f32) -> Option<Lead> {
         let mut best = [None::<(_, Lead)>; 3];
         for lead in self.all().filter(|lead| !lead.is_sure) {
             let weight = weight(lead);
             let kind = if lead.calls_for_trade() { 2 } else { usize::from(lead.zone != Zone::Newest) };
             let depth = if lead.is_whole_zone { u32::MAX } else { lead.stretch.width().ilog2() / 4 };
-            let rank = (Reverse(depth), u32::from(context.random.random::<u16>()) * weight);
-            if weight > 0 && best[kind].is_none_or(|(leader, _)| rank > leader) {
+            let rank = (Reverse(depth), context.random.random::<f32>() * weight * lead.gap.promise());
+            if weight > 0.0 && best[kind].is_none_or(|(leader, _)| rank > leader) {
                 best[kind] = Some((rank, *lead));
             }
         }

@@ -174,12 +174,11 @@ impl Seeker {
             let mut leads = std::mem::take(&mut self.leads);
             let drawn = leads.draw_doubtful(&mut node.context, |lead| {
                 if !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead) {
-                    return 0;
+                    return 0.0;
                 }
                 let is_outbound = node.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
                 let is_trusted = self.standing(lead.link).distrusted_until <= now;
-                // A peer that holds less is usually just about to catch up by itself.
-                1 << (u32::from(is_outbound) + u32::from(is_trusted) + u32::from(!lead.gap.peer_lags()))
+                f32::from(1u8 << (u8::from(is_outbound) + u8::from(is_trusted)))
             });
             self.leads = leads;
             let Some(lead) = drawn else { return };
