@@ -9,6 +9,7 @@
 
 mod dialer;
 
+use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use dialer::{Dialer, Ending};
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A peer that has also left a question unanswered gets less time, since the node may have no other way out.
 const SUSPECT_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A full listener lets a stranger displace one of its junior half this often. Otherwise, where slots are scarce, a node
+/// that restarts would find its own all taken, and never get in again.
+const STRANGER_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Links {
     /// How often this node probes. Its peers see the same traffic, and so keep about the same pace.
@@ -34,6 +38,7 @@ pub(crate) struct Links {
     dialer: Dialer,
     /// The inbound peers last lost to silence, as many as there are slots, with their seniority.
     missed: VecDeque<(NodeKey, Instant)>,
+    stranger_welcome_at: Instant,
 }
 
 /// What is known of a link from its handshake.
@@ -66,8 +71,17 @@ impl Peer {
 
 impl Links {
     pub fn new(key: NodeKey) -> Self {
-        let (greeting, peers, dialer, missed) = Default::default();
-        Self { probe_interval: SILENCE_MAX, is_congested: false, key, greeting, peers, dialer, missed }
+        let (greeting, peers, dialer, missed, stranger_welcome_at) = Default::default();
+        Self {
+            probe_interval: SILENCE_MAX,
+            is_congested: false,
+            key,
+            greeting,
+            peers,
+            dialer,
+            missed,
+            stranger_welcome_at,
+        }
     }
 
     pub fn get(&self, link: LinkId) -> Option<&Peer> {
@@ -166,8 +180,8 @@ impl Links {
     }
 
     fn find_room(
-        &self,
-        context: &Context,
+        &mut self,
+        context: &mut Context,
         key: NodeKey,
         is_outbound: bool,
         is_missed: bool,
@@ -184,8 +198,17 @@ impl Links {
             None if is_outbound || alike().count() < context.config.max_inbound => return Ok(None),
             None => {}
         }
-        let junior = alike().max_by_key(|(_, link)| link.seniority).filter(|_| is_missed);
-        junior.map(|(junior, _)| Some((junior, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
+        let mut inbound: Vec<_> = alike().map(|(id, link)| (link.seniority, id)).collect();
+        inbound.sort_unstable();
+        let displaced = if is_missed {
+            inbound.last()
+        } else if context.now >= self.stranger_welcome_at {
+            self.stranger_welcome_at = context.now + STRANGER_INTERVAL;
+            inbound[inbound.len().div_ceil(2)..].choose(&mut context.random)
+        } else {
+            None
+        };
+        displaced.map(|&(_, id)| Some((id, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
     }
 
     /// Takes the peer's greeting. Returns a link that has to close because of it, which may be this one.

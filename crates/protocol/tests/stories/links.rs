@@ -1,5 +1,5 @@
 use std::collections::BTreeSet;
-use tidewire_protocol::{CloseReason, PeerStatus};
+use tidewire_protocol::{CloseReason, Config, PeerStatus};
 
 use crate::network::Network;
 use crate::*;
@@ -29,11 +29,17 @@ fn a_peer_with_another_ttl_is_turned_away() {
 }
 
 #[test]
-fn a_full_listener_keeps_the_peers_that_it_has() {
-    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, config| config.max_inbound = 2);
-    let first = network.peers(ALICE, |_| true);
-    network.run_for(seconds(60));
-    assert_eq!((first.len(), network.peers(ALICE, |_| true)), (2, first));
+fn a_full_listener_keeps_its_senior_peers_and_lets_the_others_take_turns() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.max_inbound = 2);
+    let latecomers = [CAROL, MALLORY].map(|_| network.join(Config::default(), &[ALICE]));
+    let mut ever_linked = BTreeSet::new();
+    for _ in 0..30 {
+        network.run_for(seconds(1));
+        let linked = network.peers(ALICE, |_| true);
+        assert!(linked.contains(&BOB) && linked.len() <= 2);
+        ever_linked.extend(linked);
+    }
+    assert!(latecomers.iter().all(|latecomer| ever_linked.contains(latecomer)));
 }
 
 #[test]
