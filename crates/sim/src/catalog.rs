@@ -11,7 +11,7 @@ use tidewire_scenario::{Checker, Clients, Plan};
 use tidewire_transaction::{Slice, Summary, Transaction, TransactionId};
 
 pub(crate) struct Catalog {
-    /// In the order of their IDs. A transaction's place here is its *number*.
+    /// By slice, and then by hash, as summaries need them. A transaction's place here is its *number*.
     pub transactions: Vec<Transaction>,
     /// One for each slice that has any, in order.
     pub shelves: Vec<Shelf>,
@@ -40,7 +40,7 @@ impl Catalog {
     }
 
     pub fn new(mut transactions: Vec<Transaction>) -> Self {
-        transactions.sort_unstable_by_key(|transaction| *transaction.id());
+        transactions.sort_unstable_by_key(|transaction| (transaction.id().slice(), transaction.id().hash));
         transactions.dedup();
         let (mut shelves, mut places) = (Vec::new(), HashMap::default());
         for shelved in transactions.chunk_by(|one, other| one.id().slice() == other.id().slice()) {
