@@ -57,18 +57,8 @@ pub(crate) enum Receipt {
 }
 
 impl Intake {
-    /// Why a new submission would be refused, as far as the pool goes.
-    pub fn busy(&self, room: Room) -> Option<Busy> {
-        (room != Room::Plenty).then_some(Busy::NoRoom)
-    }
-
     pub fn is_crowding(&self, link: LinkId) -> bool {
         self.crowding.contains(&link)
-    }
-
-    /// Whether catching up must now go strictly oldest first.
-    pub fn is_crowded(holdings: &Holdings<impl Pool>) -> bool {
-        holdings.parked.size() > PARKED_SIZE_MAX / 2
     }
 
     /// Judges a submission, in the order that the contract gives. Returns whether it was new and has been let in, if
@@ -208,7 +198,7 @@ impl Intake {
                 self.submissions.add(&child.transaction, other, child.note, child.since);
             } else if !node.is_timely(&id) {
                 node.answer(&child.note, &Verdict::Clock(node.clock.unix_ms()));
-            } else if let Some(busy) = self.busy(node.holdings.pool.room()) {
+            } else if let Some(busy) = node.lack_of_room() {
                 node.answer(&child.note, &Verdict::Busy(busy));
             } else {
                 self.admit(node, &child.transaction, Source::Client);
@@ -222,13 +212,22 @@ impl Intake {
 
 /// The steps of admitting that need none of [`Intake`]'s own state.
 impl<P: Pool> Node<P> {
+    /// Why a new submission would be refused, as far as the pool goes.
+    pub fn lack_of_room(&self) -> Option<Busy> {
+        (self.holdings.pool.room() != Room::Plenty).then_some(Busy::NoRoom)
+    }
+
+    /// Whether catching up must now go strictly oldest first.
+    pub fn is_parking_crowded(&self) -> bool {
+        self.holdings.parked.size() > PARKED_SIZE_MAX / 2
+    }
+
     fn oldest_alive_ms(&self) -> u64 {
         self.context.config.lifetime.oldest_alive_ms(self.clock.expiry_ms()).max(self.holdings.span().start.start_ms())
     }
 
     fn is_alive(&self, id: &TransactionId) -> bool {
-        let latest_ms = self.clock.unix_ms().saturating_add(self.context.config.lifetime.ttl_ms);
-        (self.oldest_alive_ms()..=latest_ms).contains(&id.created_ms)
+        id.created_ms >= self.oldest_alive_ms() && id.slice() < self.holdings.span().end
     }
 
     /// Whether a submission may be accepted now. One with an older stamp would not live for a whole `ttl`.
@@ -255,7 +254,9 @@ impl<P: Pool> Node<P> {
     fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {
         let mut shares = BTreeMap::new();
         for child in self.holdings.parked.iter().filter(|child| counts(child.note.source)) {
-            child.note.source.link().into_iter().for_each(|link| *shares.entry(link).or_default() += child.size());
+            if let Some(link) = child.note.source.link() {
+                *shares.entry(link).or_default() += child.size();
+            }
         }
         shares
     }

@@ -98,7 +98,8 @@ impl Feeds {
     pub fn link_down(&mut self, link: LinkId) {
         self.shunned.remove(&link);
         if let Some(slot) = self.slot_of(link).map(|slot| &mut self.slots[slot]) {
-            slot.missed = slot.missed.or(slot.feed.take().map(|feed| feed.key));
+            let gone = slot.feed.take();
+            slot.missed = slot.missed.or(gone.map(|feed| feed.key));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The whole protocol behind four calls. It decides nothing itself: it hands each event to the machines it concerns.
+//! The whole protocol behind four calls. It hands each event to the machines that it concerns.
 
 mod receive;
 
@@ -82,7 +82,9 @@ impl<P: Pool> Relay<P> {
                 let audience = self.audience();
                 let displaced =
                     self.node.links.connected(&mut self.node.context, connection, self.node.holdings.naming, audience);
-                displaced.into_iter().for_each(|(link, reason)| self.close(link, Some(reason)));
+                if let Some((link, reason)) = displaced {
+                    self.close(link, Some(reason));
+                }
             }
             Input::DialFailed(address) => self.node.links.dial_failed(&mut self.node.context, &address),
             Input::Received { link, message } => {
@@ -214,7 +216,9 @@ impl<P: Pool> Relay<P> {
                     self.requester.arrived(&self.node, short_id, source, None);
                 }
                 Source::Flood(link) if self.feeds.is_feed(link) => {
-                    age_ms.into_iter().for_each(|it| self.settling.fed(it))
+                    if let Some(age_ms) = age_ms {
+                        self.settling.fed(age_ms);
+                    }
                 }
                 Source::CatchUp(_) => self.probes.caught_up_on_some(self.node.context.now),
                 _ => {}
@@ -243,7 +247,9 @@ impl<P: Pool> Relay<P> {
         if !self.node.links.remove(&mut self.node.context, link, reason) {
             return;
         }
-        reason.into_iter().for_each(|reason| self.node.context.output(Output::Close { link, reason }));
+        if let Some(reason) = reason {
+            self.node.context.output(Output::Close { link, reason });
+        }
         self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
         self.node.uploads.link_down(link);
         self.feeds.link_down(link);
@@ -254,7 +260,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn busy(&self) -> Option<Busy> {
-        self.intake.busy(self.node.holdings.pool.room()).or(self.pressure.busy(self.node.context.now))
+        self.node.lack_of_room().or(self.pressure.busy(self.node.context.now))
     }
 
     fn audience(&self) -> Audience {

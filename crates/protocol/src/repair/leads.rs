@@ -30,15 +30,25 @@ pub(super) struct Lead {
     pub stretch: Stretch,
     pub claim: Claim,
     pub gap: Gap,
-    /// The zone of the probe that it descends from.
-    pub zone: Zone,
-    /// Whether it is that whole zone.
-    pub is_whole_zone: bool,
+    pub place: Place,
     /// The peer holds more than this node, and has been as good as its word. So following the lead must bring something.
     pub is_sure: bool,
     /// All of the stretch lies in the time that this node takes transactions from.
     pub is_in_span: bool,
     pub found_at: Instant,
+}
+
+/// The zone of the probe that a lead descends from, and whether it is still the whole of that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Place {
+    pub zone: Zone,
+    pub is_whole: bool,
+}
+
+impl Place {
+    pub fn within(self) -> Self {
+        Self { is_whole: false, ..self }
+    }
 }
 
 impl Lead {
@@ -78,7 +88,7 @@ impl Leads {
         leads.insert(lead.stretch.start, lead);
         if leads.len() > LEADS_PER_PEER_MAX {
             let least =
-                leads.values().max_by_key(|lead| (!lead.is_sure, lead.zone != Zone::Newest, lead.stretch.start));
+                leads.values().max_by_key(|lead| (!lead.is_sure, lead.place.zone != Zone::Newest, lead.stretch.start));
             if let Some(start) = least.map(|lead| lead.stretch.start) {
                 leads.remove(&start);
             }
@@ -95,10 +105,10 @@ impl Leads {
         self.peers.remove(&link);
     }
 
-    /// Whether a zone has been narrowed down for a peer already. Starting again at the top would lose that work.
-    pub fn is_narrowed(&self, link: LinkId, zone: Zone) -> bool {
-        let mut leads = self.peers.get(&link).into_iter().flat_map(BTreeMap::values);
-        leads.any(|lead| lead.zone == zone && lead.is_sure && !lead.is_whole_zone)
+    /// The sure leads that a zone has been narrowed down to with one peer.
+    pub fn narrowed(&self, link: LinkId, zone: Zone) -> impl Iterator<Item = &Lead> {
+        let leads = self.peers.get(&link).into_iter().flat_map(BTreeMap::values);
+        leads.filter(move |lead| lead.is_sure && lead.place == Place { zone, is_whole: false })
     }
 
     /// Whether some peer is sure to hold a good deal in a stretch around this slice.
@@ -126,7 +136,7 @@ impl Leads {
     pub fn sure(&self, can_park: bool) -> Vec<Lead> {
         let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
         sure.sort_by_key(|lead| {
-            (!(can_park && lead.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
+            (!(can_park && lead.place.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
         });
         sure
     }
@@ -140,8 +150,8 @@ impl Leads {
         let mut best = [None::<(_, Lead)>; 3];
         for lead in self.all().filter(|lead| !lead.is_sure) {
             let weight = weight(lead);
-            let kind = if lead.calls_for_trade() { 2 } else { usize::from(lead.zone != Zone::Newest) };
-            let depth = if lead.is_whole_zone { u32::MAX } else { lead.stretch.width().ilog2() / 4 };
+            let kind = if lead.calls_for_trade() { 2 } else { usize::from(lead.place.zone != Zone::Newest) };
+            let depth = if lead.place.is_whole { u32::MAX } else { lead.stretch.width().ilog2() / 4 };
             let rank = (Reverse(depth), context.random.random::<f32>() * weight * lead.gap.promise());
             if weight > 0.0 && best[kind].is_none_or(|(leader, _)| rank > leader) {
                 best[kind] = Some((rank, *lead));

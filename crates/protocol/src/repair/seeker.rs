@@ -17,9 +17,8 @@ use tidewire_transaction::Slice;
 use super::EXCHANGES_PER_PEER_MAX;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
-use super::leads::{Lead, Leads};
+use super::leads::{Lead, Leads, Place};
 use crate::context::Violation;
-use crate::intake::Intake;
 use crate::node::Node;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
 use crate::{Event, Instant, LinkId, Pool, Stretch};
@@ -63,14 +62,19 @@ impl Seeker {
     pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
         let mut backlog = 0;
         for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
-            let lead = self.appraise(node, link, zone, stretch, claim);
-            backlog += lead.filter(|lead| lead.is_in_span).map_or(0, |lead| lead.gap.lacking());
-            if lead.is_some() && self.leads.is_narrowed(link, zone) {
+            let lead = self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim);
+            backlog += match lead {
+                Some(lead) if lead.is_in_span || lead.gap.lacking() > lead.gap.ours => lead.gap.lacking(),
+                // The peer's clock differs, and a small gap may be only what has expired here. Its surveys have told more.
+                Some(_) => self.leads.narrowed(link, zone).map(|lead| lead.gap.lacking()).sum(),
+                None => 0,
+            };
+            // Starting again at the top would lose the work of narrowing down.
+            if lead.is_some() && self.leads.narrowed(link, zone).next().is_some() {
                 continue;
             }
             self.leads.forget(link, stretch);
-
-            self.add(lead.map(|lead| Lead { is_whole_zone: true, ..lead }));
+            self.add(lead);
         }
         backlog
     }
@@ -151,7 +155,7 @@ impl Seeker {
     }
 
     fn pursue_sure(&mut self, node: &mut Node<impl Pool>) {
-        let (now, can_park) = (node.context.now, !Intake::is_crowded(&node.holdings));
+        let (now, can_park) = (node.context.now, !node.is_parking_crowded());
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
         let mut held_up = BTreeSet::new();
         for lead in self.leads.sure(can_park) {
@@ -217,19 +221,21 @@ impl Seeker {
     fn start(&mut self, node: &mut Node<impl Pool>, lead: Lead) {
         self.leads.remove(&lead);
         // The node may have gained since the lead was found. If that has changed what it calls for, it queues again.
-        let Some(fresh) = self.appraise(node, lead.link, lead.zone, lead.stretch, lead.claim) else { return };
-        let fresh = Lead { is_whole_zone: lead.is_whole_zone, found_at: lead.found_at, ..fresh };
+        let Some(fresh) = self.appraise(node, lead.link, lead.place, lead.stretch, lead.claim) else { return };
+        let fresh = Lead { found_at: lead.found_at, ..fresh };
         if fresh.is_sure != lead.is_sure {
             return;
         }
         if fresh.calls_for_trade() != lead.calls_for_trade() {
             return self.add(Some(fresh));
         }
-        while self.exchanges.contains_key(&ExchangeId(self.last_id.wrapping_add(1))) {
+        let id = loop {
             self.last_id = self.last_id.wrapping_add(1);
-        }
-        self.last_id = self.last_id.wrapping_add(1);
-        self.exchanges.insert(ExchangeId(self.last_id), Exchange::start(node, ExchangeId(self.last_id), fresh));
+            if !self.exchanges.contains_key(&ExchangeId(self.last_id)) {
+                break ExchangeId(self.last_id);
+            }
+        };
+        self.exchanges.insert(id, Exchange::start(node, id, fresh));
     }
 
     fn end(&mut self, node: &mut Node<impl Pool>, id: ExchangeId, ending: Ending) {
@@ -252,7 +258,7 @@ impl Seeker {
     fn surveyed(&mut self, node: &mut Node<impl Pool>, lead: Lead, claims: &[Claim]) {
         self.leads.forget(lead.link, lead.stretch);
         for (part, &claim) in lead.stretch.parts().zip(claims) {
-            let narrower = self.appraise(node, lead.link, lead.zone, part, claim);
+            let narrower = self.appraise(node, lead.link, lead.place.within(), part, claim);
             self.add(narrower);
         }
         let total: u64 = claims.iter().map(|claim| claim.count).sum();
@@ -272,7 +278,7 @@ impl Seeker {
             let standing = self.standings.entry(lead.link).or_default();
             (standing.letdowns, standing.distrusted_until) = (standing.letdowns.saturating_sub(1), node.context.now);
             // The confirmation: if the digests still differ, by a collision or a cut-off offer, try the next salt.
-            let rest = self.appraise(node, lead.link, lead.zone, lead.stretch, claim);
+            let rest = self.appraise(node, lead.link, lead.place.within(), lead.stretch, claim);
             self.leads.forget(lead.link, lead.stretch);
             self.add(rest.filter(|rest| rest.is_sure && coming == 0));
         }
@@ -283,7 +289,7 @@ impl Seeker {
         &self,
         node: &mut Node<impl Pool>,
         link: LinkId,
-        zone: Zone,
+        place: Place,
         stretch: Stretch,
         claim: Claim,
     ) -> Option<Lead> {
@@ -292,13 +298,17 @@ impl Seeker {
             node.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?.link.fingerprint_salt;
         let gap = node.holdings.gap(stretch, claim, &salt)?;
         let is_in_span = span.start <= stretch.start && stretch.end <= span.end;
-        let is_sure = gap.lacking() > 0 && is_in_span && self.standing(link).distrusted_until <= now;
-        Some(Lead { link, stretch, claim, gap, zone, is_whole_zone: false, is_sure, is_in_span, found_at: now })
+        // A whole zone is worth one survey even if part of it has expired here, or a wrong clock would slow all catching up.
+        let is_sure =
+            gap.lacking() > 0 && (is_in_span || place.is_whole) && self.standing(link).distrusted_until <= now;
+        Some(Lead { link, stretch, claim, gap, place, is_sure, is_in_span, found_at: now })
     }
 
     fn add(&mut self, lead: Option<Lead>) {
-        self.has_news |= lead.is_some();
-        lead.into_iter().for_each(|lead| self.leads.add(lead));
+        if let Some(lead) = lead {
+            self.has_news = true;
+            self.leads.add(lead);
+        }
     }
 
     fn standing(&self, link: LinkId) -> Standing {

@@ -53,3 +53,18 @@ fn a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_
     assert!(network.holds(bob, &parent));
     assert!(matches!(network.verdict(ticket), Some(Verdict::Clock(_))), "{:?}", network.verdict(ticket));
 }
+
+#[test]
+fn a_node_whose_clock_is_ahead_is_not_ready_before_it_has_caught_up() {
+    let mut network = Network::line(2);
+    network.cut_off([BOB]);
+    network.set_clock_error(BOB, 10_000);
+    network.restart(BOB);
+    network.load(&[ALICE], 1000, seconds(10));
+    network.run_for(seconds(30));
+    network.meddle(ALICE, crate::network::withhold_bodies);
+    network.heal();
+    network.run_for(seconds(8));
+    assert!(network.pool(BOB).admitted().is_empty());
+    assert!(!network.status(BOB).caught_up);
+}
