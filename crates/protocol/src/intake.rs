@@ -117,7 +117,12 @@ impl Intake {
             return Ok(Receipt::Admitted);
         };
         node.context.counters.count(Event::Parked, 1);
-        node.holdings.parked.add(transaction, parent, Parked { source, asked: 0 }, node.context.now);
+        node.holdings.parked.add(
+            transaction,
+            parent,
+            Parked { source, asked: 0, ask_at: node.context.now },
+            node.context.now,
+        );
         if node.holdings.parked.size() > PARKED_SIZE_MAX {
             node.shed_parked();
         }

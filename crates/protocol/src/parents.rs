@@ -1,6 +1,7 @@
 //! Asking for the parents that nothing else is going to bring.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use crate::node::Node;
@@ -10,6 +11,8 @@ use crate::{Event, LinkId, Pool};
 
 /// An honest peer needs one request. But a parent that was on its way at that time may have failed to come since.
 const REQUESTS_PER_CHILD_MAX: u8 = 3;
+/// A busy peer may answer with nothing, so it is given time to recover.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Requests the lost parents of these parked children from whoever sent them. Returns the peers that have been asked
 /// too often in vain, whose parked children are now gone.
@@ -22,6 +25,9 @@ pub(crate) fn request_lost(
     for id in children {
         let Some(child) = node.holdings.parked.get_mut(&id) else { continue };
         let (transaction, asked) = (child.transaction.clone(), child.note.asked);
+        if node.context.now < child.note.ask_at {
+            continue;
+        }
         // If its sender is gone, the repair will bring the parents.
         let Some(link) = child.note.source.link().filter(|&link| node.links.get(link).is_some()) else { continue };
         let mut lost = node.missing_for_peer(&transaction);
@@ -39,7 +45,9 @@ pub(crate) fn request_lost(
                 failed.push(link);
             }
         } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX {
-            node.holdings.parked.get_mut(&id).into_iter().for_each(|child| child.note.asked += 1);
+            if let Some(child) = node.holdings.parked.get_mut(&id) {
+                (child.note.asked, child.note.ask_at) = (asked + 1, node.context.now + REQUEST_INTERVAL);
+            }
             wanted.entry(link).or_default().extend(lost);
         }
     }

@@ -38,8 +38,9 @@ impl Source {
 /// What is noted about a peer's transaction that waits for a parent.
 pub(crate) struct Parked {
     pub source: Source,
-    /// How often its sender has been asked for its parents.
+    /// How often its sender has been asked for its parents, and when it may be next.
     pub asked: u8,
+    pub ask_at: Instant,
 }
 
 /// Everything that this node has: admitted, or parked until a parent comes.

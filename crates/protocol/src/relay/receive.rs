@@ -89,7 +89,7 @@ impl<P: Pool> Relay<P> {
         let node = &mut self.node;
         let purpose = node.downloads.parcel(node.context.now, link, lane, transactions)?;
         let (source, event) = match (purpose, lane) {
-            (Purpose::Flood | Purpose::Fallback, _) => (Source::Flood(link), Event::Flooded),
+            (Purpose::Flood, _) => (Source::Flood(link), Event::Flooded),
             (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
             (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
         };

@@ -1,7 +1,7 @@
 //! Sending probes, and holding a peer's probe until it can be compared fairly.
 
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -63,8 +63,8 @@ pub(crate) struct Probes {
 #[derive(Default)]
 struct Probing {
     send_at: Instant,
-    /// A probe that covers slices which have not settled here yet.
-    early: Option<Box<Probe>>,
+    /// Probes that cover slices which have not settled here yet.
+    early: VecDeque<Probe>,
     /// What its last probe showed this node to lack.
     backlog: Option<u64>,
 }
@@ -108,19 +108,23 @@ impl Probes {
         }
     }
 
-    /// Returns the probe if it can be compared now. Otherwise it, or one that is waiting already, comes out of
-    /// [`Self::take_ripe`]: comparing too early would mistake what the flood is still bringing for a miss.
+    /// Returns the probe if it can be compared now. Otherwise it comes out of [`Self::take_ripe`]:
+    /// comparing too early would mistake what the flood is still bringing for a miss.
     pub fn received(&mut self, link: LinkId, probe: Probe, bounds: Bounds) -> Option<Probe> {
         if !is_early(&probe, bounds) {
             return Some(probe);
         }
-        self.links.get_mut(&link)?.early.get_or_insert_with(|| Box::new(probe));
+        let early = &mut self.links.get_mut(&link)?.early;
+        if early.len() <= (LEAD_MAX / BEAT) as usize {
+            early.reserve_exact(1);
+            early.push_back(probe);
+        }
         None
     }
 
     pub fn take_ripe(&mut self, bounds: Bounds) -> Vec<(LinkId, Probe)> {
-        let ripe = |probing: &mut Probing| probing.early.take_if(|probe| !is_early(probe, bounds));
-        self.links.iter_mut().filter_map(|(&link, probing)| Some((link, *ripe(probing)?))).collect()
+        let ripe = |probing: &mut Probing| probing.early.pop_front_if(|probe| !is_early(probe, bounds));
+        self.links.iter_mut().filter_map(|(&link, probing)| Some((link, ripe(probing)?))).collect()
     }
 
     pub fn compared(&mut self, link: LinkId, backlog: u64) {

@@ -21,8 +21,8 @@ use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
 const CATCHING_UP_MAX: usize = 8;
 /// A peer that lacks more than this in one trade is catching up.
 const BACKLOG_MIN: usize = 1024;
-/// A trade whose next step does not come in this time is forgotten.
-const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+/// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The entries that one peer may have this node look through in a second: about 2% of a core.
 const WORK_PER_SECOND: f64 = 400_000.0;
 /// What a survey's part, a slice that may have to be read from disk, and a syndrome to decode count as, in entries.

@@ -42,7 +42,7 @@ fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
     assert!(!network.holds(BOB, &transaction), "Bob asks one peer at a time");
     network.run_for(milliseconds(700));
     assert!(network.holds(BOB, &transaction));
-    assert_eq!((network.events(BOB, Event::DownloadStalled), network.events(BOB, Event::Flooded)), (1, 1));
+    assert_eq!((network.events(BOB, Event::DownloadStalled), network.events(BOB, Event::Trade)), (1, 0));
 }
 
 #[test]
