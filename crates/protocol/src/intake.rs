@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction, TransactionId};
 
 use crate::context::Violation;
-use crate::holdings::{Holdings, Parked, Source, Waiting};
+use crate::holdings::{Parked, Source, Waiting};
 use crate::node::Node;
 use crate::{Busy, Event, Instant, LinkId, Output, Pool, Room, Ticket, Verdict};
 

@@ -18,6 +18,9 @@ const LOST_EAGERLY_FOR: Duration = Duration::from_secs(5 * 60);
 /// Later it is more likely gone for good. The dials of a whole side are spread out, so some still come early.
 const LONG_LOST_PAUSE: Duration = Duration::from_secs(20);
 const LOST_FOR_GOOD: Duration = Duration::from_secs(24 * 60 * 60);
+/// A node that starts during a partition has lost nobody, and would fill up from its own side for good. So a few
+/// addresses that do not answer count as lost too.
+const HOPED_FOR_MAX: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Dialer {
@@ -86,6 +89,10 @@ impl Dialer {
             (Ending::Unanswered, Some(lost)) if context.now - lost.since < LOST_FOR_GOOD => {
                 let pause = if context.now - lost.since < LOST_EAGERLY_FOR { LOST_PAUSE } else { LONG_LOST_PAUSE };
                 self.lost.insert(address.clone(), Lost { dial_at: Some(context.after_about(pause)), ..lost });
+            }
+            (Ending::Unanswered, None) if self.lost.len() < HOPED_FOR_MAX => {
+                let dial_at = Some(context.after_about(LOST_PAUSE));
+                self.lost.insert(address.clone(), Lost { since: context.now, seniority: context.now, dial_at });
             }
             (Ending::Unanswered | Ending::Unwelcome, _) => {
                 let not_before = context.after_about((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX));

@@ -63,3 +63,14 @@ fn the_sides_of_a_partition_meet_again_though_every_slot_has_been_refilled() {
     assert!(links_across(&network) >= 10, "only {} links cross", links_across(&network));
     assert!((0..24).all(|node| network.peers(node, is_outbound).len() <= 2 && network.status(node).peers.len() <= 10));
 }
+
+#[test]
+fn sides_that_were_started_apart_meet_after_the_heal() {
+    let mut network = Network::mesh(10, |_, config| config.outbound = 2);
+    network.cut_off(0..5);
+    (0..10).for_each(|node| network.restart(node));
+    let transactions = network.load(&[0, 9], 10, seconds(30));
+    network.heal();
+    network.run_for(seconds(15));
+    network.assert_everywhere(&transactions);
+}

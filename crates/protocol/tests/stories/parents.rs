@@ -36,7 +36,9 @@ fn a_peer_that_cannot_supply_the_parent_loses_its_parked_children() {
         }
         Some(message)
     });
-    network.run_for(milliseconds(900));
+    network.run_for(seconds(3));
+    assert_eq!(network.events(BOB, Event::ParentRequested), 3, "a second apart");
+    network.run_for(milliseconds(400));
     assert!(!network.holds(BOB, &child));
     assert_eq!((network.events(BOB, Event::ParkedDropped), network.status(BOB).parked_bytes), (1, 0));
 }
