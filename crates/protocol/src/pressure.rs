@@ -21,6 +21,8 @@ use crate::{Busy, Instant, LinkId, Pool};
 
 /// A queue is too long when it takes this much more than a round trip.
 const DELAY_MAX: Duration = Duration::from_millis(600);
+/// A queue that was stuck behind a cut looks long and moving while it empties, so a first sign must last this long.
+const PERSISTENCE: Duration = Duration::from_millis(800);
 /// A queue that has only just shortened is no sign of relief.
 const HOLD: Duration = Duration::from_millis(500);
 /// How long after an overload slow peers are still borne with.
@@ -38,10 +40,32 @@ pub(crate) struct Pressure {
     rate: f64,
     quota: Option<Quota>,
     ticked_at: Instant,
-    // When each sign was last seen.
-    strained_at: Option<Instant>,
-    behind_at: Option<Instant>,
-    clogged_at: Option<Instant>,
+    strained: Sign,
+    behind: Sign,
+    clogged: Sign,
+}
+
+/// One sign of overload.
+#[derive(Default)]
+struct Sign {
+    /// When it was first and last seen in its latest spell.
+    spell: Option<(Instant, Instant)>,
+    /// When it was last seen and had lasted long enough to count.
+    counted_at: Option<Instant>,
+}
+
+impl Sign {
+    fn seen(&mut self, now: Instant) {
+        let first = self.spell.filter(|&(_, last)| now - last < HOLD).map_or(now, |(first, _)| first);
+        self.spell = Some((first, now));
+        if now - first >= PERSISTENCE || self.counted_within(now, FORBEARANCE) {
+            self.counted_at = Some(now);
+        }
+    }
+
+    fn counted_within(&self, now: Instant, duration: Duration) -> bool {
+        self.counted_at.is_some_and(|at| now - at < duration)
+    }
 }
 
 struct Quota {
@@ -89,18 +113,18 @@ impl Pressure {
         // worked off first, or fresh traffic would take all the room for as long as clients press.
         let has_backlog = !is_caught_up || node.uploads.catching_up().count() >= 2;
         if slow >= 2 && 2 * slow >= subscribers || has_backlog && self.is_congested(now) {
-            self.strained_at = Some(now);
+            self.strained.seen(now);
         }
         let (slow, first_hops) = count_slow(links, announcer.first_hops(), outgoing);
         if slow > 0 && slow == first_hops {
-            self.clogged_at = Some(now);
+            self.clogged.seen(now);
         }
         let (slow, feeds) =
             count_slow(links, feeds.links(), |link, delay_max| node.downloads.is_slow(link, now, delay_max));
         let outbound = || links.iter().filter(|(link, peer)| peer.is_outbound() && links.is_lively(*link, now));
         let strained = outbound().filter(|(_, peer)| peer.audience.is_strained).count();
         if slow > 0 && slow == feeds || 2 * strained > outbound().count() {
-            self.behind_at = Some(now);
+            self.behind.seen(now);
         }
     }
 
@@ -110,23 +134,19 @@ impl Pressure {
     }
 
     fn overload(&self, now: Instant) -> Option<Busy> {
-        let clogged = seen_within(self.clogged_at, now, HOLD).then_some(Busy::Uplink);
-        clogged.or(seen_within(self.behind_at, now, HOLD).then_some(Busy::Behind))
+        let clogged = self.clogged.counted_within(now, HOLD).then_some(Busy::Uplink);
+        clogged.or(self.behind.counted_within(now, HOLD).then_some(Busy::Behind))
     }
 
     /// Whether the queues to many of this node's subscribers are long.
     pub fn is_strained(&self, now: Instant) -> bool {
-        seen_within(self.strained_at, now, HOLD)
+        self.strained.counted_within(now, HOLD)
     }
 
     /// Whether slowness is general just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
-        seen_within(self.behind_at, now, FORBEARANCE)
+        self.behind.counted_within(now, FORBEARANCE)
     }
-}
-
-fn seen_within(at: Option<Instant>, now: Instant, duration: Duration) -> bool {
-    at.is_some_and(|at| now - at < duration)
 }
 
 /// Whether a queue, whose head has waited for `delay` and which last moved `idle` ago, has moved since it grew too long.
