@@ -10,9 +10,11 @@
 //! still healing. All others are *ordinary*, and the latest of those is the transaction's delivery time.
 
 mod bits;
+mod comeback;
 mod delivery;
 mod index;
 mod judge;
+mod service;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -26,10 +28,11 @@ use std::time::Duration;
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use crate::report::{Answers, Backlog};
-use crate::{Answer, FaultKind, Plan, Submission};
+use crate::{Answer, Episode, Plan, Submission};
 use bits::Bits;
 use index::Index;
-pub use traffic::{Measurements, Traffic, Usage};
+use service::Service;
+pub use traffic::{Footprint, Measurements, Traffic, Usage};
 use traffic::{Sample, Totals};
 
 /// How far a node's reading of the clock may be from the driver's, where a rule turns on the time.
@@ -44,6 +47,8 @@ pub struct Checker {
     /// By serial number, so parents first.
     entries: boxcar::Vec<Entry>,
     nodes: Vec<Mutex<NodeRecord>>,
+    /// The places in the plan of the episodes that are overloads.
+    overloads: Vec<usize>,
     /// For each episode, the last arrival of its backlog.
     healed_at: Vec<Latest>,
     clients: Mutex<ClientRecord>,
@@ -82,6 +87,11 @@ struct NodeRecord {
     orphans: Bits,
     /// What it has said OK to, and when.
     promised: Vec<(usize, Duration)>,
+    /// When it came back from a fault, if it has not been ready since.
+    returned_at: Option<Duration>,
+    /// How often its readiness, and what it held after a jump of its clock, were looked at.
+    comebacks: usize,
+    jumps: usize,
     totals: Totals,
 }
 
@@ -89,7 +99,10 @@ struct NodeRecord {
 struct ClientRecord {
     /// Everything accepted.
     owed: Bits,
+    /// Those whose payloads were wrapped anew.
+    superseded: Bits,
     answers: Answers,
+    service: Service,
     /// Seconds to each OK in the measured time: without parents, and with.
     waits: [Vec<f64>; 2],
 }
@@ -101,6 +114,8 @@ enum Rule {
     Order,
     Bodies,
     Durable,
+    Expiry,
+    Ready,
     Answers,
     Alive,
 }
@@ -141,6 +156,7 @@ impl Checker {
             index: Index::new((plan.scenario.expected_transactions() + plan.scenario.load.rate) as usize + 1000),
             entries: boxcar::Vec::new(),
             nodes: (0..plan.topology.nodes()).map(|_| Mutex::default()).collect(),
+            overloads: (0..plan.episodes.len()).filter(|&index| plan.episodes[index].kind.is_overload()).collect(),
             healed_at: plan.episodes.iter().map(|_| Latest::default()).collect(),
             clients: Mutex::default(),
             samples: Mutex::default(),
@@ -176,33 +192,6 @@ impl Checker {
                 if !(is_orphan && entry.accepted.get().is_some_and(|&accepted| self.was_wiped_after(accepted))) {
                     self.time_arrival(now, node, entry);
                 }
-            }
-        }
-    }
-
-    /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
-    ///
-    /// Unless its folder was wiped, they must include all that it had said OK to.
-    pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
-        let record = &mut *self.nodes[node].lock();
-        // What has expired need not be listed again, and keeps the standing that it had.
-        record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
-        record.lapsed = record.held.clone();
-        record.orphans.retain(|serial| record.held.contains(serial));
-        for id in ids {
-            if self.has_expired(&id, now) {
-                self.serial(&id).into_iter().for_each(|serial| _ = record.lapsed.remove(serial));
-            } else {
-                self.hold(now, node, record, &id);
-            }
-        }
-        if kind == FaultKind::Wipe {
-            record.promised.retain(|&(_, at)| at >= now);
-        }
-        for &(serial, at) in &record.promised {
-            let id = self.entries[serial].id;
-            if at < now && !record.held.contains(serial) && !self.has_expired(&id, now) {
-                self.breach(Rule::Durable, now, node, format!("lost {id}, which it had accepted at {at:.1?}"));
             }
         }
     }
@@ -266,18 +255,34 @@ impl Checker {
         self.index.insert(transaction.id(), serial);
     }
 
+    /// A client has wrapped the payload of `old` anew. The two count as one when it comes to being accepted.
+    pub(crate) fn remade(&self, now: Duration, old: &TransactionId, new: &Transaction) {
+        self.serial(old).into_iter().for_each(|old| _ = self.clients.lock().superseded.insert(old));
+        self.made(now, new);
+    }
+
     pub(crate) fn answered(&self, now: Duration, submission: &Submission, answer: Answer) {
         let (node, id) = (submission.node, submission.transaction.id());
         self.clients.lock().answers.count(answer);
-        let error_ms = |time| self.unix_ms(time).abs_diff(id.created_ms) + CLOCK_SLACK_MS;
-        let is_punctual = error_ms(now).max(error_ms(submission.sent_at)) < self.lifetime.max_clock_error_ms;
+        self.note_service(now, submission, answer);
         match answer {
             Answer::Accepted => self.accepted(now, submission),
             Answer::Busy | Answer::None => {}
-            Answer::Clock if !is_punctual => {}
+            Answer::Clock if !self.is_punctual(now, submission) => {}
             Answer::MissingParents if submission.transaction.parents().len() > 0 => {}
             wrong => self.breach(Rule::Answers, now, node, format!("answered {wrong:?} to {id}")),
         }
+    }
+
+    /// Whether a stamp was well within the allowed error, by the clock of the node that it was sent to.
+    fn is_punctual(&self, now: Duration, submission: &Submission) -> bool {
+        let slack = Duration::from_millis(CLOCK_SLACK_MS);
+        let created_ms = submission.transaction.id().created_ms;
+        [submission.sent_at.saturating_sub(slack), submission.sent_at, now].into_iter().all(|time| {
+            let error_ms = self.plan.conditions(submission.node, time).clock_error_ms;
+            let clock_ms = self.unix_ms(time.max(submission.sent_at)).saturating_add_signed(error_ms);
+            clock_ms.abs_diff(created_ms) + CLOCK_SLACK_MS < self.lifetime.max_clock_error_ms
+        })
     }
 
     fn accepted(&self, now: Duration, &Submission { node, sent_at, ref transaction, .. }: &Submission) {
@@ -291,8 +296,7 @@ impl Checker {
 
         let mut clients = self.clients.lock();
         clients.owed.insert(serial);
-        let was_stopped = self.plan.episodes_ending_after(sent_at).any(|(_, it)| it.stops(node, sent_at, now));
-        if sent_at >= self.plan.scenario.warm_up && !was_stopped {
+        if sent_at >= self.plan.scenario.warm_up && !self.plan.is_stopped(node, sent_at, now) {
             clients.waits[usize::from(!entry.parents.is_empty())].push(now.saturating_sub(sent_at).as_secs_f64());
         }
     }
@@ -335,12 +339,17 @@ impl Checker {
         self.index.candidates(id).find(|&serial| self.entries[serial].id == *id)
     }
 
-    fn unix_ms(&self, time: Duration) -> u64 {
+    fn overloads(&self) -> impl Iterator<Item = (usize, &Episode)> {
+        self.overloads.iter().map(|&index| (index, &self.plan.episodes[index]))
+    }
+
+    pub(crate) fn unix_ms(&self, time: Duration) -> u64 {
         self.epoch_ms + time.as_millis() as u64
     }
 
     /// Whether a node may by now take a transaction for expired.
     fn has_expired(&self, id: &TransactionId, now: Duration) -> bool {
-        self.lifetime.expires_at_ms(id.created_ms) <= self.unix_ms(now) + CLOCK_SLACK_MS
+        let fastest_clock_ms = self.unix_ms(now).saturating_add_signed(self.plan.topology.clock_error_ms(0));
+        self.lifetime.expires_at_ms(id.created_ms) <= fastest_clock_ms + CLOCK_SLACK_MS
     }
 }

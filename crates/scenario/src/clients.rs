@@ -1,5 +1,7 @@
 //! The wallets: they send the load, and try again as real ones would.
 
+mod restamps;
+
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +12,7 @@ use tidewire_transaction::Transaction;
 use crate::Checker;
 use crate::load::Generator;
 use crate::plan::Stream;
+use restamps::Restamps;
 
 /// How long a driver waits before it gives [`Answer::None`]. A node may wait 10 s for a parent.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
@@ -55,6 +58,7 @@ pub struct Clients {
     retries: BTreeMap<(Duration, u64), Submission>,
     failures: u64,
     unanswered: usize,
+    restamps: Option<Restamps>,
 }
 
 impl Clients {
@@ -63,7 +67,21 @@ impl Clients {
         let generator = Generator::new(checker.plan().clone(), checker.epoch_ms());
         let random = Stream::Retries.of(checker.plan().seed);
         let (ready, retries) = Default::default();
-        Self { checker, generator, random, ready, retries, failures: 0, unanswered: 0 }
+        Self {
+            checker,
+            generator,
+            random,
+            ready,
+            retries,
+            failures: 0,
+            unanswered: 0,
+            restamps: Some(Restamps::default()),
+        }
+    }
+
+    /// Makes them keep to their first stamps, for a driver that must know every transaction beforehand.
+    pub fn without_restamping(self) -> Self {
+        Self { restamps: None, ..self }
     }
 
     /// When [`Self::poll`] next has something, unless an answer comes first.
@@ -98,10 +116,10 @@ impl Clients {
         let plan = self.checker.plan();
         let stays_near = |node| !plan.is_partitioned(node, submission.node, now);
         submission.node = match answer {
-            Answer::Accepted | Answer::Clock | Answer::Invalid | Answer::Malformed => return,
+            Answer::Accepted | Answer::Invalid | Answer::Malformed => return,
             Answer::MissingParents if submission.failures > 0 => submission.family_node,
             Answer::MissingParents => submission.node,
-            Answer::Busy | Answer::None => {
+            Answer::Busy | Answer::Clock | Answer::None => {
                 let elsewhere = |node| node != submission.node && stays_near(node);
                 self.generator.submitters.draw(&mut self.random, elsewhere).unwrap_or(submission.node)
             }
@@ -110,8 +128,22 @@ impl Clients {
         submission.sent_at = now + back_off.mul_f64(self.random.random_range(0.5..1.5));
         submission.failures += 1;
         if submission.sent_at <= submission.first_sent_at + plan.scenario.load.patience {
+            self.restamp(&mut submission, answer);
             self.failures += 1;
             self.retries.insert((submission.sent_at, self.failures), submission);
+        }
+    }
+
+    /// Wraps the payload anew if its stamp or its parents are to blame. A `clock` may also be the node's own fault.
+    fn restamp(&mut self, Submission { transaction, sent_at, .. }: &mut Submission, answer: Answer) {
+        let Some(restamps) = &mut self.restamps else { return };
+        let error_ms = self.checker.unix_ms(*sent_at).abs_diff(transaction.id().created_ms);
+        let is_stale = match answer {
+            Answer::Clock => 2 * error_ms > self.checker.plan().scenario.node.lifetime().max_clock_error_ms,
+            _ => answer == Answer::MissingParents && restamps.has_stale_parent(transaction),
+        };
+        if is_stale && let Some(renewed) = restamps.renew(&self.checker, *sent_at, transaction) {
+            *transaction = renewed;
         }
     }
 

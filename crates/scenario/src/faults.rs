@@ -10,10 +10,12 @@ use crate::{Fault, FaultKind, Scenario};
 const RESPITE: Duration = Duration::from_secs(2);
 
 /// One occurrence of a fault.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Episode {
     /// What happens.
     pub kind: FaultKind,
+    /// How bad it is, in the kind's [unit](FaultKind::unit).
+    pub degree: f64,
     /// When it begins.
     pub from: Duration,
     /// When it is undone.
@@ -44,19 +46,23 @@ impl Episode {
         match self.kind {
             FaultKind::Partition => self.strikes(from) != self.strikes(to),
             FaultKind::OneWayPartition => self.strikes(from) && !self.strikes(to),
-            FaultKind::Pause | FaultKind::Kill | FaultKind::Wipe => false,
+            _ => false,
         }
     }
 
-    /// Whether two nodes cannot hold a conversation while this lasts.
-    pub fn separates(&self, one: usize, other: usize) -> bool {
-        let (one, other) = (self.strikes(one), self.strikes(other));
-        if self.kind.is_partition() { one != other } else { one || other }
+    /// Whether, while this lasts, it holds back what was accepted at `origin` from `node`.
+    pub fn separates(&self, origin: usize, node: usize) -> bool {
+        let (origin, node) = (self.strikes(origin), self.strikes(node));
+        match self.kind {
+            FaultKind::SlowDisk | FaultKind::FullDisk => node,
+            kind if kind.is_partition() => origin != node,
+            kind => (kind.is_stop() || kind.is_handicap()) && (origin || node),
+        }
     }
 
     /// Whether it stops a node at some moment from `from` to `until`.
     pub fn stops(&self, node: usize, from: Duration, until: Duration) -> bool {
-        !self.kind.is_partition() && self.from <= until && from <= self.until && self.strikes(node)
+        self.kind.is_stop() && self.from <= until && from <= self.until && self.strikes(node)
     }
 }
 
@@ -67,15 +73,15 @@ pub(crate) fn draw(scenario: &Scenario, random: &mut impl Rng) -> Vec<Episode> {
         for (from, until) in draw_times(scenario, fault, random) {
             let is_free = |&node: &usize| {
                 let stopped = |other: &Episode| other.stops(node, from.saturating_sub(RESPITE), until + RESPITE);
-                fault.kind.is_partition() || !episodes.iter().any(stopped)
+                !fault.kind.is_stop() || !episodes.iter().any(stopped)
             };
-            let mut nodes = match fault.share {
+            let mut nodes = match fault.share.or((fault.kind == FaultKind::Surge).then_some(1.0)) {
                 Some(share) => (0..scenario.first_nodes(share)).filter(is_free).collect(),
                 None => (0..scenario.network.nodes).filter(is_free).choose_multiple(random, fault.count.unwrap_or(1)),
             };
             nodes.sort_unstable();
             if !nodes.is_empty() {
-                episodes.push(Episode { kind: fault.kind, from, until, nodes });
+                episodes.push(Episode { kind: fault.kind, degree: fault.degree.unwrap_or(0.0), from, until, nodes });
             }
         }
     }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 use toml_edit::{Document, DocumentMut, Item, Value};
 
-use crate::{Fault, Scenario};
+use crate::{Fault, FaultKind, Scenario};
 
 /// Nothing in a scenario lasts longer, so sums of its times cannot overflow.
 const TIME_MAX: Duration = Duration::from_secs(30 * 24 * 60 * 60);
@@ -94,6 +94,8 @@ impl Scenario {
         require("network.listening", network.listening * network.nodes as f64 >= 1.0, "leaves no node listening")?;
         within("network.listener_mbit", network.listener_mbit, 0.1..=1e6)?;
         within("network.dial_only_mbit", network.dial_only_mbit, 0.1..=1e6)?;
+        share("network.wrong_clocks", network.wrong_clocks)?;
+        lasts("network.clock_error", network.clock_error, Duration::ZERO)?;
         within("node.outbound", node.outbound as f64, 1.0..=1000.0)?;
         within("node.max_inbound", node.max_inbound as f64, 1.0..=10_000.0)?;
         within("node.short_id_bits", node.short_id_bits.map(f64::from), 8.0..=28.0)?;
@@ -107,6 +109,8 @@ impl Scenario {
         within("limits.bodies_per_transaction", limits.bodies_per_transaction, 1.0..=1000.0)?;
         within("limits.storm", limits.storm, 1.0..=1000.0)?;
         lasts("limits.heal", limits.heal, Duration::ZERO)?;
+        lasts("limits.resume", limits.resume, Duration::ZERO)?;
+        within("limits.drift", limits.drift, 0.0..=100.0)?;
         self.validate_load()?;
         self.faults.iter().enumerate().try_for_each(|(index, fault)| self.validate_fault(index, fault))
     }
@@ -153,6 +157,19 @@ impl Scenario {
         fault.every.map_or(Ok(()), |every| lasts(&key("every"), every, Duration::from_millis(100)))?;
         require(&key("lasting"), fault.at + fault.lasting <= self.duration, "takes the fault beyond `duration`")?;
         require(&key("count"), fault.share.is_none() || fault.count.is_none(), "and `share` exclude each other")?;
+        let (kind, unit) = (fault.kind.name(), fault.kind.unit());
+        let needed =
+            unit.map_or(format!("means nothing for {kind}"), |unit| format!("is needed for {kind}, in {unit}"));
+        require(&key("degree"), fault.degree.is_some() == unit.is_some(), &needed)?;
+        let degrees = match fault.kind {
+            FaultKind::ClockJump => -TIME_MAX.as_secs_f64()..=TIME_MAX.as_secs_f64(),
+            FaultKind::Surge => 1.0..=1000.0,
+            FaultKind::AbusiveClients => 1.0..=10_000.0,
+            _ => 0.1..=1e6,
+        };
+        within(&key("degree"), fault.degree, degrees)?;
+        let is_plain = fault.every.is_none() && fault.share.is_none() && fault.count.is_none();
+        require(&key("kind"), is_plain || fault.kind != FaultKind::Surge, "is a surge, which strikes all nodes once")?;
         // A partition needs a node on its other side.
         let most = self.network.nodes - usize::from(fault.kind.is_partition());
         within(&key("count"), fault.count.map(|count| count as f64), 1.0..=most as f64)?;
@@ -214,6 +231,8 @@ mod tests {
         assert_eq!(complaint("[load]\n\nscatter = 2", &[]), "line 3: `load.scatter` is 2, and must be from 0 to 1");
         assert_eq!(complaint("load.rate = nan", &[]), "line 1: `load.rate` is NaN, and must be from 0 to 1000000");
         let late = complaint("[[fault]]\nkind = 'kill'\nat = '50s'\nlasting = '20s'", &[]);
+        let vague = complaint("fault = [{ kind = 'slow-disk', lasting = '1s' }]", &[]);
+        assert_eq!(vague, "`fault.0.degree` is needed for slow-disk, in Mbit/s");
         assert_eq!(late, "line 4: `fault.0.lasting` takes the fault beyond `duration`");
     }
 

@@ -12,6 +12,7 @@
 
 mod checker;
 mod clients;
+mod conditions;
 mod faults;
 mod file;
 mod load;
@@ -20,8 +21,9 @@ pub mod report;
 mod scenario;
 mod topology;
 
-pub use checker::{Checker, Measurements, Traffic, Usage};
+pub use checker::{Checker, Footprint, Measurements, Traffic, Usage};
 pub use clients::{ANSWER_TIMEOUT, Answer, Clients, Submission};
+pub use conditions::Conditions;
 pub use faults::{Episode, Step};
 pub use file::{Override, ScenarioError};
 pub use plan::Plan;

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::Plan;
 use crate::plan::Stream;
+use crate::{Episode, FaultKind, Plan};
 
 /// The deviation of the logarithm of sizes. At a mean of 400 B, one in a hundred is over 1,350 B.
 const SIZE_SPREAD: f64 = 0.6;
@@ -121,6 +121,7 @@ pub(crate) struct Generator {
     random: ChaCha8Rng,
     pub submitters: Submitters,
     shapes: Vec<Shaped>,
+    surges: Vec<Episode>,
     /// The time of the next arrival.
     now: Duration,
     /// Everything made and not yet collected, parents first, whether or not it has been sent.
@@ -145,8 +146,10 @@ impl Generator {
             let open = (load.rate * share * shape.pause_seconds()).ceil() as usize;
             Shaped { shape, share, open: (0..open).map(|_| Family::default()).collect() }
         });
+        let surges = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::Surge).cloned().collect();
         let (now, made, leftovers) = Default::default();
-        let mut generator = Self { plan, epoch_ms, random, submitters, shapes: shapes.into(), now, made, leftovers };
+        let mut generator =
+            Self { plan, epoch_ms, random, submitters, shapes: shapes.into(), surges, now, made, leftovers };
         generator.advance();
         generator
     }
@@ -177,7 +180,9 @@ impl Generator {
     fn advance(&mut self) {
         let (load, end) = (&self.plan.scenario.load, self.plan.scenario.load_end());
         let burst = load.bursts.filter(|it| self.now.as_nanos() % it.every.as_nanos() < it.lasting.as_nanos());
-        let gap = self.random.sample::<f64, _>(Exp1) / (load.rate * burst.map_or(1.0, |it| it.factor));
+        let surge = self.surges.iter().find(|surge| (surge.from..surge.until).contains(&self.now));
+        let factor = burst.map_or(1.0, |it| it.factor) * surge.map_or(1.0, |it| it.degree);
+        let gap = self.random.sample::<f64, _>(Exp1) / (load.rate * factor);
         self.now = self.now.saturating_add(Duration::try_from_secs_f64(gap).unwrap_or(end)).min(end);
         if self.now == end {
             let families = self.shapes.iter_mut().flat_map(|shaped| &mut shaped.open);

@@ -77,6 +77,11 @@ impl Plan {
         self.episodes.iter().enumerate().skip(first)
     }
 
+    /// Whether a fault stops a node at some moment from `from` to `until`.
+    pub fn is_stopped(&self, node: usize, from: Duration, until: Duration) -> bool {
+        self.episodes_ending_after(from).any(|(_, episode)| episode.stops(node, from, until))
+    }
+
     /// Whether a partition lies between two nodes.
     pub(crate) fn is_partitioned(&self, one: usize, other: usize, now: Duration) -> bool {
         self.episodes_ending_after(now)

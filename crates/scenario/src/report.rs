@@ -18,12 +18,14 @@ pub struct Report {
     pub verdicts: Vec<Verdict>,
     /// How the machine fell short, if it did.
     pub overloads: Vec<String>,
-    /// The transactions that clients made, warm-up included.
+    /// The transactions that clients made, warm-up included. One that was wrapped anew before any OK counts once.
     pub made: u64,
     /// How many of those some node accepted.
     pub accepted: u64,
     /// The answers to all attempts.
     pub answers: Answers,
+    /// Those of nodes that no fault was overloading.
+    pub unexcused_answers: Answers,
     /// The links that were up when the load ended.
     pub links_held: usize,
     /// How many there could have been.
@@ -32,6 +34,8 @@ pub struct Report {
     pub time_to_ok: Spread,
     /// The same for children, which may have to wait for a parent to be relayed.
     pub time_to_ok_with_parents: Spread,
+    /// From sending a transaction without parents to a running node until it says `busy`, or is given up on.
+    pub time_to_refusal: Spread,
     /// From the OK to the last connected node.
     pub time_to_last_node: Spread,
     /// From the making of a transaction to that node, which a late OK cannot flatter.
@@ -200,6 +204,8 @@ pub struct Heal {
     pub until_seconds: f64,
     /// From then until all that it had held back was everywhere.
     pub heal_seconds: f64,
+    /// From then until its victims served everyone again, if it was an overload.
+    pub resume_seconds: Option<f64>,
     /// The bytes received in that time for each byte gained, at the worst node.
     pub storm: Option<f64>,
     /// Delivery within their side of what the struck nodes accepted while it lasted.
@@ -210,6 +216,13 @@ pub struct Heal {
     pub fresh: Spread,
     /// The same for what has such an ancestor.
     pub fresh_behind_backlog: Spread,
+}
+
+impl Heal {
+    /// Whether the fault excuses late arrivals, so that there is anything to heal.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.kind.is_partition() || self.kind.is_stop() || self.kind.is_handicap()
+    }
 }
 
 /// How many accepted transactions the nodes lack at one moment.

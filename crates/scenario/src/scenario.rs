@@ -1,9 +1,13 @@
 //! The contents of a scenario file. Every key may be left out. A *share* is a number from 0 to 1.
 
+mod fault;
+
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
+
+pub use fault::{Fault, FaultKind};
 
 /// A network, what is done to it, and what is expected of it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -70,7 +74,9 @@ impl Scenario {
             let (every, lasting) = (every.as_secs_f64(), lasting.as_secs_f64());
             (factor - 1.0) * ((end / every).floor() * lasting + lasting.min(end % every))
         };
-        self.load.rate * (end + self.load.bursts.map_or(0.0, extra_seconds))
+        let surges = self.faults.iter().filter(|fault| fault.kind == FaultKind::Surge);
+        let surging: f64 = surges.map(|it| (it.degree.unwrap_or(1.0) - 1.0) * it.lasting.as_secs_f64()).sum();
+        self.load.rate * (end + surging + self.load.bursts.map_or(0.0, extra_seconds))
     }
 }
 
@@ -88,11 +94,24 @@ pub struct Network {
     pub listener_mbit: Option<f64>,
     /// A cap on each dial-only node, in Mbit/s each way.
     pub dial_only_mbit: Option<f64>,
+    /// The share of nodes whose clocks are wrong from the start. They are the first ones.
+    pub wrong_clocks: f64,
+    /// How wrong those are: ahead and behind by turns.
+    #[serde(with = "humantime_serde")]
+    pub clock_error: Duration,
 }
 
 impl Default for Network {
     fn default() -> Self {
-        Self { nodes: 120, listening: 0.4, latency: Latency::Worldwide, listener_mbit: None, dial_only_mbit: None }
+        Self {
+            nodes: 120,
+            listening: 0.4,
+            latency: Latency::Worldwide,
+            listener_mbit: None,
+            dial_only_mbit: None,
+            wrong_clocks: 0.0,
+            clock_error: Duration::from_secs(60),
+        }
     }
 }
 
@@ -231,61 +250,6 @@ pub struct Bursts {
     pub factor: f64,
 }
 
-/// Something that goes wrong, once or again and again.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    /// What happens.
-    pub kind: FaultKind,
-    /// When it first happens, counted from the end of the warm-up.
-    #[serde(default, with = "humantime_serde")]
-    pub at: Duration,
-    /// How long until it is undone.
-    #[serde(with = "humantime_serde")]
-    pub lasting: Duration,
-    /// Makes it recur this often on average. Gaps and lengths are then drawn from half to one and a half times theirs.
-    #[serde(default, with = "humantime_serde")]
-    pub every: Option<Duration>,
-    /// It strikes this share of the nodes: the first ones, which are a fair sample of regions and listeners.
-    pub share: Option<f64>,
-    /// It strikes this many nodes, drawn anew each time. With neither `share` nor `count`, one.
-    pub count: Option<usize>,
-}
-
-/// What a fault does to the nodes that it strikes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FaultKind {
-    /// Nothing passes between them and the rest, and nobody is told. Clients still reach every node.
-    Partition,
-    /// They hear the rest, but the rest do not hear them.
-    OneWayPartition,
-    /// They are frozen, and then woken.
-    Pause,
-    /// They are killed, and then started on their old folders.
-    Kill,
-    /// They are killed, and then started on empty folders.
-    Wipe,
-}
-
-impl FaultKind {
-    /// Whether it strikes the network, and leaves the nodes running.
-    pub fn is_partition(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWayPartition)
-    }
-
-    /// Its name in files and reports.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Partition => "partition",
-            Self::OneWayPartition => "one-way-partition",
-            Self::Pause => "pause",
-            Self::Kill => "kill",
-            Self::Wipe => "wipe",
-        }
-    }
-}
-
 /// What counts as a pass. The defaults are Tidewire's promises; a limit that has none is judged only if it is given.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -296,8 +260,14 @@ pub struct Limits {
     /// From sending a transaction that has no parents to its OK, at p99.
     #[serde(with = "humantime_serde")]
     pub ok_p99: Duration,
-    /// The share of answers that are `busy`.
+    /// The share of answers that are `busy`, leaving out those of nodes that a fault overloads.
     pub busy: f64,
+    /// From sending a transaction that has no parents until it is turned away, at p99.
+    #[serde(with = "humantime_serde")]
+    pub refusal_p99: Duration,
+    /// From the end of an overload until its victims serve everyone again.
+    #[serde(with = "humantime_serde")]
+    pub resume: Duration,
     /// The share of transactions that no node ever accepts.
     pub unaccepted: f64,
     /// The share of outbound links that may be missing, in a run without faults.
@@ -318,6 +288,8 @@ pub struct Limits {
     pub fresh_p99: Duration,
     /// The most memory that any node has resident.
     pub memory: Option<ByteSize>,
+    /// How much more memory and disk the nodes may use late in the measured time than early, as a share.
+    pub drift: Option<f64>,
 }
 
 impl Default for Limits {
@@ -326,6 +298,8 @@ impl Default for Limits {
             delivery_p99: Duration::from_secs(10),
             ok_p99: Duration::from_secs(1),
             busy: 0.001,
+            refusal_p99: Duration::from_secs(1),
+            resume: Duration::from_secs(20),
             unaccepted: 0.01,
             missing_links: 0.02,
             overhead: None,
@@ -335,6 +309,7 @@ impl Default for Limits {
             storm: None,
             fresh_p99: Duration::from_secs(10),
             memory: None,
+            drift: None,
         }
     }
 }

@@ -69,6 +69,13 @@ impl Topology {
         }
     }
 
+    /// How far ahead a node's clock is from the start.
+    pub fn clock_error_ms(&self, node: usize) -> i64 {
+        let is_wrong = node < (self.network.wrong_clocks * self.network.nodes as f64).round() as usize;
+        let sign = if node.is_multiple_of(2) { 1 } else { -1 };
+        if is_wrong { sign * self.network.clock_error.as_millis() as i64 } else { 0 }
+    }
+
     /// The most bytes a second that a node can send, and that it can receive.
     pub fn bandwidth(&self, node: usize) -> Option<f64> {
         let mbit = if self.listens(node) { self.network.listener_mbit } else { self.network.dial_only_mbit };

@@ -30,7 +30,9 @@ pub(crate) struct Host<'w, P: Protocol> {
     node: usize,
     now: Instant,
     random: ChaCha8Rng,
+    /// The clock is wrong by both: what the machines have drawn, and what the plan says.
     clock_error_ms: i64,
+    planned_error_ms: i64,
     pub stack: Stack<'w, P::Message>,
     events: Agenda<Instant, Event>,
     process: Option<Process<P>>,
@@ -60,6 +62,8 @@ pub(crate) enum Event {
     Pause,
     Resume,
     ClockJump,
+    /// The plan changes its clock or its caps.
+    Change,
     /// The disk starts or stops falling behind. A restart also stops it.
     Disk(Room),
     Submitted(Ticket, Transaction),
@@ -79,6 +83,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             now: Instant::default(),
             random: world.random(node),
             clock_error_ms: 0,
+            planned_error_ms: world.plan.topology.clock_error_ms(node),
             stack: Stack::new(world, node),
             events: Agenda::new(),
             process: None,
@@ -131,6 +136,11 @@ impl<'w, P: Protocol> Host<'w, P> {
     fn happen(&mut self, event: Event) {
         match (event, &mut self.process) {
             (Event::ClockJump, _) => self.set_clock(),
+            (Event::Change, _) => {
+                let conditions = self.world.plan.conditions(self.node, scenario_time(self.now));
+                self.planned_error_ms = conditions.clock_error_ms;
+                self.stack.set_caps(&conditions);
+            }
             (Event::Start(after), _) => self.start(after),
             (Event::Kill, _) => self.kill(),
             (Event::Submitted(ticket, _), None) => self.answers.push((self.now, ticket, Answer::None)),
@@ -165,7 +175,8 @@ impl<'w, P: Protocol> Host<'w, P> {
     }
 
     fn read_clocks(&self) -> Now {
-        Now { instant: self.now, unix_ms: self.world.unix_ms(self.now).saturating_add_signed(self.clock_error_ms) }
+        let error_ms = self.clock_error_ms + self.planned_error_ms;
+        Now { instant: self.now, unix_ms: self.world.unix_ms(self.now).saturating_add_signed(error_ms) }
     }
 
     fn start(&mut self, after: Option<FaultKind>) {

@@ -67,8 +67,13 @@ impl<'w, P: Protocol> Run<'w, P> {
             for &node in &episode.nodes {
                 let (begin, end) = match episode.kind {
                     FaultKind::Pause => (Event::Pause, Event::Resume),
-                    FaultKind::Kill | FaultKind::Wipe => (Event::Kill, Event::Start(Some(episode.kind))),
-                    FaultKind::Partition | FaultKind::OneWayPartition => break,
+                    // Every kill here loses what was not synced.
+                    kind if kind.is_restart() => (Event::Kill, Event::Start(Some(kind))),
+                    FaultKind::SlowDisk | FaultKind::FullDisk => (Event::Disk(Room::Full), Event::Disk(Room::Plenty)),
+                    FaultKind::ThinUplink | FaultKind::SlowLine | FaultKind::ClockJump => {
+                        (Event::Change, Event::Change)
+                    }
+                    _ => break,
                 };
                 engine.schedule(node, instant(episode.from), begin);
                 engine.schedule(node, instant(episode.until), end);
@@ -78,7 +83,7 @@ impl<'w, P: Protocol> Run<'w, P> {
             engine.schedule(spell.node, instant(spell.from), Event::Disk(spell.room));
             engine.schedule(spell.node, instant(spell.until), Event::Disk(Room::Plenty));
         }
-        let clients = Clients::new(world.checker.clone());
+        let clients = Clients::new(world.checker.clone()).without_restamping();
         Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0 }
     }
 

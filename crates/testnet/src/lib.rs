@@ -2,9 +2,13 @@
 //!
 //! Everything is done to the nodes from outside. They dial each other through SOCKS5 ports of this process, where
 //! latency, caps and partitions are applied and bytes are counted; clients use their HTTP API; and faults are signals.
+//! Only a faulty disk or clock has to be inside the process: see [`start_faulty_node`].
 #![cfg(unix)]
 
+mod abuse;
 mod counters;
+mod faults;
+mod faulty;
 mod load;
 mod machine;
 mod node;
@@ -20,6 +24,8 @@ use std::sync::Arc;
 use tidewire_scenario::{Plan, Report};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+
+pub use faulty::start_faulty_node;
 
 /// What a run needs to know about this machine.
 #[derive(Debug, Clone)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tidewire_scenario::report::Spread;
-use tidewire_scenario::{Measurements, Plan, Usage};
+use tidewire_scenario::{FaultKind, Footprint, Measurements, Plan, Usage};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
@@ -42,7 +42,9 @@ pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
     );
 
     let requests = (scenario.load.rate as usize).min(crate::load::REQUESTS_MAX);
-    let needed = (2 * plan.links_possible() + 8 * plan.topology.nodes() + requests) as u64;
+    let abuses = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::AbusiveClients);
+    let abusers = abuses.map(|episode| episode.nodes.len() * episode.degree as usize).max().unwrap_or(0);
+    let needed = (2 * plan.links_possible() + 8 * plan.topology.nodes() + requests + abusers) as u64;
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(needed <= allowed, "this run needs {needed} open files, and `ulimit -n` allows {allowed}");
     Ok(())
@@ -63,6 +65,7 @@ pub(crate) struct Gauges {
     system: System,
     /// The nodes, and last this process.
     meters: Vec<Meter>,
+    footprints: Vec<Footprint>,
     measured: Duration,
     read_at: Instant,
     busy: BusyPercents,
@@ -94,7 +97,15 @@ impl Gauges {
         let mut system = System::new();
         system.refresh_cpu_usage();
         let (meters, read_at) = (vec![Meter::default(); nodes + 1], Instant::now());
-        Self { system, meters, measured: Duration::ZERO, read_at, busy: BusyPercents::default(), pulses: pulses.into() }
+        Self {
+            system,
+            meters,
+            footprints: Vec::new(),
+            measured: Duration::ZERO,
+            read_at,
+            busy: BusyPercents::default(),
+            pulses: pulses.into(),
+        }
     }
 
     /// Takes a reading. CPU time counts if the time since the last one `is_measured`.
@@ -119,6 +130,10 @@ impl Gauges {
         let last_read_at = std::mem::replace(&mut self.read_at, Instant::now());
         if is_measured {
             self.measured += self.read_at - last_read_at;
+            let processes = nodes.iter().filter_map(|node| self.system.process(Pid::from_u32(node.process_id()?)));
+            let memory = processes.map(sysinfo::Process::memory).max().unwrap_or(0);
+            self.footprints
+                .push(Footprint { memory, disk: nodes.iter().map(|node| node.disk_used()).max().unwrap_or(0) });
         }
     }
 
@@ -126,7 +141,7 @@ impl Gauges {
     pub fn finish(mut self) -> Measurements {
         let own = self.meters.pop().unwrap_or_default().usage;
         let usage = self.meters.iter().map(|meter| meter.usage).collect();
-        let mut measurements = Measurements { usage, ..Measurements::default() };
+        let mut measurements = Measurements { usage, footprints: self.footprints, ..Measurements::default() };
         let Measurements { driver, overloads, strains, .. } = &mut measurements;
         driver.insert("cores used".into(), own.cpu.div_duration_f64(self.measured));
 

@@ -4,20 +4,24 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Signal, kill_process};
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
-use tidewire_client::Client;
-use tidewire_scenario::NodeSettings;
+use tidewire_client::{Admission, AdmissionsQuery, Client};
+use tidewire_scenario::{Conditions, NodeSettings, Plan};
 use tokio::time::{sleep, timeout};
 
 use crate::counters::Counters;
+use crate::faulty::Order;
 use crate::machine::NODE_NICENESS;
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a listing may stall before the node counts as not serving it.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_LINES_SHOWN: usize = 5;
 
 /// The addresses of one node.
@@ -30,38 +34,40 @@ pub(crate) struct Addresses {
 /// A node, running or not. Dropping it kills it.
 pub(crate) struct Node {
     pub index: usize,
+    pub api: SocketAddr,
     pub client: Client,
     pub counters: Mutex<Counters>,
     /// Its files are this path and others that differ from it in their extensions.
     data_dir: PathBuf,
     command: Mutex<Command>,
     process: Mutex<Option<Child>>,
+    /// What its next process will be told first.
+    conditions: Mutex<Conditions>,
 }
 
 impl Node {
     /// Prepares a node that finds its seeds, and keeps its files, in `folder`.
-    pub fn new(
-        index: usize,
-        binary: &Path,
-        folder: &Path,
-        addresses: &Addresses,
-        settings: &NodeSettings,
-    ) -> Result<Self> {
+    pub fn new(index: usize, binary: &Path, folder: &Path, addresses: &Addresses, plan: &Plan) -> Result<Self> {
+        let settings = &plan.scenario.node;
+        let (subcommand, orders) =
+            if plan.needs_faulty_machine(index) { ("faulty-node", Stdio::piped()) } else { ("node", Stdio::null()) };
         let data_dir = folder.join(format!("node-{index}"));
         let mut command = Command::new(binary);
-        command.arg("node").arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
+        command.arg(subcommand).arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
         command.args(flags(addresses, settings)).args(&settings.extra_flags);
         // In a group of its own, it does not get the Ctrl-C that is meant for us.
-        command.stdin(Stdio::null()).process_group(0);
+        command.stdin(orders).process_group(0);
         subordinate(&mut command);
         let client = Client::new(&addresses.api.to_string())?;
         Ok(Self {
             index,
+            api: addresses.api,
             client,
             counters: Mutex::default(),
             data_dir,
             command: Mutex::new(command),
             process: Mutex::default(),
+            conditions: Mutex::new(plan.conditions(index, Duration::ZERO)),
         })
     }
 
@@ -82,11 +88,30 @@ impl Node {
 
     fn spawn(&self) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.file("log")).context("cannot open its log")?;
-        let mut command = self.command.lock();
+        let (mut command, conditions) = (self.command.lock(), self.conditions.lock());
         let process = command.stdout(log.try_clone()?).stderr(log).spawn();
         *self.process.lock() =
             Some(process.with_context(|| format!("cannot run {}", command.get_program().display()))?);
+        self.order(&Order::Set(*conditions));
         Ok(())
+    }
+
+    /// Changes its disk and clock, now and for its later processes.
+    pub fn set_conditions(&self, new: Conditions) {
+        let mut conditions = self.conditions.lock();
+        *conditions = new;
+        self.order(&Order::Set(new));
+    }
+
+    /// Gives an order that it is not expected to survive. Its process is the caller's from here on.
+    pub fn doom(&self, order: &Order) -> Doomed {
+        let mut process = self.process.lock().take();
+        tell(&mut process, order);
+        Doomed(process)
+    }
+
+    fn order(&self, order: &Order) {
+        tell(&mut self.process.lock(), order);
     }
 
     /// Brings its counters up to date if it answers, and leaves its metrics beside its log.
@@ -95,6 +120,20 @@ impl Node {
         self.counters.lock().update(process, &metrics);
         let file = self.file("metrics");
         tokio::task::spawn_blocking(move || fs::write(file, metrics));
+    }
+
+    /// Reads a listing of its admissions to the end.
+    pub async fn list(&self, query: &AdmissionsQuery, mut each: impl FnMut(Admission)) -> Result<()> {
+        let listing = async {
+            let mut stream = timeout(LISTING_TIMEOUT, self.client.admissions(query)).await??;
+            while let Some(admissions) = timeout(LISTING_TIMEOUT, stream.next()).await?? {
+                admissions.into_iter().for_each(&mut each);
+                // A listing comes as fast as it is read, and must not hold up the streams whose times count.
+                tokio::task::yield_now().await;
+            }
+            anyhow::Ok(())
+        };
+        listing.await.context("did not list what it holds")
     }
 
     /// Sends a signal, if it is running.
@@ -107,9 +146,14 @@ impl Node {
 
     /// Kills it without warning, and waits until it is gone.
     pub fn kill(&self) {
-        self.signal(Signal::KILL);
         let process = self.process.lock().take();
-        _ = process.map(|mut process| process.wait());
+        drop(Doomed(process));
+    }
+
+    /// The bytes of the files in its pool.
+    pub fn disk_used(&self) -> u64 {
+        let files = fs::read_dir(self.data_dir.join("pool")).into_iter().flatten();
+        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
     }
 
     /// Deletes everything that it has stored.
@@ -142,6 +186,22 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+/// A process that may end by itself without blame. Dropping it kills it, and waits until it is gone.
+pub(crate) struct Doomed(Option<Child>);
+
+impl Drop for Doomed {
+    fn drop(&mut self) {
+        _ = self.0.as_mut().map(|process| process.kill().and_then(|()| process.wait()));
+    }
+}
+
+/// Only a faulty node listens. One that has died is found out elsewhere.
+fn tell(process: &mut Option<Child>, order: &Order) {
+    if let Some(orders) = process.as_mut().and_then(|process| process.stdin.as_mut()) {
+        _ = writeln!(orders, "{}", serde_json::json!(order));
     }
 }
 

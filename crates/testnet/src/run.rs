@@ -1,10 +1,10 @@
 //! One run, from starting the nodes to the report.
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use tidewire_scenario::{Checker, Measurements, Plan, Report};
 use tokio::runtime::Handle;
@@ -17,7 +17,7 @@ use crate::node::{self, Addresses, Node};
 use crate::ports::Ports;
 use crate::wan::Wan;
 use crate::watch::Watch;
-use crate::{load, progress};
+use crate::{faults, load, progress};
 
 /// The load starts when all links are up, or their number has not risen for this long.
 const LINKING_PATIENCE: Duration = Duration::from_secs(8);
@@ -30,8 +30,8 @@ pub(crate) struct Run {
     pub checker: Arc<Checker>,
     pub wan: Arc<Wan>,
     pub nodes: Vec<Arc<Node>>,
-    /// How many nodes a fault has stopped and that are not back yet. The run waits for them.
-    pub nodes_away: AtomicUsize,
+    /// The nodes that a fault has stopped and that have not been ready since. The run waits for them.
+    pub nodes_away: Mutex<BTreeSet<usize>>,
     began_at: Instant,
 }
 
@@ -44,9 +44,9 @@ pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &H
 
     let epoch_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let checker = Arc::new(Checker::new(plan.clone(), epoch_ms));
-    let run = Arc::new(Run { plan, checker, wan, nodes, nodes_away: AtomicUsize::new(0), began_at: Instant::now() });
+    let run = Arc::new(Run { plan, checker, wan, nodes, nodes_away: Mutex::default(), began_at: Instant::now() });
     let mut tasks: JoinSet<_> = run.watches().map(Watch::keep).collect();
-    tasks.spawn(run.clone().partition());
+    tasks.spawn(faults::inject(run.clone()));
     let measurements = run.measure(wires).await?;
     let ended_at = run.now();
     tasks.shutdown().await;
@@ -76,7 +76,7 @@ fn lay_out(
     let node = |index| {
         let proxy = wan.open_proxy(index, wires).context("cannot open a port to dial through")?;
         let addresses = Addresses { api: ports.take()?, listen: listeners.get(&index).copied(), proxy };
-        Node::new(index, binary, folder, &addresses, &plan.scenario.node).map(Arc::new)
+        Node::new(index, binary, folder, &addresses, plan).map(Arc::new)
     };
     let nodes = (0..plan.topology.nodes()).map(node).collect::<Result<_>>()?;
     Ok((wan, nodes))
@@ -116,14 +116,6 @@ impl Run {
         self.nodes.iter().map(|node| Watch::new(self.clone(), node.clone()))
     }
 
-    /// Begins and ends the partitions. The other faults are each node's [`Watch`]'s to carry out.
-    async fn partition(self: Arc<Self>) {
-        for step in self.plan.steps().iter().filter(|step| self.plan.episodes[step.episode].kind.is_partition()) {
-            self.sleep_until(step.at).await;
-            self.wan.set_partition(step.episode, step.begins);
-        }
-    }
-
     /// Sends the load, and takes samples until it is everywhere or time is up.
     async fn measure(self: &Arc<Self>, wires: &Handle) -> Result<Measurements> {
         let scenario = &self.plan.scenario;
@@ -145,7 +137,7 @@ impl Run {
             }
             gauges = self.read(gauges, from < time && time <= until).await?;
             progress::show(self, &backlog);
-            if time >= scenario.load_end() && is_sent && backlog.worst == 0 && self.nodes_away.load(Relaxed) == 0 {
+            if time >= scenario.load_end() && is_sent && backlog.worst == 0 && self.nodes_away.lock().is_empty() {
                 break;
             }
         }

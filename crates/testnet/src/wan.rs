@@ -17,7 +17,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tidewire_scenario::{Plan, Traffic};
+use tidewire_scenario::{Conditions, Plan, Traffic};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -83,6 +83,12 @@ impl Wan {
     pub fn set_partition(&self, episode: usize, is_in_force: bool) {
         let mut partitions = self.partitions.write();
         _ = if is_in_force { partitions.insert(episode) } else { partitions.remove(&episode) };
+    }
+
+    /// Changes a node's caps.
+    pub fn set_caps(&self, node: usize, conditions: &Conditions) {
+        self.hosts[node].uplink.set(conditions.uplink);
+        self.hosts[node].downlink.set(conditions.downlink);
     }
 
     /// Cuts one node off from all others, or ends that.

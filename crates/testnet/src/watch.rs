@@ -3,20 +3,20 @@
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tidewire_client::{Admission, AdmissionsQuery, Error};
+use tidewire_client::{Admission, AdmissionsQuery, Error, Readiness};
 use tidewire_scenario::{Episode, FaultKind};
-use tokio::time::{sleep, timeout};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
+use crate::faulty::Order;
 use crate::node::Node;
 use crate::run::Run;
 
 /// A node's counters die with it, so they are read this long before a fault strikes it.
 const LAST_LOOK: Duration = Duration::from_millis(100);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// How long a listing may stall before the node counts as not serving it.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+const READY_POLL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Watch {
     run: Arc<Run>,
@@ -32,8 +32,9 @@ impl Watch {
     /// Tells the checker all that the node admits, and pauses and kills it as the plan says. Runs until it is dropped.
     pub async fn keep(mut self) {
         let (run, node) = (self.run.clone(), self.node.clone());
-        let is_ours = |episode: &&Episode| !episode.kind.is_partition() && episode.strikes(node.index);
+        let is_ours = |episode: &&Episode| episode.kind.is_stop() && episode.strikes(node.index);
         let outcome = async {
+            let mut last_fault = None;
             for episode in run.plan.episodes.iter().filter(is_ours) {
                 let last_look = async {
                     run.sleep_until(episode.from.saturating_sub(LAST_LOOK)).await;
@@ -41,18 +42,18 @@ impl Watch {
                     std::future::pending().await
                 };
                 tokio::select! {
-                    failure = self.follow() => failure?,
+                    failure = self.follow_after(last_fault) => failure?,
                     () = last_look => {}
                     () = run.sleep_until(episode.from) => {}
                 }
-                run.nodes_away.fetch_add(1, Relaxed);
-                let outcome = self.strike(episode).await;
-                run.nodes_away.fetch_sub(1, Relaxed);
-                outcome?;
+                run.nodes_away.lock().insert(node.index);
+                self.strike(episode).await?;
+                last_fault = Some(episode);
             }
-            self.follow().await
+            self.follow_after(last_fault).await
         };
         let outcome = outcome.await;
+        run.nodes_away.lock().remove(&node.index);
         self.blame(outcome);
     }
 
@@ -60,7 +61,7 @@ impl Watch {
     pub async fn audit(self, sample: u32) {
         let (checker, index, mut ids) = (&self.run.checker, self.node.index, Vec::new());
         let query = AdmissionsQuery { bodies: true, sample: Some(sample), ..AdmissionsQuery::default() };
-        let listing = self.list(&query, |admission| {
+        let listing = self.node.list(&query, |admission| {
             checker.served(self.run.now(), index, &admission.id, admission.body.unwrap_or_default());
             ids.push(admission.id);
         });
@@ -74,18 +75,39 @@ impl Watch {
         }
     }
 
+    /// [Follows](Self::follow) a node, and if it is back from a fault, shows the checker when it first claims to be ready.
+    async fn follow_after(&mut self, fault: Option<&Episode>) -> Result<()> {
+        let Some(fault) = fault else { return self.follow().await };
+        let (run, node) = (self.run.clone(), self.node.clone());
+        run.checker.returned(run.now(), node.index);
+        let ready = async {
+            while !matches!(node.client.readiness().await, Ok(Readiness::Ready)) {
+                sleep(READY_POLL).await;
+            }
+        };
+        tokio::select! {
+            failure = self.follow() => return failure,
+            () = ready => {}
+        }
+        // The stream may be behind the node, which is not the node's fault.
+        self.read_admissions(false).await.context("did not list what it holds")?;
+        run.checker.ready(run.now(), node.index, fault);
+        run.nodes_away.lock().remove(&node.index);
+        self.follow().await
+    }
+
     /// Follows the admissions for ever, unless the node talks nonsense.
     async fn follow(&mut self) -> Result<()> {
         loop {
-            match self.follow_until_broken().await {
+            match self.read_admissions(true).await {
                 Ok(()) | Err(Error::Connection(_) | Error::Refused { status: 503, .. }) => sleep(RECONNECT_PAUSE).await,
                 Err(error) => return Err(error).context("did not stream its admissions"),
             }
         }
     }
 
-    async fn follow_until_broken(&mut self) -> Result<(), Error> {
-        let query = AdmissionsQuery { after: self.cursor.clone(), follow: true, ..AdmissionsQuery::default() };
+    async fn read_admissions(&mut self, follow: bool) -> Result<(), Error> {
+        let query = AdmissionsQuery { after: self.cursor.clone(), follow, ..AdmissionsQuery::default() };
         let mut stream = self.node.client.admissions(&query).await?;
         while let Some(mut admissions) = stream.next().await? {
             self.run.checker.admitted(self.run.now(), self.node.index, admissions.iter().map(|admission| admission.id));
@@ -105,13 +127,20 @@ impl Watch {
         if let Some(how) = self.node.has_exited() {
             self.run.checker.failed(self.run.now(), self.node.index, how);
         }
+        let order = match episode.kind {
+            FaultKind::PowerLoss => Some(Order::CutPower),
+            FaultKind::FailedSync => Some(Order::FailSync),
+            _ => None,
+        };
+        let doomed = order.map(|order| self.node.doom(&order));
         let (node, is_wiped) = (self.node.clone(), episode.kind == FaultKind::Wipe);
-        let killing = tokio::task::spawn_blocking(move || {
+        let killing = spawn_blocking(move || {
             node.kill();
             if is_wiped { node.wipe() } else { Ok(()) }
         });
         killing.await??;
         self.run.sleep_until(episode.until).await;
+        spawn_blocking(|| drop(doomed)).await?;
         self.restart(episode.kind).await.context("did not come back")
     }
 
@@ -124,23 +153,10 @@ impl Watch {
             ids.push(admission.id);
             cursor = Some(admission.cursor);
         };
-        self.list(&AdmissionsQuery::default(), note).await?;
+        self.node.list(&AdmissionsQuery::default(), note).await?;
         self.run.wan.set_unplugged(self.node.index, false);
         self.cursor = cursor;
         let (checker, index) = (self.run.checker.clone(), self.node.index);
-        Ok(tokio::task::spawn_blocking(move || checker.restarted(asked_at, index, kind, ids)).await?)
-    }
-
-    async fn list(&self, query: &AdmissionsQuery, mut each: impl FnMut(Admission)) -> Result<()> {
-        let listing = async {
-            let mut stream = timeout(LISTING_TIMEOUT, self.node.client.admissions(query)).await??;
-            while let Some(admissions) = timeout(LISTING_TIMEOUT, stream.next()).await?? {
-                admissions.into_iter().for_each(&mut each);
-                // A listing comes as fast as it is read, and must not hold up the streams whose times count.
-                tokio::task::yield_now().await;
-            }
-            anyhow::Ok(())
-        };
-        listing.await.context("did not list what it holds")
+        Ok(spawn_blocking(move || checker.restarted(asked_at, index, kind, ids)).await?)
     }
 }

@@ -24,6 +24,10 @@ enum Command {
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
     #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
+    /// A node whose disk and clock obey `tidewire testnet`
+    #[cfg(unix)]
+    #[command(hide = true)]
+    FaultyNode(Box<node::Flags>),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
     Sim(Box<sim::Flags>),
 }
@@ -35,7 +39,9 @@ fn main() -> ExitCode {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
     let outcome = match command {
-        Command::Node(flags) => node::run(*flags),
+        Command::Node(flags) => node::run(*flags, |config| Ok(tidewire_node::Node::start(config)?)),
+        #[cfg(unix)]
+        Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
         #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
         Command::Sim(flags) => sim::run(*flags),

@@ -94,14 +94,14 @@ struct TuningFlags {
     short_id_bits: u8,
 }
 
-pub fn run(flags: Flags) -> Result<ExitCode> {
+pub fn run(flags: Flags, start: fn(Config) -> Result<Node>) -> Result<ExitCode> {
     let logs = tracing_subscriber::fmt().with_max_level(flags.log_level).with_target(false);
     logs.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).init();
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
         let signal = stop_signal().context("cannot listen for signals")?;
-        let node = Node::start(config)?;
+        let node = start(config)?;
         tokio::select! {
             () = signal => {}
             () = node.failed() => {}

@@ -10,6 +10,9 @@ impl Checker {
     /// Counts an arrival as backlog, as fresh or as ordinary.
     pub(super) fn time_arrival(&self, now: Duration, node: usize, entry: &Entry) {
         let Some(accepted) = entry.accepted.get() else { return entry.ordinary_arrival.include(now) };
+        // A handicapped node goes on admitting while the fault lasts, but only as fast as it can.
+        let lasting = self.overloads().map(|(_, it)| it).filter(|it| (it.from..it.until).contains(&now));
+        let now = lasting.filter(|it| it.separates(accepted.node, node)).map(|it| it.from).fold(now, Duration::min);
         let recent = self.plan.episodes_ending_after(accepted.at.saturating_sub(self.plan.scenario.limits.heal));
         let ended = recent.take_while(|(_, episode)| episode.until <= now);
         let mut between = ended.filter(|(_, episode)| episode.separates(accepted.node, node));
@@ -19,7 +22,7 @@ impl Checker {
         for (index, episode) in std::iter::once(first).chain(between) {
             last = (index, episode);
             began_at = began_at.min(episode.from);
-            has_forgotten |= matches!(episode.kind, FaultKind::Kill | FaultKind::Wipe) && episode.strikes(node);
+            has_forgotten |= episode.kind.is_restart() && episode.strikes(node);
         }
         if last.1.until <= accepted.at {
             return entry.include_fresh_arrival(last.0, now);
@@ -100,6 +103,7 @@ impl Checker {
             from_seconds: episode.from.as_secs_f64(),
             until_seconds: until.as_secs_f64(),
             heal_seconds: seconds(until, healed_at),
+            resume_seconds: self.time_to_resume(index),
             storm: self.storm(until, healed_at),
             meanwhile_struck: Spread::of(struck),
             meanwhile_others: Spread::of(others),

@@ -3,26 +3,34 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{Checker, Measurements, Rule};
+use super::{Checker, Footprint, Measurements, Rule};
+use crate::FaultKind;
 use crate::report::{Heal, Outcome, Report, Spread, Unit, Verdict};
 
 impl Checker {
     /// Judges the run, which ended at `now`. Call it once, after the last [sample](Self::sample).
     pub fn report(&self, now: Duration, measurements: Measurements) -> Report {
         self.find_undelivered(now);
+        self.find_unready(now);
         let (time_to_last_node, time_from_making) = self.delivery_times();
         let [time_to_ok, time_to_ok_with_parents] = std::mem::take(&mut self.clients.lock().waits).map(Spread::of);
         let backlog = self.samples.lock().iter().map(|sample| sample.backlog).collect();
+        let (superseded, unexcused_answers) = {
+            let clients = self.clients.lock();
+            (clients.superseded.count_without(&clients.owed), clients.service.unexcused)
+        };
         let mut report = Report {
             outcome: Outcome::Fail,
             verdicts: Vec::new(),
-            made: self.entries.count() as u64,
+            made: self.entries.count() as u64 - superseded,
             accepted: self.accepted_entries().count() as u64,
             answers: self.answers(),
+            unexcused_answers,
             links_held: measurements.links_held,
             links_possible: self.plan.links_possible(),
             time_to_ok,
             time_to_ok_with_parents,
+            time_to_refusal: self.time_to_refusal(),
             time_to_last_node,
             time_from_making,
             costs: self.costs(&measurements),
@@ -34,6 +42,7 @@ impl Checker {
             backlog,
         };
         report.verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
+        report.verdicts.extend(drift_verdicts(&measurements.footprints, self.plan.scenario.limits.drift));
         // A machine that is short of breath explains slowness, even undelivered transactions, but no wrong answer.
         let is_wrong = self.breaches.lock().keys().any(|&rule| rule != Rule::Complete);
         report.outcome = match Outcome::of(&report.verdicts) {
@@ -46,19 +55,25 @@ impl Checker {
 
     fn rule_verdicts(&self, report: &Report) -> Vec<Verdict> {
         let (accepted, nodes, audited) = (report.accepted, self.nodes.len(), self.audited.load(Relaxed));
-        let kills = self.plan.episodes.iter().filter(|episode| episode.kind == crate::FaultKind::Kill);
+        let kills =
+            self.plan.episodes.iter().filter(|episode| episode.kind.is_restart() && episode.kind != FaultKind::Wipe);
         let restarts: usize = kills.map(|episode| episode.nodes.len()).sum();
+        let comebacks: usize = self.nodes.iter().map(|record| record.lock().comebacks).sum();
+        let jumps: usize = self.nodes.iter().map(|record| record.lock().jumps).sum();
+        let untested = [(Rule::Durable, restarts == 0), (Rule::Ready, comebacks == 0), (Rule::Expiry, jumps == 0)];
         let rules = [
             (Rule::Complete, "complete", format!("all {accepted} accepted transactions reached all {nodes} nodes")),
             (Rule::Order, "order", "no child was admitted before its parent, and nothing twice".into()),
             (Rule::Bodies, "bodies", format!("nothing unknown was admitted, and {audited} bodies match their IDs")),
             (Rule::Durable, "durable", format!("no accepted transaction was lost in {restarts} restarts")),
+            (Rule::Expiry, "expiry", format!("nothing expired early in {jumps} jumps of a clock")),
+            (Rule::Ready, "ready", format!("{comebacks} returning nodes were ready only once they had caught up")),
             (Rule::Answers, "answers", "every answer was one that the transaction could rightly get".into()),
             (Rule::Alive, "alive", "no node stopped by itself".into()),
         ];
         let breaches = self.breaches.lock();
         let verdict = |(rule, promise, praise): (Rule, &str, String)| match breaches.get(&rule) {
-            None if rule == Rule::Durable && restarts == 0 => None,
+            None if untested.contains(&(rule, true)) => None,
             None => Some(Verdict { promise: promise.into(), kept: true, detail: praise }),
             Some(super::Breaches { count, first: (at, node, what) }) => {
                 let detail = format!("{count} times; first at {at:.1?}, node {node} {what}");
@@ -70,7 +85,7 @@ impl Checker {
 }
 
 fn limit_verdicts(report: &Report) -> Vec<Verdict> {
-    let Report { answers, costs, scenario, .. } = report;
+    let Report { unexcused_answers: answers, costs, scenario, .. } = report;
     let limits = &scenario.limits;
     let share = |part: u64, whole: u64| (whole > 0).then(|| part as f64 / whole as f64);
     let mut verdicts = Vec::new();
@@ -80,7 +95,15 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     let [delivery_p99, ok_p99] = [limits.delivery_p99, limits.ok_p99].map(|limit| Some(limit.as_secs_f64()));
     judge("delivery", "from OK to the last node at p99", Unit::Seconds, report.time_to_last_node.p99(), delivery_p99);
     judge("prompt", "to an OK at p99", Unit::Seconds, report.time_to_ok.p99(), ok_p99);
-    judge("busy", "of answers were busy", Unit::Percent, share(answers.busy, answers.total()), Some(limits.busy));
+    let refusal_p99 = Some(limits.refusal_p99.as_secs_f64());
+    judge("refusal", "to be turned away at p99", Unit::Seconds, report.time_to_refusal.p99(), refusal_p99);
+    judge(
+        "busy",
+        "of answers were busy without cause",
+        Unit::Percent,
+        share(answers.busy, answers.total()),
+        Some(limits.busy),
+    );
     let unaccepted = share(report.made - report.accepted, report.made);
     judge("accepted", "of transactions were never accepted", Unit::Percent, unaccepted, Some(limits.unaccepted));
     let missing = share(report.links_possible.saturating_sub(report.links_held) as u64, report.links_possible as u64);
@@ -101,7 +124,8 @@ fn heal_verdicts(report: &Report) -> Vec<Verdict> {
     let limits = &report.scenario.limits;
     let partitions = || report.heals.iter().filter(|heal| heal.kind.is_partition());
     let worst = |figure: fn(&Heal) -> Option<f64>| partitions().filter_map(figure).reduce(f64::max);
-    let slowest = report.heals.iter().map(|heal| heal.heal_seconds).reduce(f64::max);
+    let slowest = report.heals.iter().filter(|heal| heal.has_backlog()).map(|heal| heal.heal_seconds).reduce(f64::max);
+    let resume = report.heals.iter().filter_map(|heal| heal.resume_seconds).reduce(f64::max);
     let sides = partitions().flat_map(|heal| [heal.meanwhile_struck.p99(), heal.meanwhile_others.p99()]);
     let meanwhile = sides.flatten().reduce(f64::max);
     let seconds = |promise, what, value: Option<f64>, limit: Duration| {
@@ -115,6 +139,20 @@ fn heal_verdicts(report: &Report) -> Vec<Verdict> {
         seconds("heal", "until the backlog was everywhere", slowest, limits.heal),
         seconds("fresh", "to the last node at p99 during a heal", worst(|heal| heal.fresh.p99()), limits.fresh_p99),
         storm,
+        seconds("resume", "from the end of an overload until all were served", resume, limits.resume),
     ];
     verdicts.into_iter().flatten().collect()
+}
+
+/// Compares the last quarter of the measured time with the second. The first is left for the pools to fill.
+fn drift_verdicts(footprints: &[Footprint], limit: Option<f64>) -> Vec<Verdict> {
+    let (quarter, Some(limit)) = (footprints.len() / 4, limit) else { return Vec::new() };
+    let verdict = |name, bytes: fn(&Footprint) -> u64| {
+        let megabytes = |part: &[Footprint]| part.iter().map(bytes).sum::<u64>() as f64 / quarter as f64 / 1e6;
+        let (early, late) =
+            (megabytes(&footprints[quarter..2 * quarter]), megabytes(&footprints[footprints.len() - quarter..]));
+        let what = format!("more {name} at the largest node, from {early:.0} MB to {late:.0} MB");
+        Verdict::at_most("flat", &what, Unit::Percent, late / early - 1.0, limit)
+    };
+    if quarter == 0 { Vec::new() } else { vec![verdict("memory", |it| it.memory), verdict("disk", |it| it.disk)] }
 }

@@ -31,6 +31,8 @@ pub struct Measurements {
     pub counters: BTreeMap<String, u64>,
     /// For each node.
     pub usage: Vec<Usage>,
+    /// What the nodes took up, about once a second through the measured time.
+    pub footprints: Vec<Footprint>,
     /// The links that were up when the load ended.
     pub links_held: usize,
     /// How hard the driver itself was pressed, by name.
@@ -48,6 +50,14 @@ pub struct Usage {
     pub cpu: Duration,
     /// The most bytes that it ever had resident.
     pub peak_memory: u64,
+}
+
+/// The bytes that the largest node takes up at one moment.
+#[derive(Debug, Clone, Copy, Default)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Footprint {
+    pub memory: u64,
+    pub disk: u64,
 }
 
 /// One node's running totals.

@@ -51,6 +51,7 @@ impl Display for Report {
             writeln!(out, "\n{:<36}{:>10}{:>10}{:>10}{:>10}", "Time", "p50", "p90", "p99", "max")?;
             write_spread(out, "to OK", &self.time_to_ok)?;
             write_spread(out, "to OK, with parents", &self.time_to_ok_with_parents)?;
+            write_spread(out, "to be turned away", &self.time_to_refusal)?;
             write_spread(out, "from OK to the last node", &self.time_to_last_node)?;
             write_spread(out, "from making to the last node", &self.time_from_making)?;
         }
@@ -111,9 +112,14 @@ impl Report {
 impl Display for Heal {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
         let Self { kind, nodes, from_seconds, until_seconds, .. } = self;
-        write!(out, "A {} of {nodes} from {from_seconds:.0} s to {until_seconds:.0} s. ", kind.name())?;
-        write!(out, "Time to heal: {}", Unit::Seconds.show(self.heal_seconds))?;
-        self.storm.map_or(Ok(()), |storm| write!(out, "; at worst {storm:.3} bytes received for each gained"))?;
+        write!(out, "Fault {} of {nodes}, from {from_seconds:.0} s to {until_seconds:.0} s", kind.name())?;
+        if let Some(seconds) = self.resume_seconds {
+            write!(out, ". Time to resume: {}", Unit::Seconds.show(seconds))?;
+        }
+        if self.has_backlog() {
+            write!(out, ". Time to heal: {}", Unit::Seconds.show(self.heal_seconds))?;
+            self.storm.map_or(Ok(()), |storm| write!(out, "; at worst {storm:.3} bytes received for each gained"))?;
+        }
         writeln!(out)?;
         write_spread(out, "meanwhile, on their side", &self.meanwhile_struck)?;
         write_spread(out, "meanwhile, among the others", &self.meanwhile_others)?;

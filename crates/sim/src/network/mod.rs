@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId};
-use tidewire_scenario::Traffic;
+use tidewire_scenario::{Conditions, Traffic};
 
 use crate::agenda::Agenda;
 use crate::world::{World, key_of, node_at};
@@ -182,7 +182,8 @@ impl<M> Stack<'_, M> {
 /// What happens whether or not the process runs.
 impl<'w, M> Stack<'w, M> {
     pub fn new(world: &'w World, node: usize) -> Self {
-        let bandwidth = world.plan.topology.bandwidth(node);
+        // A host that is capped only for a while has shapers all along.
+        let bandwidth = world.plan.topology.bandwidth(node).or(world.plan.tightest_cap(node).map(|_| f64::INFINITY));
         Self {
             world,
             node,
@@ -198,6 +199,12 @@ impl<'w, M> Stack<'w, M> {
             departed: Vec::new(),
             traffic: Traffic::default(),
             overhead: 0,
+        }
+    }
+
+    pub fn set_caps(&mut self, conditions: &Conditions) {
+        for (shaper, cap) in [(&mut self.uplink, conditions.uplink), (&mut self.downlink, conditions.downlink)] {
+            shaper.iter_mut().for_each(|shaper| shaper.bytes_per_second = cap.unwrap_or(f64::INFINITY));
         }
     }
 

@@ -9,7 +9,7 @@ use tidewire_protocol::Instant;
 use crate::agenda::Agenda;
 
 pub(super) struct Shaper<T> {
-    bytes_per_second: f64,
+    pub bytes_per_second: f64,
     queue: Agenda<Turn, (usize, T)>,
     /// The stamp of the last packet to start.
     turn: Turn,

@@ -185,7 +185,7 @@ impl Dice {
             let spell = self.spell(storm);
             let (at, lasting) = (spell.start - storm.start, spell.end - spell.start);
             let every = self.maybe(5, |it| lasting.mul_f64(it.size(1.0..5.0)).max(Duration::from_secs(1)));
-            Fault { kind, at, lasting, every, share: None, count }
+            Fault { kind, at, lasting, every, share: None, count, degree: None }
         });
         let (faults, network) = (faults.collect(), network.clone());
         let (warm_up, duration) = (storm.start, storm.end - storm.start);
@@ -228,7 +228,7 @@ impl fmt::Display for Case {
         let Scenario { network, node, load, .. } = &self.plan.scenario;
         writeln!(out, "{network:.2?}\n{node:?}\n{load:.2?}\n{:.2?}", self.machines)?;
         writeln!(out, "Listeners: {:?}", self.plan.topology.listeners().collect::<Vec<_>>())?;
-        self.plan.episodes.iter().try_for_each(|Episode { kind, from, until, nodes }| {
+        self.plan.episodes.iter().try_for_each(|Episode { kind, from, until, nodes, .. }| {
             writeln!(out, "From {from:.1?} to {until:.1?}, a {} of {nodes:?}", kind.name())
         })
     }

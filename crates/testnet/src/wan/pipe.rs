@@ -28,23 +28,23 @@ const RETRY_MIN: Duration = Duration::from_millis(200);
 
 /// A limit on the bytes that one node moves in one direction, over all its links.
 pub(super) struct Cap {
-    bytes_per_second: Option<f64>,
+    bytes_per_second: Mutex<Option<f64>>,
     free_at: Mutex<Instant>,
 }
 
 impl Cap {
     pub fn new(bytes_per_second: Option<f64>) -> Self {
-        Self { bytes_per_second, free_at: Mutex::new(Instant::now()) }
+        Self { bytes_per_second: Mutex::new(bytes_per_second), free_at: Mutex::new(Instant::now()) }
     }
 
-    fn chunk_size(&self) -> usize {
-        self.bytes_per_second.map_or(CHUNK_MAX, |rate| ((rate / 1000.0) as usize).clamp(CHUNK_MIN, CHUNK_MAX))
+    pub fn set(&self, bytes_per_second: Option<f64>) {
+        *self.bytes_per_second.lock() = bytes_per_second;
     }
 
     /// Waits for some bytes' turn, and returns when the last of them is through.
     async fn pass(&self, bytes: usize) -> Instant {
         let now = Instant::now();
-        let Some(rate) = self.bytes_per_second else { return now };
+        let Some(rate) = *self.bytes_per_second.lock() else { return now };
         let through_at = {
             let mut free_at = self.free_at.lock();
             *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / rate);
@@ -76,7 +76,8 @@ pub(super) struct Pipe<'a> {
 
 impl<'a> Pipe<'a> {
     pub fn new(wan: &'a Wan, from: usize, to: usize) -> Self {
-        let chunk_size = wan.hosts[from].uplink.chunk_size().min(wan.hosts[to].downlink.chunk_size());
+        let cap = [from, to].into_iter().filter_map(|node| wan.plan.tightest_cap(node)).reduce(f64::min);
+        let chunk_size = cap.map_or(CHUNK_MAX, |rate| ((rate / 1000.0) as usize).clamp(CHUNK_MIN, CHUNK_MAX));
         let window = watch::Sender::new(Window { size: 2 * chunk_size, used: 0 });
         Self { wan, from, to, delay: wan.plan.topology.round_trip(from, to) / 2, chunk_size, window }
     }

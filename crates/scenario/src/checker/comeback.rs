@@ -1,0 +1,102 @@
+//! What a node holds when a fault is over, and when it says that it is ready again.
+
+use std::time::Duration;
+use tidewire_transaction::TransactionId;
+
+use super::bits::Bits;
+use super::{Checker, Rule};
+use crate::{Episode, FaultKind};
+
+/// What was accepted this shortly before a node came back may still be on its way, as it is to a node that never left.
+const IN_FLIGHT: Duration = Duration::from_secs(3);
+
+impl Checker {
+    /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
+    ///
+    /// Unless its folder was wiped, they must include all that it had said OK to.
+    pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
+        let record = &mut *self.nodes[node].lock();
+        // What has expired need not be listed again, and keeps the standing that it had.
+        record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
+        record.lapsed = record.held.clone();
+        record.orphans.retain(|serial| record.held.contains(serial));
+        for id in ids {
+            if self.has_expired(&id, now) {
+                self.serial(&id).into_iter().for_each(|serial| _ = record.lapsed.remove(serial));
+            } else {
+                self.hold(now, node, record, &id);
+            }
+        }
+        if kind == FaultKind::Wipe {
+            record.promised.retain(|&(_, at)| at >= now);
+        }
+        for &(serial, at) in &record.promised {
+            let id = self.entries[serial].id;
+            if at < now && !record.held.contains(serial) && !self.has_expired(&id, now) {
+                self.breach(Rule::Durable, now, node, format!("lost {id}, which it had accepted at {at:.1?}"));
+            }
+        }
+    }
+
+    /// A node that was stopped is running again. It must come to say that it is [ready](Self::ready).
+    pub fn returned(&self, now: Duration, node: usize) {
+        self.nodes[node].lock().returned_at = Some(now);
+    }
+
+    /// A node says that it is ready, for the first time since this fault. All that it has admitted must have been told.
+    ///
+    /// It must hold whatever most nodes do of what was accepted while it was away, or before.
+    pub fn ready(&self, now: Duration, node: usize, after: &Episode) {
+        let held = {
+            let mut record = self.nodes[node].lock();
+            (record.returned_at, record.comebacks) = (None, record.comebacks + 1);
+            record.held.clone()
+        };
+        // It cannot know of what only the other side of a partition has.
+        let is_most = |nodes: usize| 2 * nodes > self.nodes.len();
+        let side = |cut: &Episode| (0..self.nodes.len()).filter(|&other| !cut.separates(other, node)).count();
+        let mut since = self.plan.episodes_ending_after(after.from).map(|(_, episode)| episode);
+        if since.any(|it| it.kind.is_partition() && it.from <= now && !is_most(side(it))) {
+            return;
+        }
+        let owed = self.clients.lock().owed.clone();
+        let is_due = |&serial: &usize| {
+            let entry = &self.entries[serial];
+            entry.accepted.get().is_some_and(|accepted| accepted.at + IN_FLIGHT < after.until)
+                && !self.has_expired(&entry.id, now)
+        };
+        let lacking: Vec<_> = owed.without(&held).filter(is_due).collect();
+        let mut holders = vec![0; lacking.len()];
+        for record in self.nodes.iter().map(|record| record.lock()) {
+            let counts = lacking.iter().zip(&mut holders);
+            counts.for_each(|(&serial, count)| *count += usize::from(record.held.contains(serial)));
+        }
+        if let missed @ 1.. = holders.into_iter().filter(|&count| is_most(count)).count() {
+            let what = format!("was ready after a {}, while it lacked {missed} transactions", after.kind.name());
+            self.breach(Rule::Ready, now, node, what);
+        }
+    }
+
+    pub(super) fn find_unready(&self, now: Duration) {
+        for (node, record) in self.nodes.iter().enumerate() {
+            if let Some(at) = record.lock().returned_at {
+                self.breach(Rule::Ready, now, node, format!("came back at {at:.1?}, and was never ready"));
+            }
+        }
+    }
+
+    /// A node whose clock has jumped is asked at `now` for one in `sample` of its transactions, and lists these.
+    ///
+    /// They must include all that it had said OK to and that have not expired by a clock that is right.
+    pub fn listed_after_jump(&self, now: Duration, node: usize, sample: u32, ids: &[TransactionId]) {
+        let listed: Bits = ids.iter().filter_map(|id| self.serial(id)).collect();
+        let mut record = self.nodes[node].lock();
+        record.jumps += 1;
+        for &(serial, at) in record.promised.iter().filter(|&&(serial, at)| at < now && !listed.contains(serial)) {
+            let id = self.entries[serial].id;
+            if id.sample_number().is_multiple_of(sample) && !self.has_expired(&id, now) {
+                self.breach(Rule::Expiry, now, node, format!("dropped {id}, which it had accepted at {at:.1?}"));
+            }
+        }
+    }
+}
