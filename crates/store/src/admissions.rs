@@ -7,6 +7,7 @@ use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tidewire_transaction::{Slice, Transaction};
 
@@ -17,6 +18,8 @@ use crate::shared::Shared;
 /// One step looks at no more records than this, nor, give or take a record, at more bytes.
 const STEP_RECORDS: usize = 2048;
 const STEP_BYTES: usize = 512 * 1024;
+/// Keeps a stream from spinning on a disk that cannot be read.
+const RETRY_REST: Duration = Duration::from_millis(50);
 
 /// A stream of [`Admission`]s, read a step at a time. It holds nothing back in the store, however slowly it is read.
 ///
@@ -99,7 +102,14 @@ impl Admissions {
         let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
         while scanner.offset() < offset + STEP_BYTES as u32 {
             let found = scanner.next();
-            if scanner.take_skipped() > 0 && on_boundary {
+            let has_skipped = scanner.take_skipped() > 0;
+            if has_skipped && !scanner.unreadable.is_empty() {
+                // To go on might skip intact records. The disk will come back, or the janitor will give them up.
+                self.shared.report_damage(&segment);
+                self.bookmark = None;
+                return std::thread::sleep(RETRY_REST);
+            }
+            if has_skipped && on_boundary {
                 self.shared.report_damage(&segment);
             }
             let Some((_, record)) = found else {

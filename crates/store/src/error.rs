@@ -24,8 +24,8 @@ pub enum OpenError {
 /// Why something is not known to be on the disk.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// A write failed, most likely because the disk is full. Nothing is lost, and the store keeps trying.
-    #[error("the disk takes no writes: {0}")]
+    /// A read or a write failed, most likely because the disk is full. Nothing is lost, and the store keeps trying.
+    #[error("the disk is full or failing: {0}")]
     Stalled(String),
     /// A sync failed, so the system may have dropped writes, and a second sync would not say so. This is final: the
     /// node should stop. Opening the store again finds everything that was reported as synced.

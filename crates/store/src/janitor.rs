@@ -4,7 +4,7 @@
 //! then takes the old one's name. Records keep their positions, so the order of admission and every cursor survive.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::catalog::{Catalog, Filed};
 use crate::folder::Folder;
@@ -12,6 +12,7 @@ use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::shared::{POISONED, Shared};
 use crate::table::{Listing, Table};
+use crate::unreadable::Unreadable;
 use crate::{Config, DiskError, File, Room};
 
 /// How often it looks for expired segments, and retries what a full disk refused.
@@ -35,19 +36,31 @@ enum Job {
     Rewrite,
 }
 
+/// What to do about a segment that cannot be read in full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BadSectors {
+    WaitFor,
+    /// Provided that the rest of the disk works.
+    GiveUp,
+}
+
 impl Janitor {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>) -> Self {
         Self { shared, folder: folder.into() }
     }
 
     pub fn run(&self) {
-        let mut stalled = false;
+        let mut stalled_since: Option<Instant> = None;
         while !self.shared.is_closing() {
-            let outcome = self.work();
-            if let (Err(error @ DiskError::Stalled(_)), false) = (&outcome, stalled) {
+            let outcome = self.work(match stalled_since {
+                Some(since) if since.elapsed() >= Unreadable::PATIENCE => BadSectors::GiveUp,
+                _ => BadSectors::WaitFor,
+            });
+            if let (Err(error @ DiskError::Stalled(_)), None) = (&outcome, stalled_since) {
                 tracing::warn!("cannot finish a segment for now: {error}");
             }
-            stalled = outcome.is_err();
+            let stalled = outcome.is_err();
+            stalled_since = stalled.then(|| stalled_since.unwrap_or_else(Instant::now));
             let idle = |catalog: &mut Catalog| {
                 !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config).is_none())
             };
@@ -56,7 +69,7 @@ impl Janitor {
     }
 
     /// Does jobs until there are none, or one fails.
-    pub fn work(&self) -> Result<(), DiskError> {
+    pub fn work(&self, bad_sectors: BadSectors) -> Result<(), DiskError> {
         let folder = self.folder.lock().expect(POISONED);
         while !self.shared.is_closing() {
             self.shared.tail().failure().map_or(Ok(()), Err)?;
@@ -64,7 +77,7 @@ impl Janitor {
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 Job::Seal => self.seal(&segment),
-                Job::Rewrite => self.rewrite(&folder, &segment),
+                Job::Rewrite => self.rewrite(&folder, &segment, bad_sectors),
             };
             if let Err(failure @ DiskError::Failed(_)) = &outcome {
                 self.shared.report_trouble(Some(failure.clone()));
@@ -92,11 +105,15 @@ impl Janitor {
         Ok(())
     }
 
-    fn rewrite(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {
+    fn rewrite(&self, folder: &Folder, segment: &Segment, bad_sectors: BadSectors) -> Result<(), DiskError> {
         let draft = folder.create_draft().map_err(DiskError::stalled)?;
-        let written = self.copy_survivors(segment, &*draft).and_then(|rows| {
+        let written = self.copy_survivors(segment, &*draft).and_then(|(rows, unreadable)| {
+            if !unreadable.is_empty() && bad_sectors == BadSectors::WaitFor {
+                return Err(DiskError::Stalled("part of a segment cannot be read".into()));
+            }
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
+            unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
             Ok((table, listings, rows.filter()))
         });
@@ -114,9 +131,10 @@ impl Janitor {
         Ok(())
     }
 
-    fn copy_survivors(&self, segment: &Segment, draft: &dyn File) -> Result<Rows, DiskError> {
+    fn copy_survivors(&self, segment: &Segment, draft: &dyn File) -> Result<(Rows, Unreadable), DiskError> {
         let floor = self.shared.catalog().floor();
-        let mut survivors = segment.scan(0..u32::MAX).filter(|(_, record)| record.transaction.id().slice() >= floor);
+        let mut scanner = segment.scan(0..u32::MAX);
+        let mut survivors = scanner.by_ref().filter(|(_, record)| record.transaction.id().slice() >= floor);
         let (mut rows, mut buffer) = (Rows::default(), Vec::new());
         loop {
             let start = rows.records_end();
@@ -127,7 +145,7 @@ impl Janitor {
                 rows.add_record(rows.records_end(), &record);
             }
             if buffer.is_empty() {
-                return Ok(rows);
+                return Ok((rows, scanner.unreadable));
             }
             draft.write(start.into(), &buffer).map_err(DiskError::stalled)?;
             buffer.clear();

@@ -28,6 +28,7 @@ mod shared;
 mod store;
 mod table;
 mod tail;
+mod unreadable;
 mod writer;
 
 pub use admissions::{Admission, Admissions, Cursor, MalformedCursor, Progress};

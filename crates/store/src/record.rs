@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tidewire_transaction::Transaction;
 
 use crate::File;
+use crate::unreadable::Unreadable;
 
 /// The checksum, the origin, the size of the body, and the time of admission.
 pub(crate) const HEADER_SIZE: u32 = 18;
@@ -134,13 +135,16 @@ pub(crate) struct Scanner<'a> {
     buffer: Vec<u8>,
     buffer_offset: u32,
     skipped: u32,
+    /// Records in these are stepped over too, though they may be intact.
+    pub unreadable: Unreadable,
 }
 
 impl<'a> Scanner<'a> {
     const READ_SIZE: usize = 256 * 1024;
 
     pub fn new(file: &'a dyn File, checksum: Checksum, range: Range<u32>) -> Self {
-        Self { file, checksum, buffer: Vec::new(), buffer_offset: range.start, rest: range, skipped: 0 }
+        let (buffer, unreadable) = Default::default();
+        Self { file, checksum, buffer, buffer_offset: range.start, rest: range, skipped: 0, unreadable }
     }
 
     /// Where it will look next.
@@ -163,7 +167,7 @@ impl<'a> Scanner<'a> {
         self.buffer.drain(..used);
         self.buffer_offset = self.rest.start;
         self.buffer.resize((held + Self::READ_SIZE).min(self.rest.len()), 0);
-        read_what_is_readable(self.file, u64::from(self.rest.start) + held as u64, &mut self.buffer[held..]);
+        self.unreadable.read_around(self.file, u64::from(self.rest.start) + held as u64, &mut self.buffer[held..]);
         &self.buffer
     }
 }
@@ -182,20 +186,5 @@ impl Iterator for Scanner<'_> {
             self.skipped += 1;
         }
         None
-    }
-}
-
-/// Leaves zeros for sectors that cannot be read, which makes them damage like any other.
-fn read_what_is_readable(file: &dyn File, offset: u64, buffer: &mut [u8]) {
-    const SECTOR: usize = 512;
-    if file.read(offset, buffer).is_err() {
-        let (first, rest) = buffer.split_at_mut((SECTOR - offset as usize % SECTOR).min(buffer.len()));
-        let mut offset = offset;
-        for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR)) {
-            if file.read(offset, sector).is_err() {
-                sector.fill(0);
-            }
-            offset += sector.len() as u64;
-        }
     }
 }

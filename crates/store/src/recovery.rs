@@ -17,6 +17,7 @@ use crate::record::{Position, Scanner};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::table::Table;
+use crate::unreadable::Unreadable;
 
 /// Finds what the folder holds, and begins a new segment, which it returns too.
 pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Arc<Segment>)> {
@@ -56,7 +57,8 @@ fn recover_unsealed(
     let synced = if is_newest { watermark.map_or(0, |watermark| watermark.offset) } else { size };
 
     let (mut rows, mut has_gaps) = (Rows::default(), false);
-    for (offset, record) in Scanner::new(&*file, checksum, 0..size) {
+    let mut scanner = Scanner::new(&*file, checksum, 0..size);
+    for (offset, record) in &mut scanner {
         let follows_gap = offset > rows.records_end();
         if follows_gap && offset > synced {
             break;
@@ -64,6 +66,8 @@ fn recover_unsealed(
         has_gaps |= follows_gap;
         rows.add_record(offset, &record);
     }
+
+    confirm_lost(folder, &*file, &scanner.unreadable)?;
 
     let end = rows.records_end();
     if is_newest {
@@ -79,6 +83,19 @@ fn recover_unsealed(
         catalog.mark_damaged(&segment);
     }
     Ok(())
+}
+
+/// What a scan did not find will be cut off or left out of the index. Better not to start than to do that by mistake.
+fn confirm_lost(folder: &Folder, file: &dyn File, unreadable: &Unreadable) -> io::Result<()> {
+    if unreadable.is_empty() {
+        return Ok(());
+    }
+    std::thread::sleep(Unreadable::PATIENCE);
+    let witness = folder.create_draft()?;
+    witness.write(0, &[0])?;
+    witness.sync()?;
+    unreadable.confirm(file, &*witness)?;
+    folder.remove_draft()
 }
 
 /// Syncs the records that were found beyond the watermark, and cuts off what follows them.

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::folder::Folder;
-use crate::janitor::Janitor;
+use crate::janitor::{BadSectors, Janitor};
 use crate::record::{Position, Record};
 use crate::segment::Segment;
 use crate::shared::Shared;
@@ -147,7 +147,7 @@ impl Store {
     /// Syncs, and then does on this thread whatever sealing, deleting and mending would soon be done in the background.
     pub fn tidy(&self) -> Result<(), DiskError> {
         self.shared.flush()?;
-        self.janitor.work()
+        self.janitor.work(BadSectors::GiveUp)
     }
 
     /// Syncs everything and unlocks the folder. Dropping the store does the same, but cannot report a failure.

@@ -137,6 +137,40 @@ fn an_unreadable_sector_costs_only_the_records_in_it() {
 }
 
 #[test]
+fn a_disk_that_cannot_be_read_for_a_while_loses_nothing_and_a_follower_skips_nothing() {
+    for failures in [3, 60, 100, 120, usize::MAX] {
+        let (disk, _, transactions) = closed_pool(true);
+        let store = open(&disk, START_MS);
+        let (mut follower, mut followed) = (store.reader().admissions(None, std::num::NonZeroU64::MIN), Vec::new());
+        disk.set_faults(Faults { read_outage: (0, failures), ..Faults::default() });
+        follower.read(&mut followed);
+        store.reader().get(transactions[0].id());
+        assert!(store.tidy().is_err() || failures < usize::MAX);
+
+        disk.set_faults(Faults::default());
+        followed.extend(drain(&mut follower));
+        assert!(followed.iter().map(|line| &line.transaction).eq(&transactions), "{failures} failures");
+        drop(store);
+        assert_holds(&open(&disk, START_MS), &transactions);
+    }
+}
+
+#[test]
+fn opening_a_disk_that_cannot_be_read_for_a_while_loses_nothing() {
+    std::thread::scope(|scope| {
+        for read_outage in (0..4).flat_map(|successes| [1, 10, usize::MAX].map(|failures| (successes, failures))) {
+            scope.spawn(move || {
+                let (disk, _, transactions) = closed_pool(false);
+                disk.set_faults(Faults { read_outage, ..Faults::default() });
+                drop(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS).map(|store| store.tidy()));
+                disk.set_faults(Faults::default());
+                assert_holds(&open(&disk, START_MS), &transactions);
+            });
+        }
+    });
+}
+
+#[test]
 fn a_payload_cannot_pose_as_a_record() {
     // The attacker runs the same build, and makes it write a record for the very offset that the payload will lie at.
     let (theirs, smuggled) = (SimulatedDisk::default(), transaction(START_MS, 1, SIZE));

@@ -71,6 +71,8 @@ pub struct Faults {
     pub syncs_until_failure: Option<usize>,
     /// Offsets that cannot be read in one file, until another takes its name.
     pub unreadable: Option<(usize, Range<usize>)>,
+    /// So many reads succeed, and then so many fail, whatever they are for.
+    pub read_outage: (usize, usize),
     /// Every change waits.
     pub frozen: bool,
 }
@@ -176,6 +178,18 @@ impl SimulatedDisk {
 }
 
 impl Faults {
+    fn attempt_read(&mut self) -> io::Result<()> {
+        match &mut self.read_outage {
+            (0, 0) => {}
+            (0, failures) => {
+                *failures -= 1;
+                return Err(io::Error::other("input/output error"));
+            }
+            (successes, _) => *successes -= 1,
+        }
+        Ok(())
+    }
+
     fn attempt_sync(&mut self) -> io::Result<()> {
         let fails = self.syncs_until_failure == Some(0);
         self.syncs_until_failure = self.syncs_until_failure.and_then(|left| left.checked_sub(1));
@@ -231,6 +245,7 @@ impl File for SimulatedFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (mut state, wanted) = (self.disk.state(), offset as usize..offset as usize + buffer.len());
         state.reads += 1;
+        state.faults.attempt_read()?;
         if let Some((inode, bad)) = &state.faults.unreadable
             && (*inode == self.inode && bad.start < wanted.end && wanted.start < bad.end)
         {

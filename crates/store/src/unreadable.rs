@@ -1,0 +1,54 @@
+//! Telling a bad sector from a disk that is away for a moment.
+//!
+//! A failed checksum proves that a record is gone. A failed read proves nothing: the cable may be back in a second. So
+//! whoever scans a file learns which sectors did not answer, and must [confirm](Unreadable::confirm) that they never
+//! will before doing anything that cannot be undone.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::File;
+
+const SECTOR: usize = 512;
+
+/// The parts of one file that could not be read, a sector or less each.
+#[derive(Default)]
+pub(crate) struct Unreadable(Vec<Range<u64>>);
+
+impl Unreadable {
+    /// How long sectors must have been failing before it is worth asking whether they are lost.
+    pub const PATIENCE: Duration = Duration::from_secs(5);
+
+    /// Reads what it can. For the rest it leaves zeros, which are no record, and makes a note.
+    pub fn read_around(&mut self, file: &dyn File, mut offset: u64, buffer: &mut [u8]) {
+        if file.read(offset, buffer).is_ok() {
+            return;
+        }
+        let (first, rest) = buffer.split_at_mut((SECTOR - offset as usize % SECTOR).min(buffer.len()));
+        for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR)) {
+            let end = offset + sector.len() as u64;
+            if file.read(offset, sector).is_err() {
+                sector.fill(0);
+                self.0.push(offset..end);
+            }
+            offset = end;
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Succeeds if every sector still fails, each between two good reads of a `witness` that has just been synced.
+    pub fn confirm(&self, file: &dyn File, witness: &dyn File) -> io::Result<()> {
+        for sector in &self.0 {
+            witness.read(0, &mut [0])?;
+            if file.read(sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok() {
+                return Err(io::Error::other("reads from the disk fail now and then"));
+            }
+            witness.read(0, &mut [0])?;
+        }
+        Ok(())
+    }
+}
