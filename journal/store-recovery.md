@@ -11,7 +11,8 @@ acknowledged, and must stay. The options below were reasoned about, not measured
 - *Put the synced length into later records.* The last batch before a quiet spell is never covered.
 - *Put it into the segment's header.* Every sync then writes a second page.
 - **Write it to a file of its own after each sync, and never sync that (chosen).** It is exact after a kill, and too low
-  after a loss of power, which only matters if damage strikes the same few seconds of the log.
+  after a loss of power, which only matters if damage strikes the same few seconds of the log. An
+  [audit](audit-of-durability.md) made just that happen, and the file is now synced too.
 
 ## Smaller decisions
 

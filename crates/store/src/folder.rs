@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 
 use crate::record::{Checksum, Position};
-use crate::{Disk, File, OpenError};
+use crate::{Disk, DiskError, File, OpenError};
 
 /// The version of the format that `docs/store.md` describes.
 pub(crate) const VERSION: u32 = 1;
@@ -29,8 +29,8 @@ pub(crate) struct Identity {
 
 /// How much of the newest segment is known to be synced.
 ///
-/// It tells damage from a torn tail. It is written after each sync and never synced itself, so it may say too little
-/// after a loss of power, but never too much.
+/// It tells damage from a torn tail. It is synced after the records that it covers and before they are
+/// acknowledged, so nothing beyond it was ever promised.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Watermark {
     pub segment: u64,
@@ -116,14 +116,14 @@ impl Folder {
         Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
     }
 
-    pub fn set_watermark(&self, watermark: Watermark) {
+    pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
         let mut bytes = Vec::new();
         self.checksum(0).append(0, &mut bytes, |fields| {
             fields.put_u64(watermark.segment);
             fields.put_u32(watermark.offset);
         });
-        // If this fails, an older watermark or none remains, and either is safe.
-        let _ = self.watermark.write(0, &bytes);
+        self.watermark.write(0, &bytes).map_err(DiskError::stalled)?;
+        self.watermark.sync().map_err(DiskError::failed)
     }
 }
 

@@ -71,6 +71,9 @@ fn recover_unsealed(
 
     let end = rows.records_end();
     if is_newest {
+        if end < size {
+            tracing::warn!(segment = number, bytes = size - end, "cutting off the unfinished end of the log");
+        }
         make_durable(&*file, synced.min(end), end)?;
     } else if end < size {
         tracing::warn!(segment = number, "a segment ends in an unfinished index or in damage; indexing it anew");

@@ -87,8 +87,8 @@ impl Writer {
     fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
+            self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
             self.synced = self.written;
-            self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.synced });
             self.shared.tail().mark_written_as_synced();
         }
         Ok(())

@@ -95,6 +95,20 @@ fn a_loss_of_power_does_not_bring_back_a_record_that_was_replaced() {
 }
 
 #[test]
+fn a_flipped_bit_costs_only_its_own_record_after_a_loss_of_power_too() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let transactions = fill(&mut store, START_MS, 100, SIZE);
+    sync(&store).unwrap();
+    let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
+    disk.tamper(&disk.segments()[0], |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
+
+    let store = open(&disk, START_MS);
+    assert_holds(&store, &without(&transactions, 10..11));
+    assert_eq!(store.reader().stats().damage_found, 1);
+}
+
+#[test]
 fn damage_in_the_segment_being_written_is_mended_too() {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);
