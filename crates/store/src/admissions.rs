@@ -2,6 +2,7 @@
 //!
 //! A cursor is a position. Positions survive the rewriting of a segment, and a store never uses one twice, not even one
 //! whose record a crash took. So resuming cannot skip; what was lost and is fetched again simply appears again.
+//! Only a folder restored from a copy repeats positions, and the tag of the [run](crate::runs) gives that away.
 
 use std::fmt;
 use std::num::NonZeroU64;
@@ -56,7 +57,7 @@ pub enum Progress {
 impl Admissions {
     pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
         let last = shared.tail().last();
-        let ours = after.filter(|cursor| cursor.pool == shared.identity.tag && cursor.position <= last);
+        let ours = after.filter(|cursor| cursor.run == shared.runs.tag_at(cursor.position) && cursor.position <= last);
         Self { shared, sample, after: ours.map_or(Position(0), |cursor| cursor.position), bookmark: None }
     }
 
@@ -140,7 +141,7 @@ impl Admissions {
     fn select(&self, record: &Record, floor: Slice) -> Option<Admission> {
         let id = record.transaction.id();
         (u64::from(id.sample_number()) % self.sample == 0 && id.slice() >= floor).then(|| Admission {
-            cursor: Cursor { pool: self.shared.identity.tag, position: record.position },
+            cursor: Cursor { run: self.shared.runs.tag_at(record.position), position: record.position },
             admitted_at_ms: record.admitted_at_ms,
             transaction: record.transaction.clone(),
         })
@@ -150,7 +151,7 @@ impl Admissions {
 /// A place in one pool's order of admission. As text it is 24 hex digits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Cursor {
-    pool: u32,
+    run: u32,
     position: Position,
 }
 
@@ -161,7 +162,7 @@ pub struct MalformedCursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:08x}{:016x}", self.pool, self.position.0)
+        write!(formatter, "{:08x}{:016x}", self.run, self.position.0)
     }
 }
 
@@ -173,6 +174,6 @@ impl FromStr for Cursor {
             return Err(MalformedCursor);
         }
         let number = u128::from_str_radix(text, 16).map_err(|_| MalformedCursor)?;
-        Ok(Self { pool: (number >> 64) as u32, position: Position(number as u64) })
+        Ok(Self { run: (number >> 64) as u32, position: Position(number as u64) })
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
+use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::record::{Checksum, Position};
+use crate::runs::Runs;
 use crate::{Disk, DiskError, File, OpenError};
 
 /// The version of the format that `docs/store.md` describes.
@@ -21,7 +23,7 @@ const SEGMENT_SUFFIX: &str = ".segment";
 /// Two random numbers that a pool keeps for life.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Identity {
-    /// Tells this pool's cursors from another's.
+    /// Marks the cursors into runs that are no longer listed.
     pub tag: u32,
     /// Keys the checksums. It never leaves the disk.
     pub secret: u32,
@@ -76,6 +78,15 @@ impl Folder {
         let mut numbers: Vec<_> = self.disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
         numbers.sort_unstable();
         Ok(numbers)
+    }
+
+    /// Records a new run, and returns the number of its first segment with the list of runs.
+    pub fn begin_run(&self, newest_segment: Option<u64>) -> io::Result<(u64, Runs)> {
+        let mut runs = Runs::list(&*self.disk, self.identity.tag)?;
+        // A position that a follower has seen must not be used again, even if its segment never got a file.
+        let first_segment = newest_segment.max(runs.last_start()).unwrap_or(0) + SEGMENTS_UNWRITTEN_MAX;
+        runs.begin(&*self.disk, first_segment)?;
+        Ok((first_segment, runs))
     }
 
     pub fn open_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {

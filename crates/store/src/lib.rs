@@ -23,6 +23,7 @@ mod reader;
 mod record;
 mod recovery;
 mod rows;
+mod runs;
 mod segment;
 mod shared;
 mod store;

@@ -12,15 +12,15 @@ use tidewire_transaction::Slice;
 use crate::File;
 use crate::catalog::Catalog;
 use crate::folder::Folder;
-use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::record::{Position, Scanner};
 use crate::rows::Rows;
+use crate::runs::Runs;
 use crate::segment::Segment;
 use crate::table::Table;
 use crate::unreadable::Unreadable;
 
-/// Finds what the folder holds, and begins a new segment, which it returns too.
-pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Arc<Segment>)> {
+/// Finds what the folder holds, and begins a new run with a new segment, which it returns too.
+pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Runs, Arc<Segment>)> {
     let mut catalog = Catalog::new(floor);
     let numbers = folder.segments()?;
     let newest = numbers.last().copied();
@@ -35,14 +35,12 @@ pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Arc
         }
     }
 
-    // No position may be used twice, or a cursor could skip. So pass any segment that the last run had begun only in
-    // memory; and follow the clock, to pass those that a folder restored from a backup has never heard of.
-    let number = (newest.unwrap_or(0) + SEGMENTS_UNWRITTEN_MAX).max(floor.0.min(Position::SEGMENT_LIMIT / 2));
+    let (number, runs) = folder.begin_run(newest)?;
     let active = Arc::new(Segment::open(folder.checksum(number), folder.create_segment(number)?, Rows::default()));
     folder.sync()?;
     catalog.insert(active.clone(), &[], 0);
     catalog.set_writing(number);
-    Ok((catalog, active))
+    Ok((catalog, runs, active))
 }
 
 fn recover_unsealed(

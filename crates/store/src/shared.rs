@@ -10,6 +10,7 @@ use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
 use crate::catalog::Catalog;
 use crate::folder::Identity;
 use crate::record::{Checksum, Record};
+use crate::runs::Runs;
 use crate::segment::Segment;
 use crate::table::{Key, Place};
 use crate::tail::{Tail, Waiter};
@@ -19,7 +20,8 @@ pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
 pub(crate) struct Shared {
     pub config: Config,
-    pub identity: Identity,
+    identity: Identity,
+    pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
     /// The writer waits on this with the tail, and the janitor on the next with the catalog.
@@ -29,10 +31,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: Config, identity: Identity, catalog: Catalog, active: u64) -> Self {
+    pub fn new(config: Config, identity: Identity, runs: Runs, catalog: Catalog, active: u64) -> Self {
         Self {
             config,
             identity,
+            runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
             writer_bell: Condvar::new(),

@@ -44,8 +44,8 @@ impl Store {
         }
         let folder = Arc::new(Folder::open(disk)?);
         let floor = config.floor_at(now_ms);
-        let (catalog, active) = recovery::recover(&folder, floor)?;
-        let shared = Arc::new(Shared::new(config, folder.identity(), catalog, active.number()));
+        let (catalog, runs, active) = recovery::recover(&folder, floor)?;
+        let shared = Arc::new(Shared::new(config, folder.identity(), runs, catalog, active.number()));
         let janitor = Arc::new(Janitor::new(shared.clone(), folder.clone()));
         let writer = Writer::new(shared.clone(), folder, active.clone());
 

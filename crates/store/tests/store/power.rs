@@ -150,6 +150,21 @@ fn a_cursor_for_a_record_that_a_crash_took_skips_nothing_that_comes_after() {
 }
 
 #[test]
+fn a_cursor_from_a_run_that_a_restored_copy_never_knew_skips_nothing() {
+    let disk = SimulatedDisk::default();
+    let mut held = fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+    let copy = SimulatedDisk::holding(disk.image());
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS + 100, 100, 400);
+    let seen = admissions(&store, None);
+
+    let mut store = open(&copy, START_MS);
+    held.extend(fill(&mut store, START_MS + 200, 300, 400));
+    assert_eq!(admitted(&store, Some(seen[109].cursor)), held);
+    assert_eq!(admitted(&store, Some(seen[4].cursor)), held[5..]);
+}
+
+#[test]
 fn submissions_that_wait_together_share_a_sync() {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);
