@@ -37,6 +37,8 @@ use traffic::{Sample, Totals};
 
 /// How far a node's reading of the clock may be from the driver's, where a rule turns on the time.
 const CLOCK_SLACK_MS: u64 = 2000;
+/// How long after its expiry a transaction may still be seen to arrive. The contract says "within seconds".
+const EXPIRY_GRACE_MS: u64 = 5000;
 
 /// Judges a run against the promises.
 pub struct Checker {
@@ -67,6 +69,8 @@ struct Entry {
     family_made_at: Duration,
     accepted: OnceLock<Acceptance>,
     ordinary_arrival: Latest,
+    /// When a node last admitted it without some ancestor.
+    orphan_arrival: Latest,
     /// The latest fresh arrival after each episode. Only the end of the run shows which of those were still healing.
     fresh_arrivals: Mutex<Vec<(usize, Duration)>>,
 }
@@ -188,6 +192,9 @@ impl Checker {
             if let Some((entry, is_orphan)) = self.hold(now, node, &mut record, &id) {
                 record.totals.admitted += 1;
                 record.totals.admitted_bytes += entry.size;
+                if is_orphan {
+                    entry.orphan_arrival.include(now);
+                }
                 // If its ancestor went with a wiped folder, it could not be admitted until that had expired.
                 if !(is_orphan && entry.accepted.get().is_some_and(|&accepted| self.was_wiped_after(accepted))) {
                     self.time_arrival(now, node, entry);
@@ -212,7 +219,7 @@ impl Checker {
         for entry in self.nodes[node].lock().held.without(&listed).map(|serial| &self.entries[serial]) {
             let is_due = entry.id.sample_number().is_multiple_of(sample) && entry.accepted.get().is_some();
             if is_due && !self.has_expired(&entry.id, now) {
-                self.breach(Rule::Complete, now, node, format!("admitted {} and no longer has it", entry.id));
+                self.breach(Rule::Durable, now, node, format!("admitted {} and no longer has it", entry.id));
             }
         }
     }
@@ -250,6 +257,7 @@ impl Checker {
             parents,
             accepted: OnceLock::new(),
             ordinary_arrival: Latest::default(),
+            orphan_arrival: Latest::default(),
             fresh_arrivals: Mutex::default(),
         });
         self.index.insert(transaction.id(), serial);
@@ -316,7 +324,8 @@ impl Checker {
             }
         }
         if !held.insert(serial) {
-            if !lapsed.remove(serial) {
+            let is_long_gone = self.lifetime.expires_at_ms(id.created_ms) + EXPIRY_GRACE_MS < self.unix_ms(now);
+            if !lapsed.remove(serial) || is_long_gone {
                 self.breach(Rule::Order, now, node, format!("admitted {id} twice"));
             }
             return None;

@@ -37,10 +37,13 @@ impl Checker {
     /// Counts each accepted transaction that a node still lacks as arriving never.
     pub(super) fn find_undelivered(&self, now: Duration) {
         let owed = self.clients.lock().owed.clone();
-        // What no node holds with all its ancestors.
+        // What no node holds, unless as an orphan so lately freed by its ancestor's expiry that it is not yet due.
+        let is_due =
+            |serial: usize| self.entries[serial].orphan_arrival.get() + self.plan.scenario.limits.delivery_p99 < now;
         let mut nowhere = owed.clone();
         for record in self.nodes.iter().map(|record| record.lock()) {
-            nowhere.retain(|serial| !record.held.contains(serial) || record.orphans.contains(serial));
+            nowhere
+                .retain(|serial| !record.held.contains(serial) || (record.orphans.contains(serial) && !is_due(serial)));
         }
         for (node, record) in self.nodes.iter().enumerate() {
             for serial in owed.without(&record.lock().held) {

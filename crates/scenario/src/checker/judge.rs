@@ -128,6 +128,9 @@ fn heal_verdicts(report: &Report) -> Vec<Verdict> {
     let resume = report.heals.iter().filter_map(|heal| heal.resume_seconds).reduce(f64::max);
     let sides = partitions().flat_map(|heal| [heal.meanwhile_struck.p99(), heal.meanwhile_others.p99()]);
     let meanwhile = sides.flatten().reduce(f64::max);
+    // What is new while a node catches up counts towards neither the delivery time nor the heal's.
+    let during_heals = report.heals.iter().flat_map(|heal| [heal.fresh.p99(), heal.fresh_behind_backlog.p99()]);
+    let behind = during_heals.flatten().reduce(f64::max);
     let seconds = |promise, what, value: Option<f64>, limit: Duration| {
         Some(Verdict::at_most(promise, what, Unit::Seconds, value?, limit.as_secs_f64()))
     };
@@ -138,6 +141,7 @@ fn heal_verdicts(report: &Report) -> Vec<Verdict> {
         seconds("meanwhile", "to the last node of the same side at p99", meanwhile, limits.delivery_p99),
         seconds("heal", "until the backlog was everywhere", slowest, limits.heal),
         seconds("fresh", "to the last node at p99 during a heal", worst(|heal| heal.fresh.p99()), limits.fresh_p99),
+        seconds("behind", "to a node that was catching up at p99, after any fault", behind, limits.heal),
         storm,
         seconds("resume", "from the end of an overload until all were served", resume, limits.resume),
     ];

@@ -121,7 +121,11 @@ fn a_transaction_forgotten_after_it_was_admitted_is_caught() {
     run.checker.listed(80 * SECOND, 0, 4, run.ids().filter(|id| id.sample_number().is_multiple_of(4)));
     assert!(run.checker.breaches.lock().is_empty());
     run.checker.listed(80 * SECOND, 1, 1, run.ids().skip(1));
-    assert_eq!(run.broken(), ["complete"]);
+    assert_eq!(run.broken(), ["durable"]);
+
+    // A slow machine explains what has yet to arrive, but not what has gone.
+    let measurements = Measurements { overloads: vec!["late".into()], ..Measurements::default() };
+    assert_eq!(run.checker.report(80 * SECOND, measurements).outcome, Outcome::Fail);
 }
 
 #[test]
@@ -191,7 +195,9 @@ fn a_partition_is_judged_by_its_heal() {
     assert_eq!(heal.heal_seconds, 5.0);
     assert!(heal.meanwhile_struck.max < 1.001 && heal.meanwhile_others.max < 1.001 && heal.fresh.max > 4.9);
 
-    for (heal, overhead, broken) in [(12, 10, &["fresh"][..]), (31, 10, &["heal", "fresh"]), (5, 80, &["storm"])] {
+    for (heal, overhead, broken) in
+        [(12, 10, &["fresh"][..]), (31, 10, &["heal", "fresh", "behind"]), (5, 80, &["storm"])]
+    {
         let run = Run { overhead, ..Run::new(&text) };
         run.relay_with_heal(heal * SECOND);
         assert_eq!(run.broken(), broken);
@@ -276,4 +282,40 @@ fn one_fault_that_is_still_healing_does_not_excuse_the_victim_of_another() {
         _ => Some(it.at),
     });
     assert_eq!(run.broken(), ["delivery"]);
+}
+
+#[test]
+fn a_restart_does_not_excuse_bringing_back_what_has_long_expired() {
+    let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
+    run.relay_soundly();
+    run.checker.restarted(104 * SECOND, 0, FaultKind::Kill, run.ids().skip(1));
+    run.checker.admitted(115 * SECOND, 0, run.ids().take(1));
+    assert_eq!(run.broken(), ["order"]);
+}
+
+#[test]
+fn a_node_that_is_catching_up_may_not_put_off_what_is_new_for_ever() {
+    let run = Run::new("load.families = 0\nfault = [{ kind = 'pause', lasting = '1s', share = 0.25 }]");
+    run.relay(|_, it, node| match (it.at.as_secs(), it.node, node) {
+        (5, 1.., 0) => Some(10 * SECOND),
+        (6..10, 1.., 0) => Some(60 * SECOND),
+        _ => Some(it.at),
+    });
+    assert_eq!(run.broken(), ["behind"]);
+}
+
+#[test]
+fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
+    for (freed_at, is_excused) in [(75, true), (60, false)] {
+        let run = Run::new(
+            "node = { ttl = '40s', max_clock_error = '5s' }
+            fault = [{ kind = 'wipe', at = '5s', lasting = '1s', share = 0.25 }]",
+        );
+        let is_lost_child = |it: &&Accepted| it.node == 0 && it.transaction.parents().len() > 0;
+        let child = *run.accepted.iter().find(is_lost_child).unwrap().transaction.id();
+        run.checker.admitted(freed_at * SECOND, 1, [child]);
+        // Only the child is owed, so that nothing else can be missed.
+        run.checker.clients.lock().owed = run.checker.serial(&child).into_iter().collect();
+        assert_eq!(!run.broken().contains(&"complete".into()), is_excused);
+    }
 }

@@ -18,7 +18,7 @@ pub use case::Case;
 /// What the brief promises.
 const HEAL_MAX: Duration = Duration::from_secs(30);
 /// The checker's verdicts on each fault by itself.
-const SINGLE_FAULT_VERDICTS: [&str; 3] = ["meanwhile", "heal", "fresh"];
+const SINGLE_FAULT_VERDICTS: [&str; 4] = ["meanwhile", "heal", "fresh", "behind"];
 
 impl Case {
     /// Runs it on this thread alone.
