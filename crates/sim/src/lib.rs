@@ -16,6 +16,8 @@
 mod agenda;
 mod baseline;
 mod catalog;
+#[cfg(test)]
+mod defects;
 mod engine;
 mod host;
 mod network;
