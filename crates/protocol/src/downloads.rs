@@ -14,7 +14,6 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::context::{Context, HashMap, Violation};
 use crate::links::Links;
-use crate::pressure::is_long_but_moving;
 use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
 use crate::wire::{ExchangeId, Lane, Naming, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, ShortId};
@@ -58,7 +57,6 @@ struct Queue {
     requests: VecDeque<Request>,
     /// The time up to which the peer has done its part. `None` once the open requests have all been given up.
     content_until: Option<Instant>,
-    parcel_at: Instant,
 }
 
 /// The transactions that are asked of one peer in one message.
@@ -100,12 +98,6 @@ impl Downloads {
     pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
         let oldest = self.lanes.get(&(link, Lane::Live)).and_then(|queue| queue.requests.front());
         oldest.map_or(Duration::ZERO, |request| now - request.sent_at)
-    }
-
-    /// Whether the live queue at a peer is long and yet moving, which tells a thin link from a broken one.
-    pub fn is_slow(&self, link: LinkId, now: Instant, delay_max: Duration) -> bool {
-        let queue = self.lanes.get(&(link, Lane::Live));
-        queue.is_some_and(|queue| is_long_but_moving(self.live_delay(link, now), now - queue.parcel_at, delay_max))
     }
 
     /// Starts a request for up to `count` transactions, unless the peer or this node has too many open already.
@@ -173,7 +165,6 @@ impl Downloads {
         let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return Err(unrequested) };
         let Some(request) = queue.requests.front_mut() else { return Err(unrequested) };
         request.expected = request.expected.checked_sub(transactions.len()).ok_or(unrequested)?;
-        queue.parcel_at = now;
         let bytes: usize = transactions.iter().map(Transaction::size).sum();
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         queue.content_until = queue.content_until.map(|until| (until + earned).min(now));

@@ -9,7 +9,6 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
-use crate::pressure::is_long_but_moving;
 use crate::wire::Lane;
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
 
@@ -37,7 +36,6 @@ struct Upload {
     /// For each parcel that is with the driver, since when it has been waiting. A backlog is meant to take its time, so
     /// its parcels count only from when they were handed over.
     leaving: VecDeque<Instant>,
-    served_at: Instant,
 }
 
 struct Request {
@@ -76,7 +74,6 @@ impl Uploads {
     pub fn served(&mut self, context: &mut Context, link: LinkId) {
         let Some(upload) = self.links.get_mut(&link) else { return };
         upload.leaving.pop_front();
-        upload.served_at = context.now;
         upload.dispatch(context, link);
         if upload.leaving.is_empty() {
             self.links.remove(&link);
@@ -91,13 +88,6 @@ impl Uploads {
     pub fn delay(&self, link: LinkId, now: Instant) -> Duration {
         let oldest = self.links.get(&link).and_then(|upload| upload.leaving.iter().min());
         oldest.map_or(Duration::ZERO, |&since| now - since)
-    }
-
-    /// Whether a link's queue is long and yet moving, which tells a thin link from a broken one.
-    pub fn is_slow(&self, link: LinkId, now: Instant, delay_max: Duration) -> bool {
-        self.links
-            .get(&link)
-            .is_some_and(|upload| is_long_but_moving(self.delay(link, now), now - upload.served_at, delay_max))
     }
 
     /// The links that have bulk requests waiting.

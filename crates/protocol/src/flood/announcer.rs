@@ -84,10 +84,6 @@ impl Announcer {
         self.subscribers.remove(&link);
     }
 
-    pub fn subscribers(&self) -> impl Iterator<Item = LinkId> {
-        self.subscribers.iter().copied()
-    }
-
     pub fn is_subscriber(&self, link: LinkId) -> bool {
         self.subscribers.contains(&link)
     }
@@ -112,11 +108,6 @@ impl Announcer {
         if source == Source::Client {
             self.submissions.items.push(Item { entry, sender: None, is_stale: false });
         }
-    }
-
-    /// The peers that heard first of the latest submissions.
-    pub fn first_hops(&self) -> impl Iterator<Item = LinkId> {
-        self.launch.chosen()
     }
 
     pub fn deadline(&self, context: &Context) -> Option<Instant> {

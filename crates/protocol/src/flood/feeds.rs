@@ -69,7 +69,7 @@ impl Feeds {
         Self { slots, shunned: BTreeMap::new(), review_at: context.now }
     }
 
-    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+    fn links(&self) -> impl Iterator<Item = LinkId> {
         self.slots.iter().flat_map(|slot| &slot.feed).map(|feed| feed.link)
     }
 

@@ -57,6 +57,7 @@ impl Launch {
             let others = links.iter().filter(|&(link, _)| is_eligible(link) && !self.chosen.contains(&Some(link)));
             let mut others: Vec<_> = others.collect();
             prefer(&mut others, Peer::is_outbound);
+            prefer(&mut others, |peer| !peer.audience.is_strained);
             prefer(&mut others, |peer| peer.audience.spreads);
             others.sort_by_key(|(_, peer)| peer.link.round_trip);
             let within_band = &others[others.len() * band / bands..(others.len() * (band + 1)).div_ceil(bands)];
@@ -67,7 +68,7 @@ impl Launch {
         self.chosen().filter(|link| delay(link) < DELAY_BEFORE_SKIPPING || Some(*link) == quickest).collect()
     }
 
-    pub fn chosen(&self) -> impl Iterator<Item = LinkId> {
+    fn chosen(&self) -> impl Iterator<Item = LinkId> {
         self.chosen.iter().flatten().copied()
     }
 }

@@ -92,7 +92,11 @@ impl<P: Pool> Relay<P> {
                     self.close(link, Some(CloseReason::Violation(what)));
                 }
             }
-            Input::Served(link) => self.node.uploads.served(&mut self.node.context, link),
+            Input::Served(link) => {
+                let Node { context, links, uploads, .. } = &mut self.node;
+                self.pressure.sent(links, link, uploads.delay(link, context.now), context.now);
+                uploads.served(context, link);
+            }
             Input::Closed(link) => self.close(link, None),
             Input::Damaged(slice) => self.node.holdings.damaged(slice),
             Input::Tick => {}
@@ -167,7 +171,7 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
-        self.pressure.tick(&self.node, &self.feeds, &self.announcer, self.probes.is_caught_up());
+        self.pressure.tick(&self.node, self.probes.is_caught_up());
         self.node.links.is_congested = self.pressure.is_congested(now);
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
@@ -228,7 +232,7 @@ impl<P: Pool> Relay<P> {
                 self.feeds.supplied();
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
-            self.seeker.admitted(is_latecomer);
+            self.seeker.admitted(self.node.context.now, is_latecomer);
             if is_latecomer {
                 self.node.holdings.hold_back(&entry, flood_ends_at);
             }

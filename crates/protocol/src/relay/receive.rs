@@ -93,6 +93,14 @@ impl<P: Pool> Relay<P> {
             (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
             (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
         };
+        if purpose == Purpose::Flood {
+            self.pressure.received(
+                &node.links,
+                link,
+                node.downloads.live_delay(link, node.context.now),
+                node.context.now,
+            );
+        }
         let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());
         for transaction in transactions {

@@ -4,6 +4,8 @@
 //! missing. Both purses fill with the traffic, which makes the waste a small share of it, and with time, so that the
 //! last miss is mended even if the traffic has stopped.
 
+use std::time::Duration;
+
 use super::leads::Lead;
 use crate::Instant;
 use crate::allowance::Allowance;
@@ -18,6 +20,9 @@ const DOUBTFUL_PER_SECOND: f64 = 400.0;
 const DOUBTFUL_PER_ADMISSION: f64 = 0.15;
 /// The more latecomers there are, the more searching it takes to find a miss among them.
 const DOUBTFUL_PER_LATECOMER: f64 = 12.0;
+/// Catching up leaves a few misses that are too small to show in a count. For a while, they are searched for harder.
+const ALERT_FOR: Duration = Duration::from_secs(25);
+const ALERT_FACTOR: f64 = 6.0;
 /// Where one miss was hidden there are usually more, so a find pays for the next dozen tries.
 const DOUBTFUL_PER_FIND: f64 = 4000.0;
 
@@ -32,6 +37,7 @@ const HASHES_PER_BYTE: f64 = 16.0;
 pub(super) struct Budget {
     sure: Allowance,
     doubtful: Allowance,
+    alert_until: Instant,
 }
 
 impl Budget {
@@ -39,6 +45,7 @@ impl Budget {
         Self {
             sure: Allowance::new(SURE_CAP, SURE_PER_SECOND, now),
             doubtful: Allowance::new(DOUBTFUL_CAP, DOUBTFUL_PER_SECOND, now),
+            alert_until: now,
         }
     }
 
@@ -50,13 +57,17 @@ impl Budget {
         self.doubtful.level(now) > 0.0
     }
 
-    pub fn admitted(&mut self, is_latecomer: bool) {
+    pub fn admitted(&mut self, now: Instant, is_latecomer: bool) {
         self.sure.earn(SURE_PER_ADMISSION);
-        self.doubtful.earn(if is_latecomer { DOUBTFUL_PER_LATECOMER } else { DOUBTFUL_PER_ADMISSION });
+        let zeal = if now < self.alert_until { ALERT_FACTOR } else { 1.0 };
+        self.doubtful.earn(if is_latecomer { zeal * DOUBTFUL_PER_LATECOMER } else { DOUBTFUL_PER_ADMISSION });
     }
 
     /// Pays for an exchange that has ended, having sent and received so many bytes and gained so many transactions.
-    pub fn settle(&mut self, lead: &Lead, bytes: usize, gained: u64) {
+    pub fn settle(&mut self, now: Instant, lead: &Lead, bytes: usize, gained: u64) {
+        if lead.is_large_trade() && gained > 0 {
+            self.alert_until = now + ALERT_FOR;
+        }
         let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
         let reward = if gained > 0 && !lead.is_sure { DOUBTFUL_PER_FIND } else { 0.0 };
         let purse = if lead.is_sure { &mut self.sure } else { &mut self.doubtful };

@@ -14,6 +14,7 @@ use crate::{Instant, LinkId, Message, Pool, Stretch};
 const BUSY_RATE: f32 = 3500.0;
 const INTERVAL_MAX_SECONDS: f32 = 4.0;
 /// A node that has just caught up on something probes every second for this long, since its peers may lack it too.
+/// So does one that is strained.
 const EAGER_FOR: Duration = Duration::from_secs(3);
 /// The newest zone is about as wide as one survey can resolve into beats.
 const NEWEST_WIDTH: u64 = 15 * BEAT;
@@ -92,6 +93,9 @@ impl Probes {
     pub fn send_due(&mut self, node: &mut Node<impl Pool>, bounds: Bounds, audience: Audience) {
         let Node { context, links, holdings, .. } = node;
         let mut overviews = None;
+        if audience.is_strained {
+            self.eager_until = context.now + EAGER_FOR;
+        }
         let interval = if context.now < self.eager_until { Self::interval(BUSY_RATE) } else { links.probe_interval };
         for (&link, probing) in &mut self.links {
             if probing.send_at > context.now + interval * 3 / 2 {

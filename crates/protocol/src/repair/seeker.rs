@@ -97,8 +97,8 @@ impl Seeker {
     }
 
     /// A transaction has been admitted, which earns the repair a little more to spend.
-    pub fn admitted(&mut self, is_latecomer: bool) {
-        self.budget.admitted(is_latecomer);
+    pub fn admitted(&mut self, now: Instant, is_latecomer: bool) {
+        self.budget.admitted(now, is_latecomer);
     }
 
     /// A trade has brought new transactions, and perhaps its last.
@@ -162,7 +162,10 @@ impl Seeker {
             if held_up.contains(&lead.link) || self.is_in_hand(&lead) {
                 continue;
             }
-            let has_room = self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
+            // A strained peer would hold the stretch up for long, unless all are like that.
+            let is_strained = node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained);
+            let is_unwise = is_strained && lead.is_large_trade() && !node.links.is_congested;
+            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
             if !has_room {
                 held_up.insert(lead.link);
             } else if self.budget.allows_sure(now) {
@@ -241,7 +244,7 @@ impl Seeker {
     fn end(&mut self, node: &mut Node<impl Pool>, id: ExchangeId, ending: Ending) {
         let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
         self.has_news = true;
-        self.budget.settle(&lead, spent, gained);
+        self.budget.settle(node.context.now, &lead, spent, gained);
         match ending {
             Ending::Surveyed(claims) => self.surveyed(node, lead, &claims),
             Ending::Traded { claim, coming } => self.traded(node, lead, claim, coming, gained),
