@@ -28,6 +28,9 @@ const RETRY_REST: Duration = Duration::from_millis(50);
 pub struct Admissions {
     shared: Arc<Shared>,
     sample: NonZeroU64,
+    /// Where it began. It goes back there when transactions that it may have passed as hidden are revived.
+    start: Position,
+    revivals: u64,
     /// The last record looked at.
     after: Position,
     /// Where the next record begins, if the last step ended within a segment's file.
@@ -58,7 +61,8 @@ impl Admissions {
     pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
         let last = shared.tail().last();
         let ours = after.filter(|cursor| cursor.run == shared.runs.tag_at(cursor.position) && cursor.position <= last);
-        Self { shared, sample, after: ours.map_or(Position(0), |cursor| cursor.position), bookmark: None }
+        let (start, revivals) = (ours.map_or(Position(0), |cursor| cursor.position), shared.catalog().revivals());
+        Self { shared, sample, start, revivals, after: start, bookmark: None }
     }
 
     /// Appends the next few admissions, about half a megabyte at most. May wait for the disk.
@@ -71,7 +75,13 @@ impl Admissions {
 
     /// [`Admissions::read`] if the stream has reached the part of the log that is in memory. Never waits.
     pub fn read_recent(&mut self, admissions: &mut Vec<Admission>) -> Option<Progress> {
-        let floor = self.shared.catalog().floor();
+        let (floor, revivals) = {
+            let catalog = self.shared.catalog();
+            (catalog.floor(), catalog.revivals())
+        };
+        if revivals != self.revivals {
+            (self.revivals, self.after, self.bookmark) = (revivals, self.start, None);
+        }
         let tail = self.shared.tail();
         let mut bytes = 0;
         for (count, record) in tail.after(self.after)?.enumerate() {

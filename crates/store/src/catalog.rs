@@ -1,5 +1,8 @@
 //! What the store knows without reading: which segments there are, and how much of each slice lies in each.
 //!
+//! It lists all that the files hold, expired or not. What has expired is *hidden*, and comes back if the clock is put
+//! back. It is *dead*, and the janitor's to clear away, only once the owner is sure of the time.
+//!
 //! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +21,12 @@ const FILTER_BYTES_MAX: usize = 3 << 20;
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
     slices: BTreeMap<Slice, Contents>,
-    /// The first slice that has not expired.
+    /// The first slice that is not hidden.
     floor: Slice,
+    /// The first slice that is not dead. Never above the floor.
+    kept_from: Slice,
+    /// How often hidden transactions have come back.
+    revivals: u64,
     /// The segment that the writer is in. Those before it are complete and synced, and the janitor's to change.
     writing: u64,
     damaged_slices: BTreeSet<Slice>,
@@ -39,7 +46,7 @@ pub(crate) struct Filed {
 pub(crate) struct Usage {
     /// The bytes that the segment takes once it is sealed.
     pub size: u64,
-    /// The part of that for transactions that have not expired.
+    /// The part of that for transactions that are not dead.
     pub alive: u64,
     pub rows: u64,
 }
@@ -80,6 +87,8 @@ impl Catalog {
             segments: BTreeMap::new(),
             slices: BTreeMap::new(),
             floor,
+            kept_from: Slice(0),
+            revivals: 0,
             writing: 0,
             damaged_slices: BTreeSet::new(),
             unsealed_rows: 0,
@@ -121,48 +130,33 @@ impl Catalog {
 
     /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing]) -> u64 {
-        let (number, held) = (rewritten.number(), self.stats.transactions);
-        let mut damaged = Vec::new();
-        for (slice, contents) in &mut self.slices {
-            let Some(at) = contents.shares.iter().position(|(segment, _)| *segment == number) else { continue };
-            let (_, old) = contents.shares.remove(at);
-            self.stats.transactions -= u64::from(old.count);
-            self.stats.body_bytes -= u64::from(old.body_bytes);
-            let listed = listings.binary_search_by_key(slice, |listing| listing.slice);
-            if !listed.is_ok_and(|at| listings[at].share == old) {
-                damaged.push(*slice);
-            }
-        }
-        self.remove(number);
+        let shares = self.take_out(rewritten.number());
         self.insert(rewritten, listings, 0);
-        for slice in damaged {
-            match self.slices.get_mut(&slice).filter(|contents| !contents.shares.is_empty()) {
-                Some(contents) => contents.summary = None,
-                None => drop(self.slices.remove(&slice)),
-            }
-            self.damaged_slices.insert(slice);
-        }
-        held.saturating_sub(self.stats.transactions)
+        self.note_losses(shares, listings)
     }
 
-    /// Forgets a segment that no slice has a share in.
+    /// Forgets a segment whose file is gone.
     pub fn remove(&mut self, number: u64) {
-        let filed = self.segments.remove(&number).expect("only the janitor removes segments");
-        self.stats.disk_bytes -= filed.usage.size;
-        if !filed.segment.is_sealed() {
-            self.unsealed_rows -= filed.usage.rows;
-        }
+        let shares = self.take_out(number);
+        self.note_losses(shares, &[]);
     }
 
-    pub fn expire_before(&mut self, floor: Slice) {
-        self.floor = self.floor.max(floor);
-        while let Some(first) = self.slices.first_entry().filter(|first| *first.key() < floor) {
-            for (segment, share) in first.remove().shares {
-                self.filed_mut(segment).usage.alive -= share.disk_bytes();
-                self.stats.transactions -= u64::from(share.count);
-                self.stats.body_bytes -= u64::from(share.body_bytes);
-            }
+    /// Moves the floor, up or down.
+    pub fn hide_before(&mut self, floor: Slice) {
+        let is_rising = floor > self.floor;
+        let passed = self.slices.range(self.floor.min(floor)..self.floor.max(floor));
+        let held = self.stats.transactions;
+        for (_, share) in passed.flat_map(|(_, contents)| &contents.shares) {
+            if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
         }
+        self.revivals += u64::from(self.stats.transactions > held);
+        self.floor = floor;
+        self.keep_from(self.kept_from.min(floor));
+    }
+
+    pub fn expire_before(&mut self, slice: Slice) {
+        self.hide_before(self.floor.max(slice));
+        self.keep_from(self.kept_from.max(slice));
     }
 
     /// Gives a segment its filter, and takes theirs from any that are too old to keep one.
@@ -211,24 +205,24 @@ impl Catalog {
 
     /// The segments that hold part of a slice, oldest first, and how many transactions they hold of it.
     pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
-        let Some(contents) = self.slices.get(&slice) else { return (Vec::new(), 0) };
+        let Some(contents) = self.visible(slice) else { return (Vec::new(), 0) };
         (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
     }
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
     pub fn candidates(&self, id: &TransactionId) -> Vec<Arc<Segment>> {
-        let shares = self.slices.get(&id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
+        let shares = self.visible(id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
         let holders = shares.map(|(number, _)| &self.segments[number]);
         let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));
         candidates.map(|filed| filed.segment.clone()).collect()
     }
 
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
-        self.slices.range(slice..).next().map(|(slice, _)| *slice)
+        self.slices.range(slice.max(self.floor)..).next().map(|(slice, _)| *slice)
     }
 
     pub fn summary(&self, slice: Slice) -> Option<Summary> {
-        let contents = self.slices.get(&slice)?;
+        let contents = self.visible(slice)?;
         contents.summary.filter(|summary| summary.count == contents.count())
     }
 
@@ -243,6 +237,14 @@ impl Catalog {
         self.floor
     }
 
+    pub fn kept_from(&self) -> Slice {
+        self.kept_from
+    }
+
+    pub fn revivals(&self) -> u64 {
+        self.revivals
+    }
+
     pub fn size(&self) -> u64 {
         self.stats.disk_bytes
     }
@@ -255,20 +257,65 @@ impl Catalog {
         Stats { segments: self.segments.len() as u64, ..self.stats }
     }
 
+    fn visible(&self, slice: Slice) -> Option<&Contents> {
+        self.slices.get(&slice).filter(|_| slice >= self.floor)
+    }
+
+    fn keep_from(&mut self, slice: Slice) {
+        let passed = self.slices.range(self.kept_from.min(slice)..self.kept_from.max(slice));
+        for (number, share) in passed.flat_map(|(_, contents)| &contents.shares) {
+            let alive = &mut self.segments.get_mut(number).expect("shares go with their segment").usage.alive;
+            *alive = if slice > self.kept_from { *alive - share.disk_bytes() } else { *alive + share.disk_bytes() };
+        }
+        self.kept_from = slice;
+    }
+
+    /// Takes a segment off the books, and returns the shares that it had.
+    fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
+        let filed = self.segments.remove(&number).expect("only the janitor removes segments");
+        self.stats.disk_bytes -= filed.usage.size;
+        if !filed.segment.is_sealed() {
+            self.unsealed_rows -= filed.usage.rows;
+        }
+        let mut shares = Vec::new();
+        self.slices.retain(|&slice, contents| {
+            shares.extend(contents.shares.extract_if(.., |(held, _)| *held == number).map(|(_, share)| (slice, share)));
+            !contents.shares.is_empty()
+        });
+        shares.iter().filter(|(slice, _)| *slice >= self.floor).for_each(|(_, share)| self.stats.subtract(share));
+        shares
+    }
+
+    /// Compares what a segment had with what it has now, and returns how many living transactions are missing.
+    fn note_losses(&mut self, had: Vec<(Slice, Share)>, has: &[Listing]) -> u64 {
+        let mut lost = 0;
+        for (slice, old) in had {
+            let listed = has.binary_search_by_key(&slice, |listing| listing.slice);
+            let new = listed.map_or(Share::default(), |at| has[at].share);
+            if new == old {
+                continue;
+            }
+            self.slices.entry(slice).and_modify(|contents| contents.summary = None);
+            if slice >= self.kept_from {
+                self.damaged_slices.insert(slice);
+                lost += u64::from(old.count.saturating_sub(new.count));
+            }
+        }
+        lost
+    }
+
     /// Adds to a segment's share of a slice.
     fn account(&mut self, segment: u64, &Listing { slice, share: added, summary }: &Listing) -> Usage {
-        let (mut size, mut alive) = (added.disk_bytes(), 0);
+        let contents = self.slices.entry(slice).or_default();
+        contents.summary = summary;
+        let share = contents.share_mut(segment);
+        let before = share.disk_bytes();
+        share.count += added.count;
+        share.body_bytes += added.body_bytes;
+        let size = share.disk_bytes() - before;
+        let alive = if slice >= self.kept_from { size } else { 0 };
         if slice >= self.floor {
-            let contents = self.slices.entry(slice).or_default();
-            contents.summary = summary;
-            let share = contents.share_mut(segment);
-            let before = share.disk_bytes();
-            share.count += added.count;
-            share.body_bytes += added.body_bytes;
-            size = share.disk_bytes() - before;
-            alive = size;
-            self.stats.transactions += u64::from(added.count);
-            self.stats.body_bytes += u64::from(added.body_bytes);
+            self.stats.add(&added);
         }
         self.stats.disk_bytes += size;
         let usage = &mut self.filed_mut(segment).usage;
@@ -279,5 +326,17 @@ impl Catalog {
 
     fn filed_mut(&mut self, number: u64) -> &mut Filed {
         self.segments.get_mut(&number).expect("a segment stays while it is written or any slice has a share in it")
+    }
+}
+
+impl Stats {
+    fn add(&mut self, share: &Share) {
+        self.transactions += u64::from(share.count);
+        self.body_bytes += u64::from(share.body_bytes);
+    }
+
+    fn subtract(&mut self, share: &Share) {
+        self.transactions -= u64::from(share.count);
+        self.body_bytes -= u64::from(share.body_bytes);
     }
 }

@@ -132,9 +132,9 @@ impl Janitor {
     }
 
     fn copy_survivors(&self, segment: &Segment, draft: &dyn File) -> Result<(Rows, Unreadable), DiskError> {
-        let floor = self.shared.catalog().floor();
+        let kept_from = self.shared.catalog().kept_from();
         let mut scanner = segment.scan(0..u32::MAX);
-        let mut survivors = scanner.by_ref().filter(|(_, record)| record.transaction.id().slice() >= floor);
+        let mut survivors = scanner.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from);
         let (mut rows, mut buffer) = (Rows::default(), Vec::new());
         loop {
             let start = rows.records_end();

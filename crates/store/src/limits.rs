@@ -20,7 +20,7 @@ pub(crate) const SEGMENTS_UNWRITTEN_MAX: u64 = 1024;
 pub struct Config {
     /// The most bytes that its files may take, indexes and temporary copies included.
     pub max_size: u64,
-    /// Decides what has expired when the store is opened, and how much time one segment may cover.
+    /// Decides what is hidden when the store is opened, and how much time one segment may cover.
     pub lifetime: Lifetime,
 }
 
@@ -84,6 +84,11 @@ impl Room {
         let slow = Shortage::DiskSlow;
         let janitor = Self::below(unsealed_rows, UNSEALED_ROWS_MAX - SEGMENT_ROWS_MAX, UNSEALED_ROWS_MAX, slow);
         Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(janitor)
+    }
+
+    /// Whether deleting would help.
+    pub(crate) fn is_short_of_space(self) -> bool {
+        matches!(self, Self::PeersOnly(shortage) | Self::Full(shortage) if shortage != Shortage::DiskSlow)
     }
 
     pub(crate) fn least(self, other: Self) -> Self {

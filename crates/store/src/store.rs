@@ -31,7 +31,7 @@ pub struct Store {
 impl Store {
     /// Opens the pool in a folder of its own, which is made if need be, and locks the folder.
     ///
-    /// Everything that it finds is synced by the time it returns, and what has expired by `now_ms` is gone. The store
+    /// Everything that it finds is synced by the time it returns, and what has expired by `now_ms` is hidden. The store
     /// keeps one file open for each segment: some 550 for 32 GiB.
     pub fn open(path: &Path, config: Config, now_ms: u64) -> Result<Self, OpenError> {
         Self::open_on(Box::new(Directory::lock(path)?), config, now_ms)
@@ -95,17 +95,24 @@ impl Store {
         self.shared.summary(slice)
     }
 
-    /// Forgets everything stamped before this slice. Call it at least every second: it is also the store's only clock.
+    /// Leaves everything stamped before this slice out of every answer, until a later call gives an earlier slice.
+    pub fn hide_before(&mut self, slice: Slice) {
+        self.shared.catalog().hide_before(slice);
+    }
+
+    /// Hides everything stamped before this slice and lets it be deleted, with all else that is hidden if the room is
+    /// needed. Call it at least every second, even with nothing to give up: it is also the store's only clock.
     pub fn expire_before(&mut self, slice: Slice) {
-        let damaged = {
-            let mut catalog = self.shared.catalog();
-            catalog.expire_before(slice);
-            catalog.is_damaged(self.active.number())
-        };
+        let needs_room = self.room().is_short_of_space();
+        let mut catalog = self.shared.catalog();
+        let floor = catalog.floor().max(slice);
+        catalog.expire_before(if needs_room { floor } else { slice });
+        let damaged = catalog.is_damaged(self.active.number());
+        drop(catalog);
         // The janitor leaves the active segment alone, so one that needs it must end.
-        let aged = slice.0.saturating_sub(self.active_since.0) >= self.shared.config.segment_slices();
+        let aged = floor.0.abs_diff(self.active_since.0) >= self.shared.config.segment_slices();
         if self.active.records_end() == 0 {
-            self.active_since = slice;
+            self.active_since = floor;
         } else if (aged || damaged) && self.active.has_file() {
             self.begin_segment();
         }

@@ -1,5 +1,6 @@
 //! The store, through its public interface, on a simulated disk and on a real one.
 
+mod clocks;
 mod damage;
 mod model;
 mod power;

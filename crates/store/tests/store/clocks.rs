@@ -1,0 +1,59 @@
+//! A clock that is wrong for a while.
+
+use std::num::NonZeroU64;
+
+use tidewire_store::Room;
+use tidewire_transaction::Slice;
+
+use crate::simulated::SimulatedDisk;
+use crate::support::*;
+
+const WRONG_MS: u64 = START_MS + 100 * SPAN_MS;
+
+#[test]
+fn opening_with_a_clock_far_ahead_hides_everything_and_deletes_nothing() {
+    let disk = SimulatedDisk::default();
+    let held = fill(&mut open(&disk, START_MS), START_MS, 1_000, 400);
+    let mut store = open(&disk, WRONG_MS);
+    store.expire_before(Slice(0));
+    store.tidy().unwrap();
+    assert_holds(&store, &[]);
+    assert!(!store.contains(held[0].id()));
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+
+    let mut follower = store.reader().admissions(None, NonZeroU64::MIN);
+    assert_eq!(drain(&mut follower), []);
+    store.hide_before(floor_at(START_MS));
+    assert_holds(&store, &held);
+    assert_eq!(drain(&mut follower), admissions(&store, None));
+}
+
+#[test]
+fn what_is_hidden_is_deleted_when_the_room_is_needed() {
+    let disk = SimulatedDisk::default();
+    fill(&mut open(&disk, START_MS), START_MS, 62, 60_000);
+    let mut store = open(&disk, WRONG_MS);
+    assert_ne!(store.room(), Room::Plenty);
+    store.expire_before(Slice(0));
+    store.tidy().unwrap();
+    assert_eq!(store.room(), Room::Plenty);
+}
+
+#[test]
+fn a_floor_that_falls_below_what_was_deleted_finds_the_rest_and_takes_the_lost_again() {
+    let disk = SimulatedDisk::default();
+    let held = fill(&mut open(&disk, START_MS), START_MS, 1_000, 400);
+    let mut store = open(&disk, START_MS);
+    store.expire_before(floor_at(START_MS + SPAN_MS + 500));
+    store.tidy().unwrap();
+    store.hide_before(floor_at(START_MS));
+
+    let (mut expected, deleted): (Vec<_>, Vec<_>) = held.into_iter().partition(|held| store.contains(held.id()));
+    assert!(expected.len() >= 500 && !deleted.is_empty());
+    for transaction in deleted {
+        store.insert(&transaction, START_MS);
+        expected.push(transaction);
+    }
+    store.tidy().unwrap();
+    assert_holds(&store, &expected);
+}
