@@ -3,47 +3,100 @@
 //! - **A paused process** wakes to find every timer overdue, and the answers it was waiting for still unread. Time for
 //!   which it did not run is therefore taken out of the clock that timers use.
 //! - **A wall clock that jumps forward** would expire transactions that were promised a whole `ttl`. So expiry ignores
-//!   a jump until everything admitted before it has lived out its time. A jump that was a correction costs only disk.
+//!   a jump until everything admitted before it has lived out its time.
+//! - **A wall clock that is ahead from the start** cannot be told from a long downtime. Expiry goes by it, but nothing
+//!   is deleted until everything found at the start has lived out its time.
+//!
+//! Either doubt ends sooner as far as most outbound peers' clocks have reached the same time. Peers can only confirm
+//! the wall clock, so even if all of them lie they can do no harm while it is right.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::{Instant, Now};
+use crate::{Instant, LinkId, Now};
 
 /// The node is woken every 100 ms, so it was not running for the part of a gap that is longer than this.
 const GAP_MAX: Duration = Duration::from_millis(600);
 /// The two clocks are not read at quite the same moment, nor to the same precision.
 const JUMP_MIN_MS: u64 = 500;
+/// Beyond this a jump is added to the last, which only makes expiry later.
+const JUMPS_MAX: usize = 64;
+/// The first peers to answer are the nearest, and may have set their clocks from the same wrong source.
+const FIRST_POLL_AFTER: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Clock {
     last: Now,
     paused: Duration,
-    /// How far the wall clock is ahead of the time that expiry goes by.
-    ignored_ms: u64,
+    started: Instant,
+    has_outlived_start: bool,
+    /// The forward jumps that expiry ignores, oldest first.
+    jumps: VecDeque<Jump>,
+    /// For each outbound peer, a time that its clock had reached, and when that was heard.
+    witnesses: BTreeMap<LinkId, Now>,
+    poll_at: Instant,
+    /// A time that most of them had reached at the last poll that they answered.
+    witnessed_ms: u64,
+}
+
+struct Jump {
+    size_ms: u64,
     ignored_until: Instant,
 }
 
 impl Clock {
     pub fn new(now: Now) -> Self {
-        Self { last: now, paused: Duration::ZERO, ignored_ms: 0, ignored_until: now.instant }
+        Self {
+            last: now,
+            paused: Duration::ZERO,
+            started: now.instant,
+            has_outlived_start: false,
+            jumps: VecDeque::new(),
+            witnesses: BTreeMap::new(),
+            poll_at: now.instant + FIRST_POLL_AFTER,
+            witnessed_ms: 0,
+        }
     }
 
     pub fn advance(&mut self, now: Now, lifetime: &Lifetime) {
-        let elapsed = now.instant - self.last.instant;
-        self.paused += elapsed.saturating_sub(GAP_MAX);
-        let expected_ms = self.last.unix_ms.saturating_add(elapsed.as_millis() as u64);
+        self.paused += (now.instant - self.last.instant).saturating_sub(GAP_MAX);
+        // The last transaction accepted before a jump or a start may have been stamped a clock error ahead.
+        let longest_life = Duration::from_millis(lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms));
+        let expected_ms = carry_forward(self.last, now.instant);
         if now.unix_ms > expected_ms.saturating_add(JUMP_MIN_MS) {
-            self.ignored_ms += now.unix_ms - expected_ms;
-            // The last transaction accepted before the jump may have been stamped a clock error ahead.
-            let longest_life_ms = lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms);
-            self.ignored_until = now.instant + Duration::from_millis(longest_life_ms);
+            let merged = if self.jumps.len() == JUMPS_MAX { self.jumps.pop_back() } else { None };
+            let size_ms = (now.unix_ms - expected_ms).saturating_add(merged.map_or(0, |jump| jump.size_ms));
+            self.jumps.push_back(Jump { size_ms, ignored_until: now.instant + longest_life });
         } else if now.unix_ms.saturating_add(JUMP_MIN_MS) < expected_ms {
-            self.ignored_ms = self.ignored_ms.saturating_sub(expected_ms - now.unix_ms);
+            shrink(self.jumps.iter_mut().rev(), expected_ms - now.unix_ms);
         }
-        if now.instant >= self.ignored_until {
-            self.ignored_ms = 0;
-        }
+        self.jumps.retain(|jump| jump.size_ms > 0 && now.instant < jump.ignored_until);
+        self.has_outlived_start = now.instant - self.started >= longest_life;
         self.last = now;
+    }
+
+    /// An outbound peer's clock shows this time or a later one.
+    pub fn heard(&mut self, link: LinkId, unix_ms: u64) {
+        self.witnesses.insert(link, Now { instant: self.last.instant, unix_ms });
+    }
+
+    /// Lets the outbound peers settle doubts about the wall clock, if it is time to ask them.
+    pub fn poll(&mut self, outbound: impl Iterator<Item = LinkId>) {
+        let now = self.last.instant;
+        if now < self.poll_at {
+            return;
+        }
+        self.poll_at = now + POLL_INTERVAL;
+        let heard: Vec<_> = outbound.map(|link| (link, self.witnesses.get(&link).copied())).collect();
+        self.witnesses = heard.iter().filter_map(|&(link, then)| Some((link, then?))).collect();
+        let mut times: Vec<_> = heard.iter().map(|(_, then)| then.map(|then| carry_forward(then, now))).collect();
+        times.sort_unstable();
+        if let Some(&Some(reached_by_most_ms)) = times.get(times.len().saturating_sub(1) / 2) {
+            self.witnessed_ms = reached_by_most_ms.min(self.unix_ms());
+            let confirmed_ms = self.witnessed_ms.saturating_sub(self.expiry_ms());
+            shrink(self.jumps.iter_mut(), confirmed_ms);
+        }
     }
 
     /// The time for timers.
@@ -63,7 +116,26 @@ impl Clock {
 
     /// The time that expiry goes by.
     pub fn expiry_ms(&self) -> u64 {
-        self.last.unix_ms.saturating_sub(self.ignored_ms)
+        self.jumps.iter().fold(self.last.unix_ms, |time_ms, jump| time_ms.saturating_sub(jump.size_ms))
+    }
+
+    /// The time that deleting goes by.
+    pub fn certain_ms(&self) -> u64 {
+        if self.has_outlived_start { self.expiry_ms() } else { self.expiry_ms().min(self.witnessed_ms) }
+    }
+}
+
+/// What a wall clock that was read `then` shows now, if it has not jumped.
+fn carry_forward(then: Now, now: Instant) -> u64 {
+    then.unix_ms.saturating_add((now - then.instant).as_millis() as u64)
+}
+
+/// Takes so much off the jumps, each in turn.
+fn shrink<'a>(jumps: impl Iterator<Item = &'a mut Jump>, mut rest_ms: u64) {
+    for jump in jumps {
+        let part_ms = jump.size_ms.min(rest_ms);
+        jump.size_ms -= part_ms;
+        rest_ms -= part_ms;
     }
 }
 
@@ -93,6 +165,37 @@ mod tests {
         clock.advance(at(100, 950_100), &LIFETIME);
         clock.advance(at(200, 50_200), &LIFETIME);
         assert_eq!(clock.expiry_ms(), 50_200);
+    }
+
+    #[test]
+    fn jumps_that_keep_coming_do_not_add_up() {
+        let mut clock = Clock::new(at(0, 50_000));
+        for step in 1..100 {
+            clock.advance(at(step * 7000, 50_000 + step * 8000), &LIFETIME);
+            assert!(clock.unix_ms() - clock.expiry_ms() <= 2000);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_was_back_for_a_while_is_believed_as_far_as_most_peers_confirm_it() {
+        let mut clock = Clock::new(at(0, 950_000));
+        clock.advance(at(10_000, 60_000), &LIFETIME);
+        for (link, heard_ms, expiry_ms) in [(0, u64::MAX, 61_000), (1, 961_000, 961_000), (2, u64::MAX, 963_000)] {
+            clock.advance(at(11_000 + link * 1000, 961_000 + link * 1000), &LIFETIME);
+            clock.heard(LinkId(link), heard_ms);
+            clock.poll((0..3).map(LinkId));
+            assert_eq!(clock.expiry_ms(), expiry_ms);
+        }
+    }
+
+    #[test]
+    fn a_node_with_no_peers_is_certain_of_nothing_until_it_has_run_for_a_whole_lifetime() {
+        let mut clock = Clock::new(at(0, 50_000));
+        clock.advance(at(11_900, 61_900), &LIFETIME);
+        clock.poll(std::iter::empty());
+        assert_eq!(clock.certain_ms(), 0);
+        clock.advance(at(12_000, 62_000), &LIFETIME);
+        assert_eq!(clock.certain_ms(), 62_000);
     }
 
     #[test]

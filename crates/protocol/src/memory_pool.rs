@@ -10,25 +10,27 @@ use crate::{Pool, Room, Stretch};
 pub struct MemoryPool {
     held: BTreeMap<TransactionId, (u64, Transaction)>,
     next_position: u64,
+    hidden_before: Slice,
     /// What [`Pool::room`] answers.
     pub room: Room,
 }
 
 impl Default for MemoryPool {
     fn default() -> Self {
-        Self { held: BTreeMap::new(), next_position: 0, room: Room::Plenty }
+        Self { held: BTreeMap::new(), next_position: 0, hidden_before: Slice(0), room: Room::Plenty }
     }
 }
 
 impl MemoryPool {
     /// A held transaction.
     pub fn get(&self, id: &TransactionId) -> Option<&Transaction> {
-        self.held.get(id).map(|(_, transaction)| transaction)
+        self.held.get(id).filter(|_| id.slice() >= self.hidden_before).map(|(_, transaction)| transaction)
     }
 
     /// Everything held, in the order admitted.
     pub fn admitted(&self) -> Vec<&Transaction> {
-        let by_position: BTreeMap<_, _> = self.held.values().map(|(position, held)| (position, held)).collect();
+        let held = self.held.range(Stretch::of_slice(self.hidden_before).ids().start..);
+        let by_position: BTreeMap<_, _> = held.map(|(_, (position, held))| (position, held)).collect();
         by_position.into_values().collect()
     }
 
@@ -36,11 +38,15 @@ impl MemoryPool {
     pub fn remove(&mut self, id: &TransactionId) {
         self.held.remove(id);
     }
+
+    fn in_slice(&self, slice: Slice) -> impl Iterator<Item = (&TransactionId, &(u64, Transaction))> {
+        self.held.range(Stretch::of_slice(slice).ids()).filter(move |_| slice >= self.hidden_before)
+    }
 }
 
 impl Pool for MemoryPool {
     fn contains(&mut self, id: &TransactionId) -> bool {
-        self.held.contains_key(id)
+        self.get(id).is_some()
     }
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
@@ -52,18 +58,22 @@ impl Pool for MemoryPool {
     }
 
     fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
-        let held = self.held.range(Stretch::of_slice(slice).ids());
+        let held = self.in_slice(slice);
         entries.extend(held.map(|(&id, (position, held))| Entry { id, position: *position, size: held.size() as u32 }));
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
-        self.held.range(Stretch::of_slice(slice).ids().start..).next().map(|(id, _)| id.slice())
+        self.held.range(Stretch::of_slice(slice.max(self.hidden_before)).ids().start..).next().map(|(id, _)| id.slice())
     }
 
     fn summary(&mut self, slice: Slice) -> Summary {
-        let mut hashes: Vec<_> = self.held.range(Stretch::of_slice(slice).ids()).map(|(id, _)| &id.hash).collect();
+        let mut hashes: Vec<_> = self.in_slice(slice).map(|(id, _)| &id.hash).collect();
         hashes.sort_unstable();
         Summary::of_slice(hashes)
+    }
+
+    fn hide_before(&mut self, slice: Slice) {
+        self.hidden_before = slice;
     }
 
     fn expire_before(&mut self, slice: Slice) {

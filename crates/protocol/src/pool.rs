@@ -23,7 +23,11 @@ pub trait Pool {
     /// [`Summary::of_slice`] of everything held in one slice.
     fn summary(&mut self, slice: Slice) -> Summary;
 
-    /// Forgets everything stamped before this slice. Called several times a second, and never with an earlier slice.
+    /// Leaves everything stamped before this slice out of every answer. Called several times a second. The slice moves
+    /// back when a clock that was ahead is put right, and what was hidden and has not been forgotten is then held again.
+    fn hide_before(&mut self, slice: Slice);
+
+    /// Forgets everything stamped before this slice, which is hidden already. Called as often.
     fn expire_before(&mut self, slice: Slice);
 
     /// Whom the pool can take more from.

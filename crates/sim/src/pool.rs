@@ -154,12 +154,20 @@ impl Pool for LeanPool {
         summary
     }
 
-    fn expire_before(&mut self, slice: Slice) {
+    /// Forgets at once, as a pool that needs the room may.
+    fn hide_before(&mut self, slice: Slice) {
         let later = &self.catalog.shelves[self.stocked.start..];
-        let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count();
+        let earlier = self.catalog.shelves[..self.stocked.start].iter().rev();
+        let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count()
+            - earlier.take_while(|shelf| shelf.slice >= slice).count();
+        if start < self.stocked.start {
+            self.summaries.clear();
+        }
         self.remove(self.stocked.start..start, |_| true);
         self.stocked = start..self.stocked.end.max(start);
     }
+
+    fn expire_before(&mut self, _slice: Slice) {}
 
     fn room(&self) -> Room {
         match self.disk_room {
@@ -186,8 +194,8 @@ mod tests {
         let mut unsynced = Vec::new();
         for step in 0..3000 {
             let (oldest, transaction) = (Slice(step / 40), catalog.transactions.choose(&mut random).unwrap());
-            lean.expire_before(oldest);
-            simple.expire_before(oldest);
+            lean.hide_before(oldest);
+            simple.hide_before(oldest);
             assert_eq!(lean.contains(transaction.id()), simple.contains(transaction.id()));
             if transaction.id().slice() >= oldest && !lean.contains(transaction.id()) {
                 lean.insert(transaction, 0);

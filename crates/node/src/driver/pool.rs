@@ -77,6 +77,10 @@ impl Pool for DiskPool {
         self.store.summary(slice)
     }
 
+    fn hide_before(&mut self, slice: Slice) {
+        self.store.hide_before(slice);
+    }
+
     fn expire_before(&mut self, slice: Slice) {
         self.store.expire_before(slice);
     }

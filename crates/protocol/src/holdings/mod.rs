@@ -67,7 +67,7 @@ impl<P: Pool> Holdings<P> {
         }
     }
 
-    /// The slices that may hold a transaction now. Its start never moves back, even if the clock does.
+    /// The slices that may hold a transaction now. Its start moves back only when a clock that was far ahead is put right.
     pub fn span(&self) -> Stretch {
         self.span
     }
@@ -94,10 +94,19 @@ impl<P: Pool> Holdings<P> {
 
     pub fn tick(&mut self, context: &Context, clock: &Clock) {
         let lifetime = context.config.lifetime;
-        let start = self.span.start.max(Slice::containing(lifetime.oldest_alive_ms(clock.expiry_ms())));
+        let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
+        // A clock that wanders within the error that is allowed must not bring back what has expired.
+        let wander_ms = lifetime.max_clock_error_ms.saturating_mul(2).min(lifetime.ttl_ms);
+        let mut start = floor_at(clock.expiry_ms());
+        if floor_at(clock.expiry_ms().saturating_add(wander_ms)) < self.span.start {
+            self.tree = Tree::default();
+        } else {
+            start = start.max(self.span.start);
+        }
         let latest_ms = clock.unix_ms().saturating_add(lifetime.ttl_ms.max(lifetime.max_clock_error_ms));
         self.span = Stretch { start, end: Slice::containing(latest_ms).next() };
-        self.pool.expire_before(start);
+        self.pool.hide_before(start);
+        self.pool.expire_before(floor_at(clock.certain_ms()));
         self.tree.expire_before(start);
         self.latecomers.tick(context.now);
     }

@@ -165,6 +165,8 @@ impl<P: Pool> Relay<P> {
     fn tick(&mut self) {
         let now = self.node.context.now;
         self.tick_at = now + TICK_INTERVAL;
+        let outbound = self.node.links.iter().filter(|(_, peer)| peer.is_outbound());
+        self.node.clock.poll(outbound.map(|(link, _)| link));
         self.node.holdings.tick(&self.node.context, &self.node.clock);
         self.settling.tick(now);
         self.node.links.probe_interval = Probes::interval(self.settling.rate());

@@ -7,7 +7,7 @@ use crate::context::Violation;
 use crate::downloads::Purpose;
 use crate::holdings::Source;
 use crate::intake::Receipt;
-use crate::repair::Asker;
+use crate::repair::{Asker, Bounds};
 use crate::wire::{Lane, Probe};
 use crate::{Event, LinkId, Message, Pool, Traffic};
 
@@ -73,6 +73,9 @@ impl<P: Pool> Relay<P> {
     fn receive_probe(&mut self, link: LinkId, probe: Probe) {
         if let Some(peer) = self.node.links.get_mut(link) {
             peer.audience = probe.audience;
+            if peer.is_outbound() {
+                self.node.clock.heard(link, Bounds::sent_no_sooner_than_ms(&probe));
+            }
         }
         if let Some(probe) = self.probes.received(link, probe, self.bounds()) {
             self.compare(link, &probe);

@@ -48,6 +48,11 @@ impl Bounds {
         Self([Stretch { start: oldest, end: newest.start }, newest, future])
     }
 
+    /// What a probe gives away of its sender's clock, to within a beat.
+    pub fn sent_no_sooner_than_ms(probe: &Probe) -> u64 {
+        Slice(probe.zones[2].0.start.0.saturating_sub(CLOCK_MARGIN + BEAT)).start_ms()
+    }
+
     /// The stretch around now that is left to the flood.
     pub fn band(&self) -> Stretch {
         Stretch { start: self.0[1].end, end: self.0[2].start }

@@ -1,5 +1,5 @@
-use tidewire_protocol::{Config, Verdict};
-use tidewire_transaction::Transaction;
+use tidewire_protocol::{Config, Pool, Verdict};
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::Network;
 use crate::*;
@@ -67,4 +67,57 @@ fn a_node_whose_clock_is_ahead_is_not_ready_before_it_has_caught_up() {
     network.run_for(seconds(8));
     assert!(network.pool(BOB).admitted().is_empty());
     assert!(!network.status(BOB).caught_up);
+}
+
+#[test]
+fn a_node_whose_clock_was_set_right_after_its_start_catches_up_on_such_a_chain() {
+    let (mut network, mut tip) = chain_older_than_the_ttl(|network| {
+        network.set_clock_error(BOB, -3_600_000);
+        network.restart(BOB);
+        network.set_clock_error(BOB, 0);
+    });
+    extend_chain(&mut network, &mut tip, seconds(120));
+    network.run_for(seconds(1));
+    assert!(network.holds(BOB, &tip));
+}
+
+#[test]
+fn a_node_that_started_hours_ahead_works_once_its_clock_is_set_right() {
+    let mut network = Network::line(2);
+    network.set_clock_error(BOB, 8 * 3_600_000);
+    network.restart(BOB);
+    network.run_for(seconds(5));
+    network.set_clock_error(BOB, 0);
+    let transactions = network.load(&[ALICE], 10, seconds(5));
+    network.run_for(seconds(60));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_start_hours_ahead_hides_what_was_accepted_and_a_right_clock_brings_it_back() {
+    let mut network = Network::line(2);
+    network.meddle(BOB, crate::network::withhold_bodies);
+    let transactions = network.load(&[BOB], 10, seconds(5));
+    network.set_clock_error(BOB, 8 * 3_600_000);
+    network.restart(BOB);
+    network.run_for(seconds(60));
+    assert!(network.pool(BOB).admitted().is_empty() && network.pool(ALICE).admitted().is_empty());
+    network.set_clock_error(BOB, 0);
+    network.meddle(BOB, |_, message| Some(message));
+    network.run_for(seconds(60));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn what_expired_during_a_downtime_is_deleted_once_the_peers_confirm_the_time() {
+    let mut network = Network::new(&[&[], &[ALICE]], short_lived);
+    let transaction = network.transaction();
+    network.accept(BOB, &transaction);
+    for node in [ALICE, BOB] {
+        network.set_clock_error(node, 3_600_000);
+        network.restart(node);
+    }
+    network.run_for(seconds(20));
+    network.pool(BOB).hide_before(Slice(0));
+    assert!(!network.holds(BOB, &transaction));
 }
