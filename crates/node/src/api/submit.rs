@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::answer::{Answer, Code, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Loan, Purpose};
-use super::{Api, Shared, stopping};
+use super::{Api, Shared, off_thread, stopping};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE};
 
 const BATCH_MEMBERS_MAX: usize = 1000;
@@ -69,7 +69,8 @@ impl Api {
         let parse = |bytes| Transaction::parse(bytes).map(|transaction| transactions.push(transaction));
         let parsed: Vec<_> = members.into_iter().map(parse).collect();
 
-        let Judgement { verdicts, synced } = self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
+        let Judgement { verdicts, synced, repeats } =
+            self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
         let durable = match synced {
             Some(synced) => match timeout(SYNC_PATIENCE, synced).await {
                 Ok(Ok(outcome)) => outcome.map_err(Problem::busy),
@@ -78,12 +79,29 @@ impl Api {
             },
             None => Ok(()),
         };
-        let mut judged = verdicts.into_iter().map(|(id, verdict)| self.answer(id, verdict, &durable));
+        let unreadable = self.unreadable(repeats).await;
+        let mut judged = verdicts.into_iter().map(|(id, verdict)| match verdict {
+            Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
+            verdict => self.answer(id, verdict, &durable),
+        });
         let answers = parsed.into_iter().filter_map(|parsed| match parsed {
             Ok(()) => judged.next(),
             Err(rule) => Some(Problem::from(rule).into()),
         });
         Ok(answers.collect())
+    }
+
+    /// Those that cannot be read back in time. A damaged one leaves the pool for it, so the next try stores it anew.
+    async fn unreadable(&self, mut ids: Vec<TransactionId>) -> Vec<TransactionId> {
+        if ids.is_empty() {
+            return ids;
+        }
+        let (pool, all) = (self.pool.clone(), ids.clone());
+        let read = off_thread(move || {
+            ids.retain(|id| pool.get(id).is_none());
+            ids
+        });
+        timeout(SYNC_PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or(all)
     }
 
     fn answer(&self, id: TransactionId, verdict: Verdict, durable: &Result<(), Problem>) -> Answer {

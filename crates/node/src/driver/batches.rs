@@ -13,6 +13,8 @@ pub(crate) struct Judgement {
     pub verdicts: Vec<(TransactionId, Verdict)>,
     /// If there is one, no [`Verdict::Held`] may be passed on before it has succeeded.
     pub synced: Option<Synced>,
+    /// Those that were on the disk already. It may have damaged them since.
+    pub repeats: Vec<TransactionId>,
 }
 
 /// The batches that still lack a verdict. The API bounds them, with the memory that it lends to each.
@@ -40,7 +42,7 @@ impl Batches {
         let first = self.next_ticket;
         self.next_ticket += verdicts.len() as u64;
         if verdicts.is_empty() {
-            let _ = reply.send(Judgement { verdicts, synced: None });
+            let _ = reply.send(Judgement { verdicts, synced: None, repeats: Vec::new() });
         } else {
             self.open.insert(first, Batch { unjudged: verdicts.len(), verdicts, reply });
         }
@@ -62,11 +64,13 @@ impl Batches {
 }
 
 fn make_durable(mut verdicts: Vec<(TransactionId, Verdict)>, pool: &mut DiskPool) -> Judgement {
-    let mut held = verdicts.iter_mut().filter(|(_, verdict)| *verdict == Verdict::Held).peekable();
-    let synced = held.peek().and_then(|_| pool.sync());
+    let held = verdicts.iter_mut().filter(|(_, verdict)| *verdict == Verdict::Held);
+    let (saved, unsaved): (Vec<_>, Vec<_>) = held.partition(|(id, _)| pool.store.is_synced(id));
+    let repeats = saved.into_iter().map(|(id, _)| *id).collect();
+    let synced = if unsaved.is_empty() { None } else { pool.sync() };
     if synced.is_none() {
         // The disk is in trouble, but what it already has can still be confirmed.
-        held.filter(|(id, _)| !pool.store.is_synced(id)).for_each(|held| held.1 = Verdict::Busy(Busy::NoRoom));
+        unsaved.into_iter().for_each(|(_, verdict)| *verdict = Verdict::Busy(Busy::NoRoom));
     }
-    Judgement { verdicts, synced }
+    Judgement { verdicts, synced, repeats }
 }

@@ -4,6 +4,8 @@ mod harness;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use tidewire_node::DiskError;
@@ -111,6 +113,23 @@ fn a_disk_in_trouble_means_busy_until_it_recovers() {
         node.accept(&unsaved);
         node.accept(&payment(100));
     }
+}
+
+#[test]
+fn a_repeat_is_accepted_only_with_an_intact_copy() {
+    let mut pool = PathBuf::new();
+    let (node, transaction) = (TestNode::start(|config| pool = config.data_dir.join("pool")), payment(100));
+    node.accept(&transaction);
+    // One that comes much later pushes it out of memory.
+    node.faults.clock_ahead_ms.store(10_000, SeqCst);
+    node.accept(&payment(100));
+    let mut files = pool.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let segment = files.find(|path| path.extension().is_some_and(|extension| extension == "segment")).unwrap();
+    std::fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], 50).unwrap();
+
+    node.accept(&transaction);
+    let path = format!("/v1/transactions/{}", transaction.id());
+    assert_eq!(node.request("GET", &path, b""), (200, transaction.bytes().to_vec()));
 }
 
 #[tokio::test]
