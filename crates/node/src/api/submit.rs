@@ -3,7 +3,6 @@
 use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
@@ -14,7 +13,7 @@ use tidewire_store::Shortage;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::timeout;
 
-use super::answer::{Answer, Code, JSON, Problem, respond, to_json};
+use super::answer::{Answer, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Loan, Purpose};
 use super::{Api, Shared, off_thread, stopping};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE};
@@ -140,8 +139,8 @@ async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -
         }
         Ok(())
     };
-    let too_slow = |_| Problem::new(Code::Invalid, StatusCode::REQUEST_TIMEOUT, "the body did not arrive in time");
-    timeout(BODY_TIMEOUT, read).await.map_err(too_slow)??;
+    // Not `invalid`, which is final: the delay may be this node's own.
+    timeout(BODY_TIMEOUT, read).await.map_err(|_| Problem::busy("the body did not arrive in time"))??;
     let (bytes, loan) = kept.ok_or_else(|| Problem::busy("too many submissions are under way"))?;
     Ok((bytes.into(), loan.secure()))
 }
@@ -161,4 +160,19 @@ fn split_batch(mut batch: Bytes) -> Result<Vec<Bytes>, Problem> {
         members.push(batch.split_to(size));
     }
     Ok(members)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::answer::Code;
+    use crate::api::crowd::Crowd;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_never_comes_may_be_sent_again() {
+        let (body, mut code) = (Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>()), None);
+        let serve = async |client| code = receive(&client, body, "batch", 100).await.err().map(|why| why.code());
+        Crowd::default().seat(serve).await;
+        assert_eq!(code, Some(Code::Busy));
+    }
 }
