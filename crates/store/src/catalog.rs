@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::Stats;
@@ -210,7 +211,7 @@ impl Catalog {
     }
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
-    pub fn candidates(&self, id: &TransactionId) -> Vec<Arc<Segment>> {
+    pub fn candidates(&self, id: &TransactionId) -> SmallVec<[Arc<Segment>; 4]> {
         let shares = self.visible(id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
         let holders = shares.map(|(number, _)| &self.segments[number]);
         let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));

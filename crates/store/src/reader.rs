@@ -16,8 +16,9 @@ const SPAN_MAX: u64 = 256 * 1024;
 
 /// Reads a store while its owner goes on inserting. Methods may wait for the disk unless they say otherwise.
 ///
-/// Whatever comes from the disk is hashed anew, so a damaged transaction is never returned. It is left out instead,
-/// and soon leaves the index: see [`Store::take_damaged_slices`](crate::Store::take_damaged_slices).
+/// Whatever comes from the disk must pass its checksum, and is hashed anew too unless it is [for a peer](Reader::read).
+/// A damaged transaction is left out, and soon leaves the index: see
+/// [`Store::take_damaged_slices`](crate::Store::take_damaged_slices).
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
@@ -49,7 +50,8 @@ impl Reader {
 
     /// The transactions for these entries, in the same order, less those that have expired or are damaged.
     ///
-    /// Neighbours in the log are read together, so give the entries in ascending order of position.
+    /// Neighbours in the log are read together, so give the entries in ascending order of position. They must be
+    /// this store's own, since their IDs are trusted. The bodies share large buffers: send them, and do not keep them.
     pub fn read(&self, entries: &[Entry]) -> Vec<Transaction> {
         let mut transactions = Vec::with_capacity(entries.len());
         let mut rest = entries;
@@ -66,14 +68,20 @@ impl Reader {
         let floor = self.shared.catalog().floor();
         let tail = self.shared.tail();
         let alive = entries.iter().filter(|entry| entry.id.slice() >= floor);
-        alive.map(|entry| tail.get(Position(entry.position)).filter(|found| *found.id() == entry.id).cloned()).collect()
+        let (mut transactions, mut hint) = (Vec::new(), 0);
+        for entry in alive {
+            let found = tail.get(Position(entry.position), &mut hint).filter(|found| *found.id() == entry.id)?;
+            transactions.reserve(entries.len() - transactions.len());
+            transactions.push(found.clone());
+        }
+        Some(transactions)
     }
 
     /// One transaction, if it is held.
     pub fn get(&self, id: &TransactionId) -> Option<Transaction> {
         let (segment, place) = self.shared.find(id)?;
-        if let Some(recent) = self.shared.tail().get(segment.position(place)) {
-            return Some(recent.clone());
+        if let Some(recent) = self.shared.tail().get(segment.position(place), &mut 0) {
+            return Some(recent.detached());
         }
         let found = segment.read(place).filter(|found| found.id() == id);
         if found.is_none() {
@@ -119,7 +127,7 @@ impl Reader {
         let mut found = segment.map(|segment| segment.read_neighbours(run)).unwrap_or_default().into_iter();
         let paired = run.iter().map(|entry| (entry.id, found.next().flatten()));
         let alive = paired.filter(|(id, _)| id.slice() >= floor);
-        alive.filter_map(|(id, found)| found.filter(|found| *found.id() == id).or_else(|| self.get(&id))).collect()
+        alive.filter_map(|(id, found)| found.or_else(|| self.get(&id))).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Entry, Transaction};
 
 use crate::File;
 use crate::unreadable::Unreadable;
@@ -89,7 +89,7 @@ fn crc(seed: u32, bytes: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-/// A transaction as the log holds it. The ID is not stored: whatever is read is hashed again.
+/// A transaction as the log holds it. The ID is not stored with it, but in the index.
 #[derive(Debug, Clone)]
 pub(crate) struct Record {
     pub position: Position,
@@ -113,6 +113,20 @@ impl Record {
 
     /// The record at the start of `bytes`, which were read from `offset`, if there is an intact one.
     pub fn decode(checksum: Checksum, offset: u32, bytes: &[u8]) -> Option<Self> {
+        let (position, admitted_at_ms, body) = Self::open(checksum, offset, bytes)?;
+        Some(Self { position, admitted_at_ms, transaction: Transaction::parse(Bytes::copy_from_slice(body)).ok()? })
+    }
+
+    /// The transaction that the index lists as `entry`, if its record is intact at `start` in `bytes`, which is where
+    /// its origin lies. A position is never used twice, so the checksum vouches for the ID. It shares `bytes`.
+    pub fn restore(checksum: Checksum, entry: &Entry, bytes: &Bytes, start: usize) -> Option<Transaction> {
+        let wanted = Position(entry.position);
+        let (position, _, body) = Self::open(checksum, wanted.origin(), &bytes[start..])?;
+        Transaction::restore(entry.id, bytes.slice_ref(body)).filter(|_| position == wanted)
+    }
+
+    /// The position, time of admission and body of a record whose checksum is right.
+    fn open(checksum: Checksum, offset: u32, bytes: &[u8]) -> Option<(Position, u64, &[u8])> {
         let mut header = bytes.get(Checksum::SIZE..HEADER_SIZE as usize)?;
         let (origin, size, admitted_at_ms) = (header.get_u32(), header.get_u32() as usize, header.get_uint(TIME_SIZE));
         // Most wrong offsets fail here, which keeps the search after damage fast.
@@ -121,8 +135,7 @@ impl Record {
         }
         let record = bytes.get(..HEADER_SIZE as usize + size)?;
         checksum.verify(offset, record)?;
-        let transaction = Transaction::parse(Bytes::copy_from_slice(&record[HEADER_SIZE as usize..])).ok()?;
-        Some(Self { position: Position::new(checksum.segment, origin), admitted_at_ms, transaction })
+        Some((Position::new(checksum.segment, origin), admitted_at_ms, &record[HEADER_SIZE as usize..]))
     }
 }
 

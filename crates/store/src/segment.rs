@@ -129,7 +129,7 @@ impl Segment {
         Some(Record::decode(self.checksum, place.offset, &bytes)?.transaction)
     }
 
-    /// Whatever lies at the origins of these entries, which are in ascending order. Empty if nothing could be read.
+    /// Those of these entries, in ascending order, that lie intact at their origins. Empty if nothing could be read.
     pub fn read_neighbours(&self, entries: &[Entry]) -> Vec<Option<Transaction>> {
         let origin = |entry: &Entry| Position(entry.position).origin();
         let (Some(first), Some(last), Some(file)) = (entries.first(), entries.last(), self.file.get()) else {
@@ -137,8 +137,9 @@ impl Segment {
         };
         let (start, end) = (origin(first), origin(last) + HEADER_SIZE + last.size);
         let Some(bytes) = table::read(&**file, start, (end - start) as usize) else { return Vec::new() };
-        let decode = |offset| Record::decode(self.checksum, offset, &bytes[(offset - start) as usize..]);
-        entries.iter().map(|entry| Some(decode(origin(entry))?.transaction)).collect()
+        let bytes = bytes.into();
+        let restore = |entry| Record::restore(self.checksum, entry, &bytes, (origin(entry) - start) as usize);
+        entries.iter().map(restore).collect()
     }
 
     /// Indexes the records anew. That holds up the caller once, but a guess could store a transaction twice.

@@ -12,6 +12,7 @@ use crate::record::{Position, Record};
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::table::Place;
+use crate::tail::Packer;
 use crate::writer::Writer;
 use crate::{Config, Directory, Disk, DiskError, OpenError, Reader, Room, Shortage, recovery};
 
@@ -26,6 +27,7 @@ pub struct Store {
     /// The segment that takes insertions, and the first unexpired slice when it began to.
     active: Arc<Segment>,
     active_since: Slice,
+    packer: Packer,
 }
 
 impl Store {
@@ -49,7 +51,8 @@ impl Store {
         let janitor = Arc::new(Janitor::new(shared.clone(), folder.clone()));
         let writer = Writer::new(shared.clone(), folder, active.clone());
 
-        let mut store = Self { shared, janitor: janitor.clone(), threads: Vec::new(), active, active_since: floor };
+        let (threads, packer) = Default::default();
+        let mut store = Self { shared, janitor: janitor.clone(), threads, active, active_since: floor, packer };
         store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
         store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
         Ok(store)
@@ -71,7 +74,7 @@ impl Store {
         let origin = self.active.records_end();
         let position = Position::new(self.active.number(), origin);
         // In this order, so that a reader who finds it in the index also finds its body.
-        self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: transaction.detached() });
+        self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
         self.active.add(id, Place { origin, offset: origin, size });
         let usage = self.shared.catalog().add(self.active.number(), id.slice(), size);
         if self.shared.config.segment_is_full(usage.size, usage.rows) {

@@ -33,8 +33,12 @@ impl Key {
         key(u8::MIN)..=key(u8::MAX)
     }
 
+    pub fn hash_start(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|at| self.0.hash[at]))
+    }
+
     fn fence(&self) -> Fence {
-        (self.0.slice(), u64::from_be_bytes(std::array::from_fn(|at| self.0.hash[at])))
+        (self.0.slice(), self.hash_start())
     }
 }
 
@@ -139,7 +143,7 @@ impl Trailer {
 impl Table {
     /// Appends the index to the records in `file`, and syncs.
     pub fn write(file: &dyn File, checksum: Checksum, rows: &Rows, listings: &[Listing]) -> Result<Self, DiskError> {
-        let (count, records_end) = (rows.sorted().len() as u32, rows.records_end());
+        let (count, records_end) = (rows.count(), rows.records_end());
         let trailer =
             Trailer { records_end, rows: count, listings: listings.len() as u32, compacted: rows.is_compacted() };
         let mut table = Self { fences: Vec::with_capacity(trailer.blocks()), trailer };
@@ -188,7 +192,7 @@ impl Table {
         let end = self.fences.partition_point(|fence| *fence <= keys.end().fence());
         let offset = self.trailer.block_offset(first);
         let bytes = read(file, offset, (self.trailer.block_offset(end) - offset) as usize)?;
-        let mut found = Vec::new();
+        let mut found = Vec::with_capacity(bytes.len() / ROW_SIZE);
         for (block, offset) in bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE)) {
             let rows = checksum.verify(offset, block)?.as_chunks().0;
             let start = rows.partition_point(|row| Key(decode_row(row).0) < *keys.start());

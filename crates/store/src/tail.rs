@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::BytesMut;
 use tidewire_transaction::Transaction;
 
 use crate::DiskError;
@@ -10,7 +11,9 @@ use crate::record::{Position, Record};
 /// Records that are written already are kept for this long, and within this much memory: 2.3 s at 7,000 tx/s.
 const KEPT_MS: u64 = 5_000;
 const KEPT_BYTES: u64 = 8 << 20;
-/// What a record costs beyond its body: its place in the queue, and the allocator's and `Bytes`' bookkeeping.
+/// Stepping over this many records costs less than a search, whose every step misses the cache.
+const NEAR_RECORDS: usize = 48;
+/// What a record costs beyond its body: its place in the queue, and its part of what is left over in a block.
 const RECORD_OVERHEAD: u64 = size_of::<Record>() as u64 + 48;
 /// The writer is woken when this much waits, and takes at most this much at a time, give or take a record.
 const BATCH_BYTES: u64 = 512 * 1024;
@@ -63,9 +66,17 @@ impl Tail {
         self.has_batch() && !had_batch
     }
 
-    pub fn get(&self, position: Position) -> Option<&Transaction> {
-        let at = self.records.binary_search_by_key(&position, |record| record.position).ok()?;
-        Some(&self.records[at].transaction)
+    /// Looks first just after `hint`, where the last search ended, since peers ask for records that lie close together.
+    pub fn get(&self, position: Position, hint: &mut usize) -> Option<&Transaction> {
+        if position <= self.dropped {
+            return None;
+        }
+        let near = self.records.range(*hint..).take(NEAR_RECORDS).position(|record| record.position == position);
+        *hint = match near {
+            Some(steps) => *hint + steps,
+            None => self.records.binary_search_by_key(&position, |record| record.position).ok()?,
+        };
+        Some(&self.records[*hint].transaction)
     }
 
     /// The records after a position, if all of them are in memory.
@@ -184,6 +195,28 @@ impl Tail {
             self.dropped = oldest.position;
             self.records.pop_front();
         }
+    }
+}
+
+/// Copies bodies end to end into blocks. A block is one allocation, freed with its last body, and is read in order.
+#[derive(Default)]
+pub(crate) struct Packer {
+    block: BytesMut,
+}
+
+impl Packer {
+    const BLOCK_SIZE: usize = 60 << 10;
+    /// Larger bodies are allocated singly, so that no more than this is left over in a block.
+    const BODY_SIZE_MAX: usize = 4 << 10;
+
+    pub fn pack(&mut self, transaction: &Transaction) -> Transaction {
+        if transaction.size() > Self::BODY_SIZE_MAX {
+            return transaction.detached();
+        }
+        if transaction.size() > self.block.capacity() {
+            self.block = BytesMut::with_capacity(Self::BLOCK_SIZE);
+        }
+        transaction.copied_into(&mut self.block)
     }
 }
 

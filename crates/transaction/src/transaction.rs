@@ -1,6 +1,6 @@
 //! The bytes of a transaction.
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use sha2::{Digest, Sha256};
 
 use crate::TransactionId;
@@ -11,7 +11,8 @@ const HEADER_SIZE: usize = 10;
 
 /// A well-formed transaction together with its ID.
 ///
-/// The only way to make one is to hash its bytes, so holding one proves that the two match. Cloning shares the bytes.
+/// Making one hashes its bytes, so holding one proves that the two match; see [`Transaction::restore`] for the one
+/// exception. Cloning shares the bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Transaction {
     id: TransactionId,
@@ -46,6 +47,20 @@ impl Transaction {
 
     /// Checks every rule but the one in [`Lifetime::check`](crate::Lifetime::check), and computes the ID.
     pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
+        let created_ms = Self::check(&bytes)?;
+        Ok(Self { id: TransactionId { created_ms, hash: Sha256::digest(&bytes).into() }, bytes })
+    }
+
+    /// Puts a transaction that was hashed before together again, without hashing it.
+    ///
+    /// Only for bytes that the caller stored under this ID itself and has just checked by other means, and only to pass
+    /// them to a peer, which hashes them anyway. `None` if they are malformed or bear another stamp.
+    pub fn restore(id: TransactionId, bytes: Bytes) -> Option<Self> {
+        (Self::check(&bytes) == Ok(id.created_ms)).then_some(Self { id, bytes })
+    }
+
+    /// The stamp of well-formed bytes.
+    fn check(bytes: &[u8]) -> Result<u64, Invalid> {
         let size = bytes.len();
         if size > Self::SIZE_MAX {
             return Err(Invalid::TooLarge(size));
@@ -72,7 +87,7 @@ impl Transaction {
                 return Err(Invalid::ParentTooNew(parent));
             }
         }
-        Ok(Self { id: TransactionId { created_ms, hash: Sha256::digest(&bytes).into() }, bytes })
+        Ok(created_ms)
     }
 
     /// Wraps a payload, as a client does.
@@ -120,6 +135,13 @@ impl Transaction {
     /// A copy with bytes of its own, for keeping without also keeping the buffer that it arrived in.
     pub fn detached(&self) -> Self {
         Self { id: self.id, bytes: Bytes::copy_from_slice(&self.bytes) }
+    }
+
+    /// A copy whose bytes are cut from the spare room of `block`, so that many can share one allocation.
+    pub fn copied_into(&self, block: &mut BytesMut) -> Self {
+        block.clear();
+        block.extend_from_slice(&self.bytes);
+        Self { id: self.id, bytes: block.split().freeze() }
     }
 
     fn payload_offset(&self) -> usize {
