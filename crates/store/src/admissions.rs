@@ -28,9 +28,8 @@ const RETRY_REST: Duration = Duration::from_millis(50);
 pub struct Admissions {
     shared: Arc<Shared>,
     sample: NonZeroU64,
-    /// Where it began. It goes back there when transactions that it may have passed as hidden are revived.
-    start: Position,
-    revivals: u64,
+    /// The newest slice that it may have passed over as hidden.
+    last_hidden: Option<Slice>,
     /// The last record looked at.
     after: Position,
     /// Where the next record begins, if the last step ended within a segment's file.
@@ -61,8 +60,8 @@ impl Admissions {
     pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
         let last = shared.tail().last();
         let ours = after.filter(|cursor| cursor.run == shared.runs.tag_at(cursor.position) && cursor.position <= last);
-        let (start, revivals) = (ours.map_or(Position(0), |cursor| cursor.position), shared.catalog().revivals());
-        Self { shared, sample, start, revivals, after: start, bookmark: None }
+        let (after, last_hidden) = ours.map_or((Position(0), None), |cursor| (cursor.position, cursor.last_hidden));
+        Self { shared, sample, last_hidden, after, bookmark: None }
     }
 
     /// Appends the next few admissions, about half a megabyte at most. May wait for the disk.
@@ -75,13 +74,7 @@ impl Admissions {
 
     /// [`Admissions::read`] if the stream has reached the part of the log that is in memory. Never waits.
     pub fn read_recent(&mut self, admissions: &mut Vec<Admission>) -> Option<Progress> {
-        let (floor, revivals) = {
-            let catalog = self.shared.catalog();
-            (catalog.floor(), catalog.revivals())
-        };
-        if revivals != self.revivals {
-            (self.revivals, self.after, self.bookmark) = (revivals, self.start, None);
-        }
+        let floor = self.follow_floor();
         let tail = self.shared.tail();
         let mut bytes = 0;
         for (count, record) in tail.after(self.after)?.enumerate() {
@@ -99,10 +92,8 @@ impl Admissions {
 
     fn read_from_disk(&mut self, admissions: &mut Vec<Admission>) {
         let in_memory_from = self.shared.tail().start();
-        let (segment, floor) = {
-            let catalog = self.shared.catalog();
-            (catalog.first_segment_from(self.after.next().segment()), catalog.floor())
-        };
+        let floor = self.follow_floor();
+        let segment = self.shared.catalog().first_segment_from(self.after.next().segment());
         let Some(segment) = segment.filter(|segment| segment.start() < in_memory_from) else {
             self.after = self.after.max(in_memory_from.previous());
             return;
@@ -138,6 +129,16 @@ impl Admissions {
         self.bookmark = Some((Arc::downgrade(&segment), scanner.offset()));
     }
 
+    /// The floor for the next step. If it has fallen to reveal something that was passed over, the stream starts anew.
+    fn follow_floor(&mut self) -> Slice {
+        let catalog = self.shared.catalog();
+        if self.last_hidden >= Some(catalog.floor()) {
+            (self.last_hidden, self.after, self.bookmark) = (None, Position(0), None);
+        }
+        self.last_hidden = self.last_hidden.max(catalog.last_hidden());
+        catalog.floor()
+    }
+
     /// An offset at or before the next record, and whether a record surely begins there. A client can make up a
     /// cursor, and that must not pass for damage.
     fn starting_point(&self, segment: &Arc<Segment>) -> (u32, bool) {
@@ -151,18 +152,23 @@ impl Admissions {
     fn select(&self, record: &Record, floor: Slice) -> Option<Admission> {
         let id = record.transaction.id();
         (u64::from(id.sample_number()) % self.sample == 0 && id.slice() >= floor).then(|| Admission {
-            cursor: Cursor { run: self.shared.runs.tag_at(record.position), position: record.position },
+            cursor: Cursor {
+                run: self.shared.runs.tag_at(record.position),
+                position: record.position,
+                last_hidden: self.last_hidden,
+            },
             admitted_at_ms: record.admitted_at_ms,
             transaction: record.transaction.clone(),
         })
     }
 }
 
-/// A place in one pool's order of admission. As text it is 24 hex digits.
+/// A place in one pool's order of admission. As text it is 24 hex digits, and up to 16 more if anything was hidden.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Cursor {
     run: u32,
     position: Position,
+    last_hidden: Option<Slice>,
 }
 
 /// Text that is not a cursor.
@@ -172,7 +178,8 @@ pub struct MalformedCursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:08x}{:016x}", self.run, self.position.0)
+        write!(formatter, "{:08x}{:016x}", self.run, self.position.0)?;
+        self.last_hidden.map_or(Ok(()), |slice| write!(formatter, "-{:x}", slice.0))
     }
 }
 
@@ -180,10 +187,14 @@ impl FromStr for Cursor {
     type Err = MalformedCursor;
 
     fn from_str(text: &str) -> Result<Self, MalformedCursor> {
+        let (text, last_hidden) = match text.split_once('-') {
+            Some((text, slice)) => (text, Some(Slice(u64::from_str_radix(slice, 16).map_err(|_| MalformedCursor)?))),
+            None => (text, None),
+        };
         if text.len() != 24 || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
             return Err(MalformedCursor);
         }
         let number = u128::from_str_radix(text, 16).map_err(|_| MalformedCursor)?;
-        Ok(Self { run: (number >> 64) as u32, position: Position(number as u64) })
+        Ok(Self { run: (number >> 64) as u32, position: Position(number as u64), last_hidden })
     }
 }

@@ -26,8 +26,6 @@ pub(crate) struct Catalog {
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
     kept_from: Slice,
-    /// How often hidden transactions have come back.
-    revivals: u64,
     /// The segment that the writer is in. Those before it are complete and synced, and the janitor's to change.
     writing: u64,
     damaged_slices: BTreeSet<Slice>,
@@ -89,7 +87,6 @@ impl Catalog {
             slices: BTreeMap::new(),
             floor,
             kept_from: Slice(0),
-            revivals: 0,
             writing: 0,
             damaged_slices: BTreeSet::new(),
             unsealed_rows: 0,
@@ -146,11 +143,9 @@ impl Catalog {
     pub fn hide_before(&mut self, floor: Slice) {
         let is_rising = floor > self.floor;
         let passed = self.slices.range(self.floor.min(floor)..self.floor.max(floor));
-        let held = self.stats.transactions;
         for (_, share) in passed.flat_map(|(_, contents)| &contents.shares) {
             if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
         }
-        self.revivals += u64::from(self.stats.transactions > held);
         self.floor = floor;
         self.keep_from(self.kept_from.min(floor));
     }
@@ -242,8 +237,9 @@ impl Catalog {
         self.kept_from
     }
 
-    pub fn revivals(&self) -> u64 {
-        self.revivals
+    /// The newest slice that has something to hide.
+    pub fn last_hidden(&self) -> Option<Slice> {
+        self.slices.range(..self.floor).next_back().map(|(slice, _)| *slice)
     }
 
     pub fn size(&self) -> u64 {

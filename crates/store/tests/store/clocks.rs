@@ -57,3 +57,15 @@ fn a_floor_that_falls_below_what_was_deleted_finds_the_rest_and_takes_the_lost_a
     store.tidy().unwrap();
     assert_holds(&store, &expected);
 }
+
+#[test]
+fn a_cursor_given_out_by_a_wrong_clock_skips_nothing_that_it_hid() {
+    let disk = SimulatedDisk::default();
+    let mut held = fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+    let mut store = open(&disk, WRONG_MS);
+    held.extend(fill(&mut store, WRONG_MS, 10, 400));
+    let cursor = admissions(&store, None)[4].cursor.to_string().parse().ok();
+    assert_eq!(admitted(&store, cursor), held[15..]);
+    drop(store);
+    assert_eq!(admitted(&open(&disk, START_MS), cursor), held);
+}
