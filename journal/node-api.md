@@ -26,8 +26,8 @@ Now a stream that finds no room goes on in chunks of 16 kB. Heads were also cut 
 ## A disk whose syncs hang
 
 The store notices a backlog of bytes, but at a low rate a hung sync would take minutes to build one. So a client waits
-2 s for its sync and is then told `busy`, and while any sync is that late, newcomers are told at once. A repeat of what is already on
-the disk is still `accepted`.
+900 ms for its sync and is then told `busy`, and while any sync is 700 ms late, newcomers are told at once. A repeat of what is
+already on the disk is still `accepted`. Both were 2 s at first; [testnet-faults.md](testnet-faults.md) says why they fell.
 
 ## Readiness without peers
 

@@ -59,8 +59,10 @@ impl Clock {
         }
     }
 
-    pub fn advance(&mut self, now: Now, lifetime: &Lifetime) {
-        self.paused += (now.instant - self.last.instant).saturating_sub(GAP_MAX);
+    /// Returns how long it has been since the last call.
+    pub fn advance(&mut self, now: Now, lifetime: &Lifetime) -> Duration {
+        let elapsed = now.instant - self.last.instant;
+        self.paused += elapsed.saturating_sub(GAP_MAX);
         // The last transaction accepted before a jump or a start may have been stamped a clock error ahead.
         let longest_life = Duration::from_millis(lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms));
         let expected_ms = carry_forward(self.last, now.instant);
@@ -74,6 +76,7 @@ impl Clock {
         self.jumps.retain(|jump| jump.size_ms > 0 && now.instant < jump.ignored_until);
         self.has_outlived_start = now.instant - self.started >= longest_life;
         self.last = now;
+        elapsed
     }
 
     /// An outbound peer's clock shows this time or a later one.

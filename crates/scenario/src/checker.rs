@@ -30,6 +30,7 @@ use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use crate::report::{Answers, Backlog};
 use crate::{Answer, Episode, Plan, Submission};
 use bits::Bits;
+use comeback::Comeback;
 use index::Index;
 use service::Service;
 pub use traffic::{Footprint, Measurements, Traffic, Usage};
@@ -91,8 +92,8 @@ struct NodeRecord {
     orphans: Bits,
     /// What it has said OK to, and when.
     promised: Vec<(usize, Duration)>,
-    /// When it came back from a fault, if it has not been ready since.
-    returned_at: Option<Duration>,
+    /// Its last, if it has not been ready since.
+    comeback: Option<Comeback>,
     /// How often its readiness, and what it held after a jump of its clock, were looked at.
     comebacks: usize,
     jumps: usize,
@@ -282,14 +283,14 @@ impl Checker {
         }
     }
 
-    /// Whether a stamp was well within the allowed error, by the clock of the node that it was sent to.
-    fn is_punctual(&self, now: Duration, submission: &Submission) -> bool {
-        let slack = Duration::from_millis(CLOCK_SLACK_MS);
-        let created_ms = submission.transaction.id().created_ms;
-        [submission.sent_at.saturating_sub(slack), submission.sent_at, now].into_iter().all(|time| {
-            let error_ms = self.plan.conditions(submission.node, time).clock_error_ms;
-            let clock_ms = self.unix_ms(time.max(submission.sent_at)).saturating_add_signed(error_ms);
-            clock_ms.abs_diff(created_ms) + CLOCK_SLACK_MS < self.lifetime.max_clock_error_ms
+    /// Whether a stamp was well within the allowed error, by whatever its node's clock showed until the answer.
+    fn is_punctual(&self, now: Duration, &Submission { node, sent_at, ref transaction, .. }: &Submission) -> bool {
+        let since = sent_at.saturating_sub(Duration::from_millis(CLOCK_SLACK_MS));
+        let changes = self.plan.episodes_ending_after(since).flat_map(|(_, it)| [it.from, it.until]);
+        changes.filter(|time| (since..now).contains(time)).chain([since, now]).all(|time| {
+            let error_ms = self.plan.conditions(node, time).clock_error_ms;
+            let clock_ms = self.unix_ms(time.max(sent_at)).saturating_add_signed(error_ms);
+            clock_ms.abs_diff(transaction.id().created_ms) + CLOCK_SLACK_MS < self.lifetime.max_clock_error_ms
         })
     }
 

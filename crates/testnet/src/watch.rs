@@ -79,7 +79,8 @@ impl Watch {
     async fn follow_after(&mut self, fault: Option<&Episode>) -> Result<()> {
         let Some(fault) = fault else { return self.follow().await };
         let (run, node) = (self.run.clone(), self.node.clone());
-        run.checker.returned(run.now(), node.index);
+        let (checker, now, index, episode) = (run.checker.clone(), run.now(), node.index, fault.clone());
+        spawn_blocking(move || checker.returned(now, index, &episode)).await?;
         let ready = async {
             while !matches!(node.client.readiness().await, Ok(Readiness::Ready)) {
                 sleep(READY_POLL).await;

@@ -33,21 +33,61 @@ fn is_clean(folder: &Path) -> bool {
     fs::read_dir(folder.join("nodes")).unwrap().next().is_none()
 }
 
+/// Runs a scenario, and returns the exit status, the report, and all that was printed.
+fn run(scenario: &str, flags: &[&str]) -> (Option<i32>, Value, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let output = testnet(folder.path(), scenario).args(["--json", "report.json"]).args(flags).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let report = serde_json::from_slice(&fs::read(folder.path().join("report.json")).unwrap()).expect(&text);
+    assert!(is_clean(folder.path()));
+    (output.status.code(), report, text)
+}
+
+fn is_kept(report: &Value, promise: &str) -> bool {
+    report["verdicts"].as_array().unwrap().iter().find(|it| it["promise"] == promise).expect(promise)["kept"] == true
+}
+
+/// Runs five nodes through these faults, and demands the verdicts that do not depend on the machine's speed.
+fn survive(faults: &str, promises: &[&str]) -> Value {
+    let (_, report, text) = run(SCENARIO, &["--duration=10s", "--set=load.skew=0", &format!("--set=fault={faults}")]);
+    let mut promises = ["complete", "order", "bodies", "answers", "alive"].iter().chain(promises);
+    assert!(promises.all(|promise| is_kept(&report, promise)), "{text}");
+    report
+}
+
+#[test]
+fn nothing_accepted_is_lost_to_a_loss_of_power_or_a_failed_sync() {
+    let faults = "[{ kind = 'power-loss', at = '1s', lasting = '1s', share = 1 },
+        { kind = 'failed-sync', at = '6s', lasting = '2s', count = 2 }]";
+    survive(faults, &["durable"]);
+}
+
+#[test]
+fn a_woken_node_is_not_ready_at_once_and_a_jumped_clock_expires_nothing() {
+    let faults = "[{ kind = 'pause', lasting = '8s', share = 0.2 },
+        { kind = 'clock-jump', at = '5s', lasting = '4s', share = 0.4, degree = 10800 }]";
+    let report = survive(faults, &["ready", "expiry"]);
+    assert!(report["answers"]["refused"].as_u64().unwrap() > 0, "no clock was wrong");
+}
+
+#[test]
+fn a_bad_disk_says_busy_and_catches_up_amid_abusive_clients() {
+    let faults = "[{ kind = 'full-disk', lasting = '4s', share = 0.2 },
+        { kind = 'slow-disk', at = '5s', lasting = '3s', degree = 0.3 },
+        { kind = 'slow-line', at = '2s', lasting = '3s', degree = 0.2 },
+        { kind = 'abusive-clients', lasting = '10s', degree = 100 }]";
+    assert!(survive(faults, &[])["answers"]["busy"].as_u64().unwrap() > 0, "no disk was full");
+}
+
 #[test]
 fn everything_arrives_through_a_crash_and_a_partition_and_a_broken_limit_is_no_pass() {
-    let folder = tempfile::tempdir().unwrap();
-    let flags = ["--json", "report.json", "--set", "limits.overhead=0.001"];
-    let output = testnet(folder.path(), SCENARIO).args(flags).output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    let report: Value = serde_json::from_slice(&fs::read(folder.path().join("report.json")).unwrap()).expect(&text);
-    let verdicts = report["verdicts"].as_array().unwrap();
-    let is_kept = |promise: &str| verdicts.iter().find(|it| it["promise"] == promise).expect(promise)["kept"] == true;
+    let (status, report, text) = run(SCENARIO, &["--set", "limits.overhead=0.001"]);
+    let is_kept = |promise: &str| is_kept(&report, promise);
 
     // The verdicts on time depend on the machine, and so does the choice between a failure and an overload.
     assert!(["complete", "order", "bodies", "durable", "answers", "alive"].into_iter().all(is_kept), "{text}");
     assert!(report["accepted"].as_u64().unwrap() > 1000, "{text}");
-    assert!(!is_kept("overhead") && matches!(output.status.code(), Some(1 | 3)), "{text}");
-    assert!(is_clean(folder.path()));
+    assert!(!is_kept("overhead") && matches!(status, Some(1 | 3)), "{text}");
 }
 
 #[test]

@@ -134,6 +134,8 @@ impl Driver {
                 }
             }
             Request::Inspect(reply) => {
+                // A process that has just been woken must not answer with what it knew before.
+                self.handle(now, Input::Tick);
                 let (status, counters) = (self.relay.status(), self.relay.counters().clone());
                 let _ = reply.send(Snapshot { status, counters, shortage: self.relay.pool().shortage() });
             }

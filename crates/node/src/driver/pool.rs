@@ -8,8 +8,10 @@ use tidewire_store::{DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
-/// How long a client is kept waiting for a sync. Once one has taken longer, newcomers are not even made to wait.
-pub(crate) const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a client is kept waiting for a sync, so that it has one answer or the other within a second.
+pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(900);
+/// Once a sync has been pending this long, newcomers are not even made to wait.
+const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 
 /// A store that also turns clients away while its syncs are stalling.
 pub(super) struct DiskPool {
@@ -44,7 +46,7 @@ impl DiskPool {
     /// Notices that the disk has stalled, or recovered.
     pub fn check_syncs(&mut self) {
         while self.syncs.pop_front_if(|(_, token)| token.strong_count() == 0).is_some() {}
-        self.sync_overdue = self.syncs.front().is_some_and(|(asked_at, _)| asked_at.elapsed() >= SYNC_PATIENCE);
+        self.sync_overdue = self.syncs.front().is_some_and(|(asked_at, _)| asked_at.elapsed() >= SYNC_OVERDUE);
     }
 
     /// Why clients are being turned away, if they are.

@@ -64,8 +64,9 @@ impl<P: Pool> Relay<P> {
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Now, input: Input) {
-        self.node.clock.advance(now, &self.node.context.config.lifetime);
+        let gap = self.node.clock.advance(now, &self.node.context.config.lifetime);
         self.node.context.now = self.node.clock.running();
+        self.probes.ran_after(gap, self.node.context.now + self.settling.delay());
         if self.tick_at <= self.node.context.now {
             self.tick();
         }
@@ -194,14 +195,14 @@ impl<P: Pool> Relay<P> {
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
         }
-        self.probes.review_readiness(self.settling.rate());
+        self.probes.review_readiness(now, self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
         let backlog = self.seeker.probed(&mut self.node, link, probe);
-        self.probes.compared(link, backlog);
+        self.probes.compared(self.node.context.now, link, backlog);
     }
 
     /// Tells the other machines of what has just been admitted.

@@ -24,6 +24,11 @@ const CLOCK_MARGIN: u64 = 2 * BEAT;
 const LEAD_MAX: u64 = 5 * BEAT;
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
 const STRAGGLERS_MAX: u64 = 500;
+/// A node that has not run for this long no longer knows whether it has caught up.
+const ABSENCE_MIN: Duration = Duration::from_secs(2);
+/// A node that had no peer judges its readiness only after this long. Its first may have been away with it, and what
+/// the two have missed can be hidden from the counts by what only they hold, or by being new to the others.
+const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
 
 /// Where the zones of a probe lie now.
 #[derive(Debug, Clone, Copy)]
@@ -64,6 +69,10 @@ pub(crate) struct Probes {
     links: BTreeMap<LinkId, Probing>,
     caught_up: bool,
     eager_until: Instant,
+    /// When it last had no link.
+    alone_at: Instant,
+    /// Until then, probes say nothing about the end of a pause: they were sent during it, or it has not settled.
+    outdated_until: Instant,
 }
 
 #[derive(Default)]
@@ -136,8 +145,18 @@ impl Probes {
         self.links.iter_mut().filter_map(|(&link, probing)| Some((link, ripe(probing)?))).collect()
     }
 
-    pub fn compared(&mut self, link: LinkId, backlog: u64) {
-        self.links.entry(link).and_modify(|probing| probing.backlog = Some(backlog));
+    /// The node runs again after `gap`. What it missed in that time will have settled by `settled_at`.
+    pub fn ran_after(&mut self, gap: Duration, settled_at: Instant) {
+        if gap >= ABSENCE_MIN {
+            (self.caught_up, self.outdated_until) = (false, settled_at);
+            self.links.values_mut().for_each(|probing| probing.backlog = None);
+        }
+    }
+
+    pub fn compared(&mut self, now: Instant, link: LinkId, backlog: u64) {
+        if now >= self.outdated_until {
+            self.links.entry(link).and_modify(|probing| probing.backlog = Some(backlog));
+        }
     }
 
     /// The median over the peers, so that neither a liar nor a laggard decides it.
@@ -147,9 +166,13 @@ impl Probes {
         (!backlogs.is_empty()).then(|| *backlogs.select_nth_unstable(middle).1)
     }
 
-    pub fn review_readiness(&mut self, rate: f32) {
+    pub fn review_readiness(&mut self, now: Instant, rate: f32) {
+        if self.links.is_empty() {
+            self.alone_at = now;
+        }
         let allowed = if self.caught_up { STRAGGLERS_MAX + (rate as u64).min(10_000) } else { 0 };
-        self.caught_up = self.backlog().is_some_and(|backlog| backlog <= allowed);
+        self.caught_up =
+            now - self.alone_at >= FIRST_IMPRESSIONS_LAST && self.backlog().is_some_and(|backlog| backlog <= allowed);
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -10,6 +10,13 @@ use crate::{Episode, FaultKind};
 /// What was accepted this shortly before a node came back may still be on its way, as it is to a node that never left.
 const IN_FLIGHT: Duration = Duration::from_secs(3);
 
+/// A node's return from a fault.
+pub(super) struct Comeback {
+    at: Duration,
+    /// What it has to catch up on.
+    due: Bits,
+}
+
 impl Checker {
     /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
     ///
@@ -38,51 +45,47 @@ impl Checker {
         }
     }
 
-    /// A node that was stopped is running again. It must come to say that it is [ready](Self::ready).
-    pub fn returned(&self, now: Duration, node: usize) {
-        self.nodes[node].lock().returned_at = Some(now);
+    /// A node is back from this fault. Before it is [ready](Self::ready), it must get what most nodes hold by now.
+    pub fn returned(&self, now: Duration, node: usize, fault: &Episode) {
+        let (owed, held) = (self.clients.lock().owed.clone(), self.nodes[node].lock().held.clone());
+        let is_settled =
+            |&serial: &usize| self.entries[serial].accepted.get().is_some_and(|it| it.at + IN_FLIGHT < fault.until);
+        let mut holders: Vec<_> = owed.without(&held).filter(is_settled).map(|serial| (serial, 0)).collect();
+        for record in self.nodes.iter().map(|record| record.lock()) {
+            holders.iter_mut().for_each(|(serial, count)| *count += usize::from(record.held.contains(*serial)));
+        }
+        let due = holders.into_iter().filter(|&(_, count)| self.is_most(count)).map(|(serial, _)| serial).collect();
+        self.nodes[node].lock().comeback = Some(Comeback { at: now, due });
     }
 
     /// A node says that it is ready, for the first time since this fault. All that it has admitted must have been told.
-    ///
-    /// It must hold whatever most nodes do of what was accepted while it was away, or before.
-    pub fn ready(&self, now: Duration, node: usize, after: &Episode) {
-        let held = {
-            let mut record = self.nodes[node].lock();
-            (record.returned_at, record.comebacks) = (None, record.comebacks + 1);
-            record.held.clone()
-        };
+    pub fn ready(&self, now: Duration, node: usize, fault: &Episode) {
+        let record = &mut *self.nodes[node].lock();
+        let Some(Comeback { due, .. }) = record.comeback.take() else { return };
         // It cannot know of what only the other side of a partition has.
-        let is_most = |nodes: usize| 2 * nodes > self.nodes.len();
         let side = |cut: &Episode| (0..self.nodes.len()).filter(|&other| !cut.separates(other, node)).count();
-        let mut since = self.plan.episodes_ending_after(after.from).map(|(_, episode)| episode);
-        if since.any(|it| it.kind.is_partition() && it.from <= now && !is_most(side(it))) {
+        let mut since = self.plan.episodes_ending_after(fault.until).map(|(_, episode)| episode);
+        if since.any(|it| it.kind.is_partition() && it.from <= now && !self.is_most(side(it))) {
             return;
         }
-        let owed = self.clients.lock().owed.clone();
-        let is_due = |&serial: &usize| {
-            let entry = &self.entries[serial];
-            entry.accepted.get().is_some_and(|accepted| accepted.at + IN_FLIGHT < after.until)
-                && !self.has_expired(&entry.id, now)
-        };
-        let lacking: Vec<_> = owed.without(&held).filter(is_due).collect();
-        let mut holders = vec![0; lacking.len()];
-        for record in self.nodes.iter().map(|record| record.lock()) {
-            let counts = lacking.iter().zip(&mut holders);
-            counts.for_each(|(&serial, count)| *count += usize::from(record.held.contains(serial)));
-        }
-        if let missed @ 1.. = holders.into_iter().filter(|&count| is_most(count)).count() {
-            let what = format!("was ready after a {}, while it lacked {missed} transactions", after.kind.name());
+        record.comebacks += 1;
+        let lacking = due.without(&record.held).map(|serial| &self.entries[serial]);
+        if let missed @ 1.. = lacking.filter(|entry| !self.has_expired(&entry.id, now)).count() {
+            let what = format!("was ready after a {}, while it lacked {missed} transactions", fault.kind.name());
             self.breach(Rule::Ready, now, node, what);
         }
     }
 
     pub(super) fn find_unready(&self, now: Duration) {
         for (node, record) in self.nodes.iter().enumerate() {
-            if let Some(at) = record.lock().returned_at {
+            if let Some(Comeback { at, .. }) = record.lock().comeback {
                 self.breach(Rule::Ready, now, node, format!("came back at {at:.1?}, and was never ready"));
             }
         }
+    }
+
+    fn is_most(&self, nodes: usize) -> bool {
+        2 * nodes > self.nodes.len()
     }
 
     /// A node whose clock has jumped is asked at `now` for one in `sample` of its transactions, and lists these.

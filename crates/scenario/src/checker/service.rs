@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Checker;
 use crate::report::{Answers, Spread};
-use crate::{Answer, Submission};
+use crate::{Answer, Episode, FaultKind, Submission};
 
 /// Service has resumed once no second has more than this share of its submissions turned away.
 const TURNED_AWAY_MAX: f64 = 0.01;
@@ -28,7 +28,8 @@ impl Checker {
         let (node, sent_at, scenario) = (submission.node, submission.sent_at, &self.plan.scenario);
         let was_stopped = self.plan.is_stopped(node, sent_at, now);
         let service = &mut self.clients.lock().service;
-        let mut is_excused = false;
+        let has_failed_disk = |(_, it): (_, &Episode)| it.kind == FaultKind::FailedSync && it.stops(node, sent_at, now);
+        let mut is_excused = was_stopped && self.plan.episodes_ending_after(sent_at).any(has_failed_disk);
         for (index, overload) in self.overloads().filter(|(_, it)| it.from <= now && it.strikes(node)) {
             is_excused |= sent_at < overload.until + scenario.limits.resume;
             if (overload.until..self.calm_until(index)).contains(&sent_at) && !was_stopped {

@@ -1,11 +1,15 @@
 //! An imaginary network that keeps every promise, with one defect after another planted in it.
 
+mod hardships;
+
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::{Answer, Checker, Clients, Comparison, FaultKind, Measurements, Outcome, Plan, Report, Scenario, Traffic};
+use crate::{
+    Answer, Checker, Clients, Comparison, FaultKind, Measurements, Outcome, Plan, Report, Scenario, Submission, Traffic,
+};
 
 const NODES: usize = 4;
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,15 +35,21 @@ impl Run {
     }
 
     fn answering(text: &str, answer: impl Fn(usize) -> Answer) -> Self {
+        let mut attempts = 0..;
+        Self::serving(text, |_| (answer(attempts.next().unwrap()), Duration::ZERO))
+    }
+
+    /// Each answer comes with the time that it takes.
+    fn serving(text: &str, mut serve: impl FnMut(&Submission) -> (Answer, Duration)) -> Self {
         let text = format!("warm_up = '5s'\nduration = '30s'\nnetwork.nodes = {NODES}\nload.rate = 100\n{text}");
         let plan = Plan::new(Scenario::parse(&text, &[]).unwrap(), 7);
         let checker = Arc::new(Checker::new(Arc::new(plan), 1_800_000_000_000));
         let (mut clients, mut accepted) = (Clients::new(checker.clone()), Vec::new());
-        for attempt in 0.. {
-            let Some(submission) = clients.poll(Duration::MAX) else { break };
+        while let Some(submission) = clients.poll(Duration::MAX) {
+            let (answer, wait) = serve(&submission);
             let (at, node, transaction) = (submission.sent_at, submission.node, submission.transaction.clone());
-            clients.answered(at, submission, answer(attempt));
-            accepted.extend((answer(attempt) == Answer::Accepted).then_some(Accepted { at, node, transaction }));
+            clients.answered(at + wait, submission, answer);
+            accepted.extend((answer == Answer::Accepted).then_some(Accepted { at, node, transaction }));
         }
         Self { checker, accepted, overhead: 10 }
     }

@@ -1,0 +1,104 @@
+//! The verdicts on overloads, wrong clocks and nodes that come back.
+
+use super::*;
+use crate::Footprint;
+
+const FULL_DISK: &str =
+    "load.families = 0\nload.skew = 0\nfault = [{ kind = 'full-disk', lasting = '5s', share = 0.25 }]";
+
+#[test]
+fn an_overload_excuses_prompt_refusals_by_its_victims_for_a_while() {
+    let broken = |busy_node, until: u32, wait| {
+        let run = Run::serving(FULL_DISK, |it| {
+            let is_busy = it.node == busy_node && (5 * SECOND..until * SECOND).contains(&it.sent_at);
+            if is_busy { (Answer::Busy, wait) } else { (Answer::Accepted, Duration::ZERO) }
+        });
+        run.relay_soundly();
+        run.broken()
+    };
+    assert_eq!(broken(0, 25, SECOND / 2), [""; 0]);
+    assert_eq!(broken(0, 10, 2 * SECOND), ["refusal"]);
+    assert_eq!(broken(1, 10, SECOND / 2), ["busy"]);
+    assert_eq!(broken(0, 32, SECOND / 2), ["busy", "resume"]);
+}
+
+#[test]
+fn a_handicap_excuses_lateness_only_at_its_victims() {
+    for (late_node, broken) in [(0, &[][..]), (1, &["delivery"])] {
+        let run = Run::new(&FULL_DISK.replace("5s", "25s"));
+        run.relay(|_, it, node| Some(it.at + if node == late_node && it.at < 15 * SECOND { 12 } else { 1 } * SECOND));
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn a_node_that_comes_back_must_be_ready_neither_too_soon_nor_never() {
+    for (lacking_at_first, is_ever_ready, broken) in [(0, true, false), (1, true, true), (0, false, true)] {
+        let run = Run::new("load.families = 0\nfault = [{ kind = 'pause', lasting = '20s', share = 0.25 }]");
+        let checker = &run.checker;
+        (1..NODES).for_each(|node| checker.admitted(SECOND, node, run.ids()));
+        checker.returned(25 * SECOND, 0, &checker.plan.episodes[0]);
+        checker.admitted(26 * SECOND, 0, run.ids().skip(lacking_at_first));
+        if is_ever_ready {
+            checker.ready(26 * SECOND, 0, &checker.plan.episodes[0]);
+        }
+        checker.admitted(27 * SECOND, 0, run.ids().take(lacking_at_first));
+        assert_eq!(run.broken().contains(&"ready".into()), broken);
+    }
+}
+
+#[test]
+fn a_jumped_clock_must_not_take_an_accepted_transaction_with_it() {
+    for (dropped, broken) in [(0, &[][..]), (1, &["expiry"])] {
+        let run = Run::new("");
+        run.relay_soundly();
+        let ids: Vec<_> = run.ids().skip(dropped).collect();
+        run.checker.listed_after_jump(40 * SECOND, run.accepted[0].node, 1, &ids);
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn only_a_node_whose_clock_is_wrong_may_refuse_a_good_stamp() {
+    for (node, broken) in [(0, &[][..]), (1, &["answers"])] {
+        let text = "load.families = 0\nfault = [{ kind = 'clock-jump', lasting = '9s', share = 0.25, degree = -600 }]";
+        let run = Run::serving(text, |it| {
+            let is_refused = it.node == node && (5 * SECOND..14 * SECOND).contains(&it.sent_at);
+            (if is_refused { Answer::Clock } else { Answer::Accepted }, Duration::ZERO)
+        });
+        run.relay_soundly();
+        assert_eq!(run.broken(), broken);
+    }
+}
+
+#[test]
+fn a_client_whose_stamp_has_grown_old_wraps_its_payload_and_its_children_anew() {
+    // No node answers at first, and after that all keep to the rules.
+    let mut held = std::collections::HashSet::new();
+    let run = Run::serving("node.max_clock_error = '8s'\nload.patience = '5m'", |it| {
+        let age_ms = (1_800_000_000_000 + it.sent_at.as_millis() as u64).abs_diff(it.transaction.id().created_ms);
+        if it.sent_at < 10 * SECOND {
+            (Answer::None, 10 * SECOND)
+        } else if age_ms > 8000 {
+            (Answer::Clock, Duration::ZERO)
+        } else if it.transaction.parents().any(|parent| !held.contains(&parent)) {
+            (Answer::MissingParents, Duration::ZERO)
+        } else {
+            held.insert(*it.transaction.id());
+            (Answer::Accepted, Duration::ZERO)
+        }
+    });
+    let report = run.report();
+    assert!(report.answers.refused > 500 && report.answers.missing_parents > 50, "{report}");
+    assert_eq!(report.accepted, report.made);
+}
+
+#[test]
+fn memory_that_keeps_growing_is_not_flat() {
+    let run = Run::new("limits.drift = 0.1");
+    // The disk fills in the first quarter, as it may.
+    let footprints = (0..100).map(|second| Footprint { memory: 100 + second, disk: second.min(25) }).collect();
+    let report = run.checker.report(80 * SECOND, Measurements { footprints, ..Measurements::default() });
+    let flat: Vec<_> = report.verdicts.iter().filter(|it| it.promise == "flat").map(|it| it.kept).collect();
+    assert_eq!(flat, [false, true]);
+}

@@ -1,0 +1,51 @@
+//! Small forms of the scenarios on overload, odd clocks and churn.
+
+use tidewire_scenario::{Outcome, Plan, Report, Scenario};
+use tidewire_sim::Machines;
+
+const SMALL: &str = "warm_up = '5s'\nduration = '45s'\nnetwork.nodes = 30\nnode.outbound = 8\n";
+
+fn passes(text: &str) -> Report {
+    let plan = Plan::new(Scenario::parse(&format!("{SMALL}{text}"), &[]).unwrap(), 1);
+    let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    report
+}
+
+#[test]
+fn full_pools_turn_clients_away_until_expiry_makes_room() {
+    let report = passes(
+        "node.ttl = '15s'\nnode.max_clock_error = '5s'\nnode.max_pool_size = '2MiB'
+        load = { rate = 70, patience = '3s' }\nlimits.unaccepted = 0.5
+        fault = [{ kind = 'surge', lasting = '15s', degree = 7 }]",
+    );
+    assert!(report.answers.busy > 1000 && report.heals[0].resume_seconds.is_some(), "{report}");
+}
+
+#[test]
+fn a_slow_line_and_a_full_disk_slow_nobody_else() {
+    let report = passes(
+        "load.rate = 500\nlimits.delivery_p99 = '3s'
+        fault = [{ kind = 'slow-line', lasting = '15s', share = 0.03, degree = 0.2 },
+            { kind = 'full-disk', lasting = '15s' }]",
+    );
+    assert!(report.backlog.iter().any(|backlog| backlog.worst > 5000), "{report}");
+}
+
+#[test]
+fn wrong_and_jumping_clocks_lose_nothing_and_cost_little() {
+    let report = passes(
+        "network.wrong_clocks = 0.2\nload = { rate = 500, whole_seconds = 1 }\nlimits.overhead = 64
+        fault = [{ kind = 'clock-jump', at = '5s', lasting = '15s', count = 3, degree = 10800 }]",
+    );
+    assert!(report.answers.refused > 0, "{report}");
+}
+
+#[test]
+fn churn_breaks_no_promise_while_transactions_expire() {
+    passes(
+        "node.ttl = '20s'\nnode.max_clock_error = '15s'\nload.rate = 300
+        fault = [{ kind = 'power-loss', every = '4s', lasting = '2s' }, { kind = 'pause', every = '8s', lasting = '5s' },
+            { kind = 'partition', every = '12s', lasting = '8s' }]",
+    );
+}
