@@ -1,13 +1,14 @@
 //! The one record of what is on its way.
 //!
 //! A body that comes twice costs as much as a hundred announcements. So the flood, the repair and the search for parents
-//! all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The losers
-//! are remembered as fallbacks, in case the winner does not deliver.
+//! all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The next
+//! is remembered as a fallback, in case the winner does not deliver.
 //!
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
 //! trickles can therefore delay a transaction by one spell of patience, and no more.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
@@ -22,7 +23,7 @@ use crate::{Event, Instant, LinkId, Message, ShortId};
 const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
-/// Transactions on their way from all peers together. They cost 100 B each.
+/// Transactions on their way from all peers together. They cost 80 B each.
 const DOWNLOADS_MAX: usize = 4 * REQUESTED_MAX;
 
 /// Why something was requested.
@@ -37,19 +38,20 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct Downloads {
-    claims: HashMap<ShortId, Download>,
+    claims: HashMap<u64, Download>,
     /// Only lanes with open requests.
     lanes: BTreeMap<(LinkId, Lane), Queue>,
     next_serial: u64,
 }
 
+/// Either link may be [`LinkId::NOBODY`].
 struct Download {
     /// The request that it is part of.
     serial: u64,
-    /// The peer whose announcement it answers, if any.
-    announcer: Option<LinkId>,
-    /// Other peers that have it.
-    fallbacks: [Option<LinkId>; 2],
+    /// The peer whose announcement it answers.
+    announcer: LinkId,
+    /// Another peer that has it.
+    fallback: LinkId,
 }
 
 #[derive(Default)]
@@ -68,6 +70,8 @@ pub(crate) struct Request {
     short_ids: Vec<ShortId>,
     /// How many more bodies the peer may send for it.
     expected: usize,
+    /// How many of its claims still stand.
+    claimed: usize,
     sent_at: Instant,
 }
 
@@ -91,7 +95,7 @@ impl Downloads {
     }
 
     pub fn is_on_its_way(&self, short_id: &ShortId) -> bool {
-        self.claims.contains_key(short_id)
+        self.claims.contains_key(&short_id.packed())
     }
 
     /// How long the oldest live request to a peer has been open.
@@ -105,21 +109,31 @@ impl Downloads {
         let open = self.lanes.range((link, Lane::Live)..=(link, Lane::Bulk)).flat_map(|(_, queue)| &queue.requests);
         let (requests, expected) = open.fold((0, count), |(requests, sum), open| (requests + 1, sum + open.expected));
         self.next_serial += 1;
-        (requests < REQUESTS_MAX && expected <= REQUESTED_MAX && self.claims.len() + count <= DOWNLOADS_MAX)
-            .then(|| Request { link, serial: self.next_serial, purpose, short_ids: vec![], expected: 0, sent_at: now })
+        (requests < REQUESTS_MAX && expected <= REQUESTED_MAX && self.claims.len() + count <= DOWNLOADS_MAX).then(
+            || Request {
+                link,
+                serial: self.next_serial,
+                purpose,
+                short_ids: vec![],
+                expected: 0,
+                claimed: 0,
+                sent_at: now,
+            },
+        )
     }
 
     /// Adds a transaction to the request and returns true, unless it is on its way already.
     ///
     /// A peer that names the same short ID twice means two transactions, so then both are requested.
     pub fn claim(&mut self, request: &mut Request, short_id: ShortId) -> bool {
-        let (serial, announcer) = (request.serial, (request.purpose == Purpose::Flood).then_some(request.link));
-        let download = self.claims.entry(short_id).or_insert(Download { serial, announcer, fallbacks: [None; 2] });
-        let won = download.serial == serial || announcer.is_some() && download.announcer == announcer;
+        let announcer = if request.purpose == Purpose::Flood { request.link } else { LinkId::NOBODY };
+        let first = Download { serial: request.serial, announcer, fallback: LinkId::NOBODY };
+        let download = self.claims.entry(short_id.packed()).or_insert(first);
+        let won = download.serial == request.serial || announcer != LinkId::NOBODY && download.announcer == announcer;
         if won {
             request.short_ids.push(short_id);
-        } else if let Some(free) = download.fallbacks.iter_mut().find(|link| link.is_none_or(|it| it == request.link)) {
-            *free = Some(request.link);
+        } else if download.fallback == LinkId::NOBODY {
+            download.fallback = request.link;
         }
         won
     }
@@ -129,7 +143,7 @@ impl Downloads {
         let queue = self.lanes.entry((request.link, lane)).or_default();
 
         queue.content_until.get_or_insert(context.now);
-        request.expected = request.len();
+        (request.expected, request.claimed) = (request.len(), request.len());
         context.send(request.link, message);
         queue.requests.push_back(request);
     }
@@ -153,13 +167,14 @@ impl Downloads {
         count
     }
 
-    /// Accounts for a parcel, and says what it was requested for. Report each transaction in it as [`Self::arrived`].
+    /// Accounts for a parcel, and says what it was requested for.
     pub fn parcel(
         &mut self,
         now: Instant,
         link: LinkId,
         lane: Lane,
         transactions: &[Transaction],
+        short_ids: &[ShortId],
     ) -> Result<Purpose, Violation> {
         let unrequested = Violation("transactions that were not requested");
         let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return Err(unrequested) };
@@ -168,11 +183,11 @@ impl Downloads {
         let bytes: usize = transactions.iter().map(Transaction::size).sum();
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         queue.content_until = queue.content_until.map(|until| (until + earned).min(now));
+        for short_id in short_ids {
+            let download = self.claims.remove(&short_id.packed());
+            request.claimed -= usize::from(download.is_some_and(|download| download.serial == request.serial));
+        }
         Ok(request.purpose)
-    }
-
-    pub fn arrived(&mut self, short_id: &ShortId) {
-        self.claims.remove(short_id);
     }
 
     /// The peer has sent all that it will for the lane's oldest request.
@@ -183,7 +198,11 @@ impl Downloads {
         if queue.requests.is_empty() {
             self.lanes.remove(&(link, lane));
         }
-        self.fall_back(context, links, ended.map(|request| (request.serial, request.short_ids)));
+        self.fall_back(
+            context,
+            links,
+            ended.filter(|request| request.claimed > 0).map(|request| (request.serial, request.short_ids)),
+        );
     }
 
     /// Gives up on the peers that are too slow, and returns them with the purposes of what they owed.
@@ -221,28 +240,21 @@ impl Downloads {
 
     /// Asks the next peer for whatever these requests did not bring. Where there is none, it is left to the repair.
     fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = (u64, Vec<ShortId>)>) {
-        let mut by_link = BTreeMap::<LinkId, Vec<(ShortId, Option<LinkId>)>>::new();
+        let mut by_link = BTreeMap::<LinkId, Vec<ShortId>>::new();
         for (serial, short_ids) in over {
             for short_id in short_ids {
-                let Some(download) = self.claims.get(&short_id).filter(|it| it.serial == serial) else { continue };
-                let mut fallbacks = download.fallbacks.into_iter().flatten().filter(|&link| links.get(link).is_some());
-                if let Some(link) = fallbacks.next() {
-                    by_link.entry(link).or_default().push((short_id, fallbacks.next()));
+                let Entry::Occupied(claim) = self.claims.entry(short_id.packed()) else { continue };
+                if claim.get().serial == serial {
+                    by_link.entry(claim.remove().fallback).or_default().push(short_id);
                 }
-                self.claims.remove(&short_id);
             }
         }
-        for (link, mut wanted) in by_link {
+        for (link, mut wanted) in by_link.into_iter().filter(|&(link, _)| links.get(link).is_some()) {
             wanted.sort_unstable();
             for wanted in wanted.chunks(SHORT_IDS_MAX) {
                 let Some(mut request) = self.begin(context.now, link, Purpose::Fallback, wanted.len()) else { break };
-                for &(short_id, last_resort) in wanted {
-                    let download = Download { serial: request.serial, announcer: None, fallbacks: [last_resort, None] };
-                    self.claims.insert(short_id, download);
-                    request.short_ids.push(short_id);
-                }
-                let message = Message::Want(request.short_ids.clone());
-                self.send(context, request, Lane::Live, message);
+                let claimed = wanted.iter().copied().filter(|&short_id| self.claim(&mut request, short_id)).collect();
+                self.send(context, request, Lane::Live, Message::Want(claimed));
             }
         }
     }

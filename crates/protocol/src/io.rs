@@ -54,6 +54,12 @@ pub const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+impl LinkId {
+    /// No link has this name. It stands for none in the tables that have a row for each transaction, where an `Option`
+    /// would cost as much again.
+    pub const NOBODY: Self = Self(u64::MAX);
+}
+
 /// The driver's name for a submission.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);

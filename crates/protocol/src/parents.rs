@@ -30,6 +30,10 @@ pub(crate) fn request_lost(
         }
         // If its sender is gone, the repair will bring the parents.
         let Some(link) = child.note.source.link().filter(|&link| node.links.get(link).is_some()) else { continue };
+        // Spares the pool thousands of look-ups at every tick of a catch-up.
+        if transaction.parents().all(|parent| seeker.is_about_to_bring(parent.slice())) {
+            continue;
+        }
         let mut lost = node.missing_for_peer(&transaction);
         lost.retain(|parent| {
             !node.holdings.parked.contains(parent)

@@ -24,9 +24,6 @@ pub(super) struct Recents {
     newer_since: Instant,
 }
 
-/// The announcer of a transaction that came in another way. An `Option` would make the tables half as large again.
-const NOBODY: LinkId = LinkId(u64::MAX);
-
 /// What is known of an announced short ID.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Recollection {
@@ -50,19 +47,14 @@ impl Recents {
             self.newer.shrink_to(self.older.len());
             self.newer_since = now;
         }
-        self.newer.insert(key(short_id), announcer.unwrap_or(NOBODY)).is_some()
+        self.newer.insert(short_id.packed(), announcer.unwrap_or(LinkId::NOBODY)).is_some()
     }
 
     pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
-        match self.newer.get(&key(short_id)).or_else(|| self.older.get(&key(short_id))) {
+        match self.newer.get(&short_id.packed()).or_else(|| self.older.get(&short_id.packed())) {
             None => Recollection::New,
             Some(&first) if first == announcer => Recollection::Twin,
             Some(_) => Recollection::Known,
         }
     }
-}
-
-/// The slice's low 32 bits repeat every eight years.
-fn key(short_id: ShortId) -> u64 {
-    short_id.slice.0 << 32 | u64::from(short_id.tag)
 }

@@ -18,10 +18,16 @@ const TOP: usize = 4;
 pub(super) struct Tree {
     /// For each level from 1 up, its nodes by their first slice. Two hours of traffic make 7,600, or 400 kB.
     levels: [BTreeMap<Slice, Summary>; TOP],
+    /// A node of level 1 that is known to be gone, with all above it. Most transactions fall into the same as the last.
+    stale: Option<Slice>,
 }
 
 impl Tree {
     pub fn invalidate(&mut self, slice: Slice) {
+        let lowest = node_around(slice, 1).start;
+        if self.stale.replace(lowest) == Some(lowest) {
+            return;
+        }
         for (level, nodes) in (1..).zip(&mut self.levels) {
             nodes.remove(&node_around(slice, level).start);
         }
@@ -34,6 +40,7 @@ impl Tree {
     }
 
     pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Summary {
+        self.stale = None;
         self.combine(pool, stretch, TOP)
     }
 

@@ -90,7 +90,8 @@ impl<P: Pool> Relay<P> {
         ends_request: bool,
     ) -> Result<(), Violation> {
         let node = &mut self.node;
-        let purpose = node.downloads.parcel(node.context.now, link, lane, transactions)?;
+        let short_ids: Vec<_> = transactions.iter().map(|it| node.holdings.naming.short_id(it.id())).collect();
+        let purpose = node.downloads.parcel(node.context.now, link, lane, transactions, &short_ids)?;
         let (source, event) = match (purpose, lane) {
             (Purpose::Flood, _) => (Source::Flood(link), Event::Flooded),
             (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
@@ -106,9 +107,7 @@ impl<P: Pool> Relay<P> {
         }
         let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());
-        for transaction in transactions {
-            let short_id = node.holdings.naming.short_id(transaction.id());
-            node.downloads.arrived(&short_id);
+        for (transaction, short_id) in transactions.iter().zip(short_ids) {
             let is_familiar = self.requester.arrived(node, short_id, source, announcer);
             let receipt = self.intake.receive(node, transaction, source)?;
             if receipt == Receipt::Useless {
@@ -118,7 +117,8 @@ impl<P: Pool> Relay<P> {
             new += 1;
             node.context.counters.count(Event::Collision, is_familiar.into());
             node.context.counters.receive(Traffic::Transactions, transaction.size());
-            parked.extend((receipt == Receipt::Parked).then_some(*transaction.id()));
+            // In a catch-up the parent is usually in the stretch before, so looking into it can wait for the next tick.
+            parked.extend((receipt == Receipt::Parked && lane == Lane::Live).then_some(*transaction.id()));
         }
         node.context.counters.count(event, new);
         if ends_request {
