@@ -1,6 +1,7 @@
 //! The stream of what a node admits.
 
 use bytes::{Buf, Bytes, BytesMut};
+use compact_str::CompactString;
 use data_encoding::BASE64;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -12,6 +13,8 @@ use crate::Error;
 
 /// Room for the largest body in base64.
 const LINE_BYTES_MAX: usize = 2 * Transaction::SIZE_MAX;
+/// A line without a body.
+const LINE_BYTES_USUAL: usize = 150;
 
 /// Which admissions to list. The default is all that the node holds, without bodies, and no more.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -46,8 +49,8 @@ impl AdmissionsQuery {
 /// One transaction that a node has admitted.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct Admission {
-    /// Where to resume after it.
-    pub cursor: String,
+    /// Where to resume after it. Most are short enough to need no allocation.
+    pub cursor: CompactString,
     /// Its full ID.
     #[serde(deserialize_with = "crate::replies::id")]
     pub id: TransactionId,
@@ -79,7 +82,10 @@ impl Admissions {
             if let Some(end) = self.unread.iter().rposition(|&byte| byte == b'\n') {
                 // Checked as a whole, the text need not be checked again string by string.
                 let lines = str::from_utf8(&self.unread[..end]).map_err(|error| Error::Malformed(error.to_string()))?;
-                let admissions = serde_json::Deserializer::from_str(lines).into_iter().collect::<Result<_, _>>()?;
+                let mut admissions = Vec::with_capacity(end / LINE_BYTES_USUAL + 1);
+                for admission in serde_json::Deserializer::from_str(lines).into_iter() {
+                    admissions.push(admission?);
+                }
                 self.unread.advance(end + 1);
                 return Ok(Some(admissions));
             }

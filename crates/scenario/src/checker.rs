@@ -188,6 +188,8 @@ impl Checker {
 
     /// A node has admitted these transactions, in this order.
     pub fn admitted(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) {
+        let ids: Vec<_> = ids.into_iter().collect();
+        self.warm(&ids);
         let mut record = self.nodes[node].lock();
         for id in ids {
             if let Some((entry, is_orphan)) = self.hold(now, node, &mut record, &id) {
@@ -343,6 +345,16 @@ impl Checker {
         if (now, node) < (breaches.first.0, breaches.first.1) {
             breaches.first = this;
         }
+    }
+
+    /// Fetches what will be needed for these IDs into the cache, a step at a time, so that the misses overlap.
+    fn warm(&self, ids: &[TransactionId]) {
+        self.index.warm(ids);
+        let serials: Vec<_> = ids.iter().filter_map(|id| self.index.candidates(id).next()).collect();
+        let entries = serials.iter().map(|&serial| &self.entries[serial]);
+        let touch = |entry: &Entry| (entry.id.sample_number(), entry.size, entry.ordinary_arrival.get());
+        entries.clone().for_each(|entry| _ = std::hint::black_box(touch(entry)));
+        entries.for_each(|entry| _ = std::hint::black_box(entry.parents.first().copied()));
     }
 
     fn serial(&self, id: &TransactionId) -> Option<usize> {

@@ -10,6 +10,7 @@ use std::str::FromStr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use data_encoding::HEXLOWER;
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::record::{Position, Record};
@@ -178,7 +179,9 @@ pub struct MalformedCursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:08x}{:016x}", self.run, self.position.0)?;
+        // Every line of a stream has one, and padded numbers are slow to format.
+        let number = u128::from(self.run) << 64 | u128::from(self.position.0);
+        formatter.write_str(HEXLOWER.encode_mut_str(&number.to_be_bytes()[4..], &mut [0; 24]))?;
         self.last_hidden.map_or(Ok(()), |slice| write!(formatter, "-{:x}", slice.0))
     }
 }

@@ -15,8 +15,8 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub fn new<'a>(ids: impl ExactSizeIterator<Item = &'a TransactionId>) -> Self {
-        let mut filter = Self { words: vec![0; ids.len() * BITS_PER_ROW / 64 + 1] };
+    pub fn new<'a>(count: usize, ids: impl Iterator<Item = &'a TransactionId>) -> Self {
+        let mut filter = Self { words: vec![0; count * BITS_PER_ROW / 64 + 1] };
         for id in ids {
             let (word, bits) = filter.locate(id);
             filter.words[word] |= bits;

@@ -1,7 +1,7 @@
 //! The index of a segment that is not sealed yet, in memory.
 //!
-//! Rows are appended to one list, and each slice has a small hash table of places in it. Transactions arrive roughly in
-//! the order of their stamps, when catching up too, so the few tables in use stay in the processor's cache.
+//! Each slice has a list of rows and a small hash table of its own. Transactions arrive roughly in the order of their
+//! stamps, when catching up too, so the few in use stay in the processor's cache, and an old one is read in one sweep.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -16,27 +16,25 @@ use crate::table::{Key, Listing, Place, Share};
 
 #[derive(Default)]
 pub(crate) struct Rows {
-    /// In the order of the file.
-    rows: Vec<(TransactionId, Place)>,
-    slices: BTreeMap<Slice, HashTable<u32>>,
+    slices: BTreeMap<Slice, SliceRows>,
     /// Keyed, since IDs can be ground.
     hasher: RandomState,
     records_end: u32,
     compacted: bool,
 }
 
+#[derive(Default)]
+struct SliceRows {
+    /// In the order of the file.
+    list: Vec<(TransactionId, Place)>,
+    /// Indexes into the list.
+    table: HashTable<u32>,
+}
+
 impl Rows {
     /// Adds the record that follows all the others in the file. It replaces any earlier one with its ID.
     pub fn add(&mut self, id: TransactionId, place: Place) {
-        let Self { rows, slices, hasher, .. } = self;
-        let id_at = |at: &u32| &rows[*at as usize].0;
-        let (is_same, rehash) = (|at: &u32| *id_at(at) == id, |at: &u32| hasher.hash_one(id_at(at)));
-        let table = slices.entry(id.slice()).or_default();
-        let at = *table.entry(hasher.hash_one(id), is_same, rehash).or_insert(rows.len() as u32).get();
-        match rows.get_mut(at as usize) {
-            Some(row) => row.1 = place,
-            None => rows.push((id, place)),
-        }
+        self.slices.entry(id.slice()).or_default().add(&self.hasher, id, place);
         self.records_end = place.end();
         self.compacted |= place.offset != place.origin;
     }
@@ -47,7 +45,7 @@ impl Rows {
     }
 
     pub fn count(&self) -> u32 {
-        self.rows.len() as u32
+        self.slices.values().map(|rows| rows.list.len() as u32).sum()
     }
 
     pub fn records_end(&self) -> u32 {
@@ -60,39 +58,62 @@ impl Rows {
     }
 
     pub fn find(&self, id: &TransactionId) -> Option<Place> {
-        let at = self.slices.get(&id.slice())?.find(self.hasher.hash_one(id), |&at| self.rows[at as usize].0 == *id)?;
-        Some(self.rows[*at as usize].1)
+        let SliceRows { list, table } = self.slices.get(&id.slice())?;
+        let at = table.find(self.hasher.hash_one(id), |&at| list[at as usize].0 == *id)?;
+        Some(list[*at as usize].1)
     }
 
     /// One slice's rows, in ascending order of hash.
     pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
-        let Some(table) = self.slices.get(&slice) else { return Vec::new() };
-        let key = |at: u32| Key(self.rows[at as usize].0);
-        // Plain numbers sort several times faster than rows, and leave only the rare ties to be put right.
-        let mut order: Vec<_> = table.iter().map(|&at| key(at).hash_start() >> 32 << 32 | u64::from(at)).collect();
-        order.sort_unstable();
-        for tied in order.chunk_by_mut(|one, other| one >> 32 == other >> 32) {
-            tied.sort_unstable_by_key(|&at| key(at as u32));
-        }
-        order.into_iter().map(|at| self.rows[at as u32 as usize]).collect()
+        self.slices.get(&slice).map(SliceRows::sorted).unwrap_or_default()
     }
 
     /// All rows, in the order of their keys.
     pub fn sorted(&self) -> impl Iterator<Item = (TransactionId, Place)> {
-        self.slices.keys().flat_map(|&slice| self.slice(slice))
+        self.slices.values().flat_map(SliceRows::sorted)
     }
 
     pub fn filter(&self) -> Filter {
-        Filter::new(self.rows.iter().map(|(id, _)| id))
+        Filter::new(self.count() as usize, self.slices.values().flat_map(|rows| &rows.list).map(|(id, _)| id))
     }
 
     /// One for each slice, in order, without summaries.
     pub fn listings(&self) -> Vec<Listing> {
-        let share = |table: &HashTable<u32>| Share {
-            count: table.len() as u32,
-            body_bytes: table.iter().map(|&at| self.rows[at as usize].1.size).sum(),
-        };
-        self.slices.iter().map(|(&slice, table)| Listing { slice, share: share(table), summary: None }).collect()
+        self.slices.iter().map(|(&slice, rows)| Listing { slice, share: rows.share(), summary: None }).collect()
+    }
+}
+
+impl SliceRows {
+    fn add(&mut self, hasher: &RandomState, id: TransactionId, place: Place) {
+        let Self { list, table } = self;
+        let id_at = |at: &u32| &list[*at as usize].0;
+        let (is_same, rehash) = (|at: &u32| *id_at(at) == id, |at: &u32| hasher.hash_one(id_at(at)));
+        let at = *table.entry(hasher.hash_one(id), is_same, rehash).or_insert(list.len() as u32).get();
+        if let Some(row) = list.get_mut(at as usize) {
+            row.1 = place;
+            return;
+        }
+        // Doubling, from four, would waste too much of the node's largest table.
+        if list.len() == list.capacity() {
+            list.reserve_exact(list.len() / 2 + 1);
+        }
+        list.push((id, place));
+    }
+
+    fn sorted(&self) -> Vec<(TransactionId, Place)> {
+        let row = |number: u64| self.list[number as u32 as usize];
+        // Plain numbers sort several times faster than rows, and leave only the rare ties to be put right.
+        let numbers = self.list.iter().zip(0..).map(|((id, _), at)| Key(*id).hash_start() >> 32 << 32 | at);
+        let mut numbers: Vec<_> = numbers.collect();
+        numbers.sort_unstable();
+        for tied in numbers.chunk_by_mut(|one, other| one >> 32 == other >> 32).filter(|tied| tied.len() > 1) {
+            tied.sort_unstable_by_key(|&number| Key(row(number).0));
+        }
+        numbers.into_iter().map(row).collect()
+    }
+
+    fn share(&self) -> Share {
+        Share { count: self.list.len() as u32, body_bytes: self.list.iter().map(|(_, place)| place.size).sum() }
     }
 }
 

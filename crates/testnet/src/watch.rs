@@ -112,7 +112,7 @@ impl Watch {
         let mut stream = self.node.client.admissions(&query).await?;
         while let Some(mut admissions) = stream.next().await? {
             self.run.checker.admitted(self.run.now(), self.node.index, admissions.iter().map(|admission| admission.id));
-            self.cursor = admissions.pop().map(|last| last.cursor).or(self.cursor.take());
+            self.cursor = admissions.pop().map(|last| last.cursor.into()).or(self.cursor.take());
         }
         Ok(())
     }
@@ -152,7 +152,7 @@ impl Watch {
         let (asked_at, mut ids, mut cursor) = (self.run.now(), Vec::new(), None);
         let note = |admission: Admission| {
             ids.push(admission.id);
-            cursor = Some(admission.cursor);
+            cursor = Some(admission.cursor.into());
         };
         self.node.list(&AdmissionsQuery::default(), note).await?;
         self.run.wan.set_unplugged(self.node.index, false);

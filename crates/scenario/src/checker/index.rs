@@ -33,8 +33,17 @@ impl Index {
         taken.filter(move |content| content >> 32 == tag).map(|content| content as u32 as usize)
     }
 
+    /// Fetches these IDs' slots into the cache. Loads that nothing depends on overlap, where look-ups wait in turn.
+    pub fn warm(&self, ids: &[TransactionId]) {
+        std::hint::black_box(ids.iter().fold(0, |sum, id| sum ^ self.slots[self.home(id)].load(Ordering::Relaxed)));
+    }
+
+    fn home(&self, id: &TransactionId) -> usize {
+        u32::from_be_bytes(std::array::from_fn(|at| id.hash[at])) as usize & (self.slots.len() - 1)
+    }
+
     fn probe(&self, id: &TransactionId) -> impl Iterator<Item = &AtomicU64> + use<'_> {
-        let home = u32::from_be_bytes(std::array::from_fn(|at| id.hash[at])) as usize & (self.slots.len() - 1);
+        let home = self.home(id);
         self.slots[home..].iter().chain(&self.slots[..home])
     }
 }
