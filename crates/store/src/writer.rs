@@ -3,7 +3,7 @@
 //! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::DiskError;
 use crate::folder::{Folder, Watermark};
@@ -36,14 +36,17 @@ impl Writer {
     }
 
     pub fn run(mut self) {
+        let mut rested_at = Instant::now();
         loop {
             let nothing_to_do = |tail: &mut Tail| {
                 tail.waiters() == 0 && !self.shared.is_closing() && (!tail.has_batch() || tail.trouble().is_some())
             };
             let woken = self.shared.writer_bell.wait_timeout_while(self.shared.tail(), TICK, nothing_to_do);
-            let (mut tail, _) = woken.expect(POISONED);
-            let (waiters, closing) = (tail.take_waiters(), self.shared.is_closing());
-            drop(tail);
+            drop(woken.expect(POISONED));
+            // Only now, since a rest that is over before anyone asks again would cost a wake-up for nothing.
+            std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
+            let closing = self.shared.is_closing();
+            let waiters = self.shared.tail().take_waiters();
             let asked = !waiters.is_empty();
 
             let outcome = self.catch_up(asked || closing);
@@ -53,7 +56,7 @@ impl Writer {
                 return;
             }
             if asked {
-                std::thread::sleep(SYNC_REST);
+                rested_at = Instant::now() + SYNC_REST;
             }
         }
     }
