@@ -92,7 +92,9 @@ pub(crate) fn draw(scenario: &Scenario, random: &mut impl Rng) -> Vec<Episode> {
 fn draw_times(scenario: &Scenario, fault: &Fault, random: &mut impl Rng) -> Vec<(Duration, Duration)> {
     let mut from = scenario.warm_up + fault.at;
     let Some(every) = fault.every else { return vec![(from, from + fault.lasting)] };
-    let mut about = |time: Duration| time.mul_f64(random.random_range(0.5..1.5));
+    // In whole microseconds, which is the simulator's resolution. Finer, a node would wake just before its pause ends.
+    let mut about =
+        |time: Duration| Duration::from_micros(time.mul_f64(random.random_range(0.5..1.5)).as_micros() as u64);
     let mut times = Vec::new();
     while from + fault.lasting <= scenario.load_end() {
         times.push((from, (from + about(fault.lasting)).min(scenario.load_end())));
