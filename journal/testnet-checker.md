@@ -43,4 +43,5 @@ tidewire testnet scenarios/churn.toml --nodes 20 --outbound 6 --rate 200 --durat
   until its own heal is over. The run's median went from 437 ms to 604.
 
 That run still breaks `accepted`, with 1.5% never accepted. A client waits 12 s for a paused node, by when its stamp is
-beyond those 10 s of `max_clock_error`, and these clients do not wrap a payload anew as a wallet would.
+beyond those 10 s of `max_clock_error`, and those clients did not wrap a payload anew as a wallet would. They
+[do now](testnet-faults.md#clients-that-stamp-anew).
