@@ -58,12 +58,16 @@ impl Seeker {
         Self { leads, exchanges, last_id: 0, budget, standings, has_news: false }
     }
 
-    /// Compares a probe with what the node has. Returns how many transactions the node is sure to lack.
+    /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
     pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
         let mut backlog = 0;
         for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
             let lead = self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim);
             backlog += match lead {
+                // The counts may agree because each end has something of its own. Without latecomers to blame, assume so.
+                Some(lead) if lead.is_in_span && lead.gap.held_back == 0 && zone != Zone::Future => {
+                    lead.gap.lacking().max(1)
+                }
                 Some(lead) if lead.is_in_span || lead.gap.lacking() > lead.gap.ours => lead.gap.lacking(),
                 // The peer's clock differs, and a small gap may be only what has expired here. Its surveys have told more.
                 Some(_) => self.leads.narrowed(link, zone).map(|lead| lead.gap.lacking()).sum(),
