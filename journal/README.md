@@ -1,0 +1,31 @@
+# Journal
+
+One entry for each decision that shaped Tidewire: the problem, what was tried, the numbers, and the wrong guesses.
+
+**The first commit that did the job from start to finish is `ac8c8c6`.** Later work is measured against it. It delivered
+7,000 tx/s to 120 processes at 13.0 B of overhead, and had most of the bugs told of below.
+
+Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
+[docs/results.md](../docs/results.md).
+
+| The protocol | |
+|---|---|
+| [flood](flood.md) | Two feeds, how they are chosen, batches, and the settling delay |
+| [short-ids](short-ids.md) | From 32 bits to about 18 |
+| [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |
+| [wrong-clocks](wrong-clocks.md) | Finding a miss when every probe differs |
+| [healing](healing.md) | Noticing a partition, and meeting again after it |
+| [overload](overload.md) | When to say `busy`: four designs |
+| [pinsketch](pinsketch.md) | Sketches twenty times as fast to build |
+
+| The node | |
+|---|---|
+| [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
+| [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
+| [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
+| [cpu](cpu.md) | Where the time goes |
+
+| Testing | |
+|---|---|
+| [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
+| [simulator](simulator.md), [baselines](baselines.md), [bugs-found-by-search](bugs-found-by-search.md) | The same protocol in virtual time |

@@ -1,0 +1,45 @@
+# Wrong clocks: finding a miss when every probe differs
+
+## The problem
+
+A transaction with a wrong stamp floods like any other, but lands in a slice that has settled. While it is spreading,
+every link differs there. I expected this only with wrong clocks. The first real run showed it under ordinary load too: a
+child that waits two seconds for its parent is just as late. That run made 22,422 trades in 15 s, of which 20,620 brought
+nothing.
+
+## Counts that can be believed
+
+A node leaves such *latecomers* out of its counts and offers for a few seconds, but not out of its digests. The noise then
+only ever makes a peer look as if it had *less*. So leads fall into two kinds:
+
+- **Sure:** the peer counts more than this node has. Following the lead must bring something.
+- **Doubtful:** the digests differ, and that is all. Mostly noise, but a small miss can hide in it.
+
+Filing transactions under the time of their acceptance instead was considered. It fails for one that is submitted to three
+nodes, and it would be a peer's word against the ID.
+
+## Paying for doubt
+
+| Design | What happened |
+|---|---|
+| One budget of 1 B a transaction, with doubtful leads using only its upper half (`5725860`) | After a spell of CPU starvation over real TCP, two nodes still lacked 4 and 6 transactions 40 s after the load had stopped. I put that down to the budget's debt, which at 500 B/s took minutes to work off; the ordering bug in [repair](repair.md) was there too, and may have been the cause |
+| **Two purses**, with debt forgiven after 4 s, and doubtful income that follows the number of latecomers (`eff48cd`) | At the peak, surveys and sketches fell from 0.50 B (real) to 0.15 B (simulated), and fruitless trades to a thirteenth |
+
+## Surveying or trading
+
+I first guessed that a doubtful stretch should be surveyed down to single slices, since a survey hashes nothing. In a story
+with every clock wrong, one miss then stayed hidden for over 30 s: with latecomers in every slice, no count at any depth
+says anything, and the budget went on thousands of tiny trades. One sketch of a whole second sees past all the noise in it
+for about the same bytes as one survey. So the more latecomers a stretch has, the larger it may be and still be traded
+whole (`c1064f4`, `ad7edc4`). The hashing is charged to the purse, at a byte for 16 transactions, so that the budget
+bounds CPU too.
+
+The search for bugs still found heals of 32 to 42 s, in small networks with wrong clocks, where the last few transactions
+hid in the noise. Misses come in company, so a doubtful find now pays for a dozen more tries, and for 25 s after catching
+up a node searches six times as hard.
+
+## What is left
+
+The search among latecomers is random, so the time to find a lone miss has an exponential tail, with a mean of about ten
+seconds when only one node can find it. In a large network many nodes search at once, and the first to find it mentions it
+to the rest. Remembering which stretches have been cleared would cut the tail. Not tried.
