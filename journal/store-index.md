@@ -71,4 +71,5 @@ What it saved went into sorting for summaries, and it paused whenever it grew.
 On the real clock the store took 3.5 µs of CPU per transaction with the machine fairly quiet, and 4.1 with it busy, of
 which the writer has 1.0. Run flat out it takes 2.2. I put the difference down to caches that go cold between batches.
 The profile is led by the tree's descent, the two copies of each body, and `malloc` and `free`. Keeping recent bodies in
-one ring of bytes, or a faster allocator, would be the next things to try. Neither has been tried.
+one ring of bytes, or a faster allocator, would be the next things to try. [Both were, later](cpu.md), and the tree
+gave way to a small hash table for each slice.

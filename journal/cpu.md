@@ -1,0 +1,71 @@
+# Where a node's CPU goes
+
+A node cost 15 to 22 µs per transaction in the test network, too much for 100 of them to heal a long partition on one
+machine of 32 cores. The aim was 7 µs. **It was not reached**: the changes below took off 12 to 16%.
+
+## Measuring
+
+```sh
+tidewire testnet scenarios/partition-even.toml --outbound 8 --nodes 14 --duration 30s --warm-up 2s \
+    --set 'fault.0.lasting="20s"' --set 'fault.0.at="1s"' --data-dir /dev/shm
+```
+
+The machine was a shared VM, where one binary's `relay` thread took anything from 7.2 to 12.4 µs per transaction, from
+one minute to the next. Runs made one after the other misled me: they showed huge pages saving a fifth of that thread.
+Only two networks **running at the same time** could be compared, and every comparison here is such a pair unless it
+says otherwise. Figures by thread are from `/proc/*/task/*/schedstat` over 7 s of steady relay, with 16 nodes.
+
+| Two pairs of the command above | Before | After |
+|---|---|---|
+| CPU, µs per transaction | 18.1, 16.6 | 16.0, 13.9 |
+| the same, listeners alone | 21.5, 20.1 | 17.7, 16.0 |
+| Peak memory, MB | 51, 57 | 47, 45 |
+| Time to heal, s | 4.6, 5.4 | 4.3, 3.8 |
+
+| Steady, one pair, µs per transaction | `relay` | `api` | `store-writer` | `harness` | `wan` |
+|---|---|---|---|---|---|
+| Before | 11.2 | 5.1 | 2.7 | 5.7 | 3.5 |
+| After | 10.0 | 5.0 | 2.0 | 5.3 | 3.6 |
+
+## What was kept
+
+The first two were not measured apart. Sample counts are from `perf record`, over 3 s of a heal, in successive runs.
+
+- **Recent bodies lie end to end in blocks of 60 KiB**, not in an allocation each. The writer reads them in order: its
+  samples in user space fell from 602 to 308.
+- **An open segment has a list and a small hash table for each slice**, not one tree. [One large table](store-index.md)
+  had lost to the tree, since it paused to grow and was slow to sort. Small ones do not pause, and are sorted as plain
+  numbers. The first version (`e86d220`) shared one list among all slices, and missed the cache gathering a slice's rows.
+  Lists of their own mended that, but lose about as much in copying as they grow: I could not tell the two apart.
+  The price is memory when slices are nearly empty: by reckoning some 200 B for a slice with one row, against 80.
+- **Bodies read for a peer are checked by their CRC and position, and not hashed again**, and they share the buffer that
+  they were read into. The peer hashes them anyway. The `reader` threads' samples in user space fell from 489 to 210.
+  Whatever goes to a client is still hashed.
+- **The writer rests only if it is asked again within 2 ms.** Sleeping after every sync was a wake-up for nothing: 340 a
+  second became 214.
+- **The checker fetches a batch's slots and entries before it judges them, and a cursor needs no allocation** in the
+  client. I expected to halve the harness, and got 7%.
+
+## What did not help enough
+
+These were a flag or a few lines each, and were not committed.
+
+| Tried | Gain | Why not |
+|---|---|---|
+| mimalloc | 12% of `relay`, 2% of `api` | 73 MB steady against 31. In heals (not paired) 140 MB, or 95 without huge pages |
+| Huge pages in glibc (`GLIBC_TUNABLES`, one arena) | 7% of `relay`, none of `api` | It can only be set from outside the process |
+| One codegen unit | None | |
+| Fat LTO and one codegen unit | 13%, 5% and 5% in three pairs | A rebuild took 2 minutes, not 35 s |
+| The relay napping to wake at most every 8 ms | 11.4 to 9.6 µs (not paired, so within the noise); 382 wake-ups a second to 144 | An OK took 16 ms at p99, not 8, and it would pace catching up |
+
+jemalloc was not tried.
+
+## What is left
+
+My wrong guess was that the allocator and the store were most of the cost. Much of it is waking up cold. With 20 nodes
+the `api` thread wakes 470 times a second, at about 85 µs each, and the writer and `relay` wake for the same submissions.
+That part should shrink as the same load is spread over more nodes, so small networks overstate what a node costs.
+
+Subtracting 3 s of steady relay from 3 s of a heal puts a transaction that is caught up at roughly 10 µs: 5.4 in the
+`relay` thread's own code, 1.2 in the kernel for it, 1.1 in `reader` and the writer, and 1.8 in the test network. No
+function has a tenth of the `relay` thread. The largest are SHA-256, and cache misses in the protocol's hash maps.
