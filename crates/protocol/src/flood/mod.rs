@@ -10,6 +10,7 @@ mod launch;
 mod recents;
 mod requester;
 mod settling;
+mod trial;
 
 pub(crate) use announcer::Announcer;
 pub(crate) use feeds::Feeds;
