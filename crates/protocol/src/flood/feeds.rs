@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{prefer, trial};
+use super::prefer;
 use crate::context::Context;
 use crate::downloads::Downloads;
 use crate::links::{Links, Peer};
@@ -194,11 +194,11 @@ impl Feeds {
         if let Some(silent_since) = silent_since {
             prefer(&mut candidates, |peer| peer.link.heard_at > silent_since + PAUSE_MIN);
         }
-        if slot < *trial::NEAR_FEEDS {
+        if slot == 0 {
             candidates.sort_by_key(|(_, peer)| peer.link.round_trip);
             candidates.truncate((candidates.len() / 4).max(2));
         }
-        let two = candidates.choose_multiple(&mut context.random, *trial::DRAWS);
+        let two = candidates.choose_multiple(&mut context.random, 2);
         two.min_by_key(|(_, peer)| peer.audience.subscribers).map(|&(link, _)| link)
     }
 

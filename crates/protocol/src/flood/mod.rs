@@ -10,7 +10,6 @@ mod launch;
 mod recents;
 mod requester;
 mod settling;
-mod trial;
 
 pub(crate) use announcer::Announcer;
 pub(crate) use feeds::Feeds;

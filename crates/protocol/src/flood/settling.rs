@@ -38,7 +38,7 @@ impl Settling {
 
     /// The age at which a slice counts as settled.
     pub fn delay(&self) -> Duration {
-        super::trial::SETTLING.unwrap_or(self.delay)
+        self.delay
     }
 
     /// Transactions admitted in a second. It rises at once and falls slowly.
