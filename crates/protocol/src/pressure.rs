@@ -61,7 +61,15 @@ struct Quota {
 }
 
 impl Pressure {
-    /// A parcel has left, so long after it was due to.
+    /// A parcel has been handed to the network, so long after it was due. That this was soon proves nothing, since the
+    /// kernel and the line may hold seconds' worth.
+    pub fn handed_over(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) {
+        if delay > DELAY_MAX {
+            self.sent(links, link, delay, now);
+        }
+    }
+
+    /// Something that this node sent took so long. The answer to an announcement shows that from end to end.
     pub fn sent(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) {
         if self.outgoing.are_mostly_late(links, link, delay, now) {
             self.clogged.seen(now);

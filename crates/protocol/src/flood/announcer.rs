@@ -128,6 +128,13 @@ impl Announcer {
         }
     }
 
+    /// How long ago the announcement that a request refers to was made.
+    pub fn age_of(&self, link: LinkId, skipped: u64, now: Instant) -> Duration {
+        let told = self.told.get(&link);
+        let recent = told.and_then(|told| told.recent.get(usize::try_from(skipped.checked_sub(told.forgotten)?).ok()?));
+        recent.map_or(ANSWERABLE_FOR, |announcement| now - announcement.sent_at)
+    }
+
     /// What a peer's bitmap asks for. Nothing, if it comes too late.
     pub fn requested(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<Vec<Entry>, Violation> {
         let told = self.told.entry(link).or_default();

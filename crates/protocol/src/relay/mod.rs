@@ -95,7 +95,7 @@ impl<P: Pool> Relay<P> {
             }
             Input::Served(link) => {
                 let Node { context, links, uploads, .. } = &mut self.node;
-                self.pressure.sent(links, link, uploads.delay(link, context.now), context.now);
+                self.pressure.handed_over(links, link, uploads.delay(link, context.now), context.now);
                 uploads.served(context, link);
             }
             Input::Closed(link) => self.close(link, None),
@@ -201,7 +201,8 @@ impl<P: Pool> Relay<P> {
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
-        let backlog = self.seeker.probed(&mut self.node, link, probe);
+        let is_wary = self.probes.is_wary(self.node.context.now);
+        let backlog = self.seeker.probed(&mut self.node, link, probe, is_wary);
         self.probes.compared(self.node.context.now, link, backlog);
     }
 

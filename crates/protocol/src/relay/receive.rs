@@ -34,6 +34,8 @@ impl<P: Pool> Relay<P> {
             }
             Message::Mention(ids) => self.requester.mentioned(node, link, ids),
             Message::Request { skipped, selection } => {
+                let now = node.context.now;
+                self.pressure.sent(&node.links, link, self.announcer.age_of(link, skipped, now), now);
                 let requested = self.announcer.requested(link, skipped, &selection)?;
                 node.uploads.serve(&mut node.context, link, Lane::Live, requested)?;
             }

@@ -22,6 +22,8 @@ const NEWEST_WIDTH: u64 = 15 * BEAT;
 const CLOCK_MARGIN: u64 = 2 * BEAT;
 /// A probe whose newest zone ends further beyond ours than this comes from another clock, not from a shorter delay.
 const LEAD_MAX: u64 = 5 * BEAT;
+/// Long enough to find the few misses that latecomers hide. Among wrong clocks the digests never agree, so it has to end.
+const WARY_FOR: Duration = Duration::from_secs(10);
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
 const STRAGGLERS_MAX: u64 = 500;
 /// A node that has not run for this long no longer knows whether it has caught up.
@@ -173,6 +175,11 @@ impl Probes {
         let allowed = if self.caught_up { STRAGGLERS_MAX + (rate as u64).min(10_000) } else { 0 };
         self.caught_up =
             now - self.alone_at >= FIRST_IMPRESSIONS_LAST && self.backlog().is_some_and(|backlog| backlog <= allowed);
+    }
+
+    /// Whether the node has come back so lately that any difference may be a miss of its own.
+    pub fn is_wary(&self, now: Instant) -> bool {
+        !self.caught_up && now - self.alone_at < WARY_FOR
     }
 
     pub fn is_caught_up(&self) -> bool {

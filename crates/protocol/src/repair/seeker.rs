@@ -59,13 +59,14 @@ impl Seeker {
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
-    pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe) -> u64 {
+    pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, is_wary: bool) -> u64 {
         let mut backlog = 0;
         for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
             let lead = self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim);
             backlog += match lead {
-                // The counts may agree because each end has something of its own. Without latecomers to blame, assume so.
-                Some(lead) if lead.is_in_span && lead.gap.held_back == 0 && zone != Zone::Future => {
+                // The counts may agree because each end has something of its own. Assume so, unless there are
+                // latecomers to blame and no reason to be wary.
+                Some(lead) if lead.is_in_span && (is_wary || lead.gap.held_back == 0) && zone != Zone::Future => {
                     lead.gap.lacking().max(1)
                 }
                 Some(lead) if lead.is_in_span || lead.gap.lacking() > lead.gap.ours => lead.gap.lacking(),
