@@ -149,7 +149,7 @@ struct Witnesses(BTreeMap<LinkId, (Instant, bool)>);
 impl Witnesses {
     /// Notes a parcel. Returns whether it was late, and most of the others too.
     fn are_mostly_late(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) -> bool {
-        let is_late = links.get(link).is_some_and(|peer| delay > DELAY_MAX + peer.link.round_trip);
+        let is_late = delay > DELAY_MAX + links.round_trip(link);
         self.0.retain(|_, (at, _)| now - *at < WITNESS_FOR);
         self.0.insert(link, (now, is_late));
         let late = || self.0.values().filter(|(_, is_late)| *is_late).count();

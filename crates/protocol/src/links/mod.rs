@@ -126,10 +126,13 @@ impl Links {
         self.get(link).is_some_and(|peer| !peer.link.is_suspect && now - peer.link.heard_at <= silence_max)
     }
 
+    pub fn round_trip(&self, link: LinkId) -> Duration {
+        self.get(link).map_or(Duration::ZERO, |peer| peer.link.round_trip)
+    }
+
     /// How long to wait for an answer: time for TCP to notice a lost packet and send it again.
     pub fn patience(&self, link: LinkId) -> Duration {
-        let round_trip = self.get(link).map_or(Duration::ZERO, |peer| peer.link.round_trip);
-        let usual = Duration::from_millis(1200) + 3 * round_trip.min(Duration::from_millis(600));
+        let usual = Duration::from_millis(1200) + 3 * self.round_trip(link).min(Duration::from_millis(600));
         if self.is_congested { SILENCE_MAX } else { usual }
     }
 

@@ -100,12 +100,12 @@ impl<P: Pool> Relay<P> {
             (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
         };
         if purpose == Purpose::Flood {
-            self.pressure.received(
-                &node.links,
-                link,
-                node.downloads.live_delay(link, node.context.now),
-                node.context.now,
-            );
+            let (now, round_trip) = (node.context.now, node.links.round_trip(link));
+            let delay = node.downloads.live_delay(link, now);
+            self.pressure.received(&node.links, link, delay, now);
+            if self.feeds.is_feed(link) {
+                self.seeker.flood_came(now, delay.saturating_sub(round_trip));
+            }
         }
         let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());

@@ -16,6 +16,7 @@ mod leads;
 mod probes;
 mod responder;
 mod seeker;
+mod window;
 
 pub(crate) use probes::{Bounds, Probes};
 pub(crate) use responder::{Asker, Responder};

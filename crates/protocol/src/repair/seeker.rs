@@ -18,6 +18,7 @@ use super::EXCHANGES_PER_PEER_MAX;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads, Place};
+use super::window::Window;
 use crate::context::Violation;
 use crate::node::Node;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
@@ -27,8 +28,6 @@ const EXCHANGES_MAX: usize = 32;
 const DOUBTFUL_EXCHANGES_MAX: usize = 8;
 /// Several peers may be surveyed about one stretch at once, in case one is slow, but not all of them.
 const OVERLAPPING_SURVEYS_MAX: usize = 3;
-/// Transactions that all trades together may expect: seven seconds of the peak.
-const WINDOW: u64 = 50_000;
 
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 const DISTRUST_MIN: Duration = Duration::from_secs(3);
@@ -39,6 +38,7 @@ pub(crate) struct Seeker {
     exchanges: BTreeMap<ExchangeId, Exchange>,
     last_id: u16,
     budget: Budget,
+    window: Window,
     standings: BTreeMap<LinkId, Standing>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
@@ -55,7 +55,7 @@ impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
         let (leads, exchanges, standings) = Default::default();
-        Self { leads, exchanges, last_id: 0, budget, standings, has_news: false }
+        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), standings, has_news: false }
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
@@ -104,6 +104,11 @@ impl Seeker {
     /// A transaction has been admitted, which earns the repair a little more to spend.
     pub fn admitted(&mut self, now: Instant, is_latecomer: bool) {
         self.budget.admitted(now, is_latecomer);
+    }
+
+    /// A feed's parcel has come, so much later than a round trip after it was requested.
+    pub fn flood_came(&mut self, now: Instant, lateness: Duration) {
+        self.window.flood_came(now, lateness);
     }
 
     /// A trade has brought new transactions, and perhaps its last.
@@ -170,7 +175,7 @@ impl Seeker {
             // A strained peer would hold the stretch up for long, unless all are like that.
             let is_strained = node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained);
             let is_unwise = is_strained && lead.is_large_trade() && !node.links.is_congested;
-            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park);
+            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park, now);
             if !has_room {
                 held_up.insert(lead.link);
             } else if self.budget.allows_sure(now) {
@@ -217,11 +222,11 @@ impl Seeker {
     }
 
     /// With no room to park, a large trade must be the oldest under way: only that one is sure to free some.
-    fn fits_window(&self, lead: &Lead, can_park: bool) -> bool {
+    fn fits_window(&self, lead: &Lead, can_park: bool, now: Instant) -> bool {
         let mut large = self.exchanges.values().map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
         match (lead.is_large_trade(), can_park) {
             (false, _) => true,
-            (true, true) => large.map(Lead::sure_gain).sum::<u64>() + lead.sure_gain() <= WINDOW,
+            (true, true) => large.map(Lead::sure_gain).sum::<u64>() < self.window.size(now),
             (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
         }
     }
