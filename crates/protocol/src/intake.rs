@@ -1,20 +1,16 @@
 //! Whether a transaction is admitted now, after its parents, or not at all.
 //!
-//! A client's child waits a few seconds, and is then handed back. A peer's child is **parked**, because throwing it away
-//! would only mean downloading it again. When parking runs short of room the node stops requesting from the peer that
-//! fills it, and only as a last resort drops the newest children, which the repair will fetch later.
-//!
-//! Whoever sent a child holds its parents. So a parent that is neither on its way nor in a stretch being repaired is
-//! asked of that peer, and a peer that does not supply it loses all that it has parked.
+//! A client's child waits a few seconds, and is then handed back. A peer's child is parked. Either is admitted the
+//! moment that its last parent is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction, TransactionId};
 
 use crate::context::Violation;
-use crate::holdings::{Parked, Source, Waiting};
+use crate::holdings::{Source, Waiting};
 use crate::node::Node;
-use crate::{Busy, Event, Instant, LinkId, Output, Pool, Room, Ticket, Verdict};
+use crate::{Busy, Event, LinkId, Output, Pool, Room, Ticket, Verdict};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
 const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
@@ -22,13 +18,6 @@ const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
 const SUBMISSIONS_SIZE_MAX: usize = 24 << 20;
 /// Clients that wait on the very same transaction.
 const TICKETS_MAX: usize = 64;
-/// Memory for parked transactions: 6 s of the peak.
-const PARKED_SIZE_MAX: usize = 32 << 20;
-/// Beyond this a peer's announcements are ignored.
-const PARKED_SHARE: usize = PARKED_SIZE_MAX / 4;
-/// Twice as long as a heal may take. A child gets the greatest clock error on top, since its parent may have expired
-/// everywhere else, and then all that helps is to wait until it does here.
-const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
 /// A parked child that waits longer than this has dropped out of the flood.
 const FLOOD_WAIT_MAX: Duration = Duration::from_secs(3);
 
@@ -116,23 +105,14 @@ impl Intake {
             self.admit_with_descendants(node, transaction, source);
             return Ok(Receipt::Admitted);
         };
-        node.context.counters.count(Event::Parked, 1);
-        node.holdings.parked.add(
-            transaction,
-            parent,
-            Parked { source, asked: 0, ask_at: node.context.now },
-            node.context.now,
-        );
-        if node.holdings.parked.size() > PARKED_SIZE_MAX {
-            node.shed_parked();
-        }
+        node.park(transaction, parent, source);
         Ok(Receipt::Parked)
     }
 
     /// Answers the clients that have waited long enough, and frees the parked children whose parent has expired.
     pub fn sweep(&mut self, node: &mut Node<impl Pool>) {
         let now = node.context.now;
-        for id in overdue(&self.submissions, now, SUBMISSION_WAIT) {
+        for id in self.submissions.older_than(SUBMISSION_WAIT, now) {
             let Some(child) = self.submissions.remove(&id) else { continue };
             let verdict = match node.holdings.pool.contains(&id) {
                 true => Verdict::Held,
@@ -140,14 +120,11 @@ impl Intake {
             };
             node.answer(&child.note, &verdict);
         }
-        let clock_error = Duration::from_millis(node.context.config.lifetime.max_clock_error_ms);
-        node.drop_parked(overdue(&node.holdings.parked, now, PARKED_AGE_MAX + clock_error));
         let oldest_alive_ms = node.oldest_alive_ms();
         while let Some(parent) = node.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
             self.release_descendants(node, parent);
         }
-        let shares = node.parked_shares(|source| matches!(source, Source::Flood(_)));
-        self.crowding = shares.into_iter().filter(|&(_, size)| size > PARKED_SHARE).map(|(link, _)| link).collect();
+        self.crowding = node.sweep_parking();
     }
 
     fn admit_with_descendants(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {
@@ -222,11 +199,6 @@ impl<P: Pool> Node<P> {
         (self.holdings.pool.room() != Room::Plenty).then_some(Busy::NoRoom)
     }
 
-    /// Whether catching up must now go strictly oldest first.
-    pub fn is_parking_crowded(&self) -> bool {
-        self.holdings.parked.size() > PARKED_SIZE_MAX / 2
-    }
-
     fn oldest_alive_ms(&self) -> u64 {
         self.context.config.lifetime.oldest_alive_ms(self.clock.expiry_ms()).max(self.holdings.span().start.start_ms())
     }
@@ -255,45 +227,4 @@ impl<P: Pool> Node<P> {
     fn answer(&mut self, tickets: &[Ticket], verdict: &Verdict) {
         tickets.iter().for_each(|&ticket| self.context.output(Output::Answer { ticket, verdict: verdict.clone() }));
     }
-
-    fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {
-        let mut shares = BTreeMap::new();
-        for child in self.holdings.parked.iter().filter(|child| counts(child.note.source)) {
-            if let Some(link) = child.note.source.link() {
-                *shares.entry(link).or_default() += child.size();
-            }
-        }
-        shares
-    }
-
-    /// The last resort: the peer with the most parked loses the newer quarter of it.
-    fn shed_parked(&mut self) {
-        let Some((link, share)) = self.parked_shares(|_| true).into_iter().max_by_key(|&(_, share)| share) else {
-            return;
-        };
-        self.drop_parked_from(link, share / 4);
-    }
-
-    /// Drops a peer's parked children, the newest first, until so much memory is free.
-    pub fn drop_parked_from(&mut self, link: LinkId, size: usize) {
-        let mut freed = 0;
-        let its_own = self.holdings.parked.iter().rev().filter(|child| child.note.source.link() == Some(link));
-        let newest = its_own.take_while(|child| {
-            let is_needed = freed < size;
-            freed += child.size();
-            is_needed
-        });
-        self.drop_parked(newest.map(|child| *child.transaction.id()).collect());
-    }
-
-    fn drop_parked(&mut self, ids: Vec<TransactionId>) {
-        self.context.counters.count(Event::ParkedDropped, ids.len());
-        for id in ids {
-            self.holdings.parked.remove(&id);
-        }
-    }
-}
-
-fn overdue<T>(waiting: &Waiting<T>, now: Instant, limit: Duration) -> Vec<TransactionId> {
-    waiting.iter().filter(|child| now - child.since >= limit).map(|child| *child.transaction.id()).collect()
 }

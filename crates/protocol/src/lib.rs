@@ -15,6 +15,7 @@
 //! | `uploads`   | in what order requested transactions leave                                    |
 //! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
 //! | `pressure`  | when the network is too loaded to take more from clients                      |
+//! | `parking`   | which early children are kept                                                 |
 //! | `parents`   | when a parked child's parent has to be asked for                              |
 //! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |
 //! | `node`      | nothing: it is the state that the others share                                |
@@ -34,6 +35,7 @@ mod links;
 mod memory_pool;
 mod node;
 mod parents;
+mod parking;
 mod pool;
 mod pressure;
 mod relay;

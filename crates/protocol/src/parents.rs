@@ -1,4 +1,7 @@
 //! Asking for the parents that nothing else is going to bring.
+//!
+//! Whoever sent a child holds its parents. So a parent that is neither on its way nor in a stretch being repaired is
+//! asked of that peer, and a peer that does not supply it loses all that it has parked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

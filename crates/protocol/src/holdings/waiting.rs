@@ -1,6 +1,7 @@
 //! A room for transactions that came before a parent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::{Instant, Stretch};
@@ -86,6 +87,11 @@ impl<T> Waiting<T> {
     /// Every child, by stamp.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Child<T>> {
         self.children.values()
+    }
+
+    /// The children that have waited at least this long.
+    pub fn older_than(&self, age: Duration, now: Instant) -> Vec<TransactionId> {
+        self.iter().filter(|child| now - child.since >= age).map(|child| *child.transaction.id()).collect()
     }
 
     /// The children that wait for a parent which is not itself waiting.
