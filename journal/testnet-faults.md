@@ -43,6 +43,10 @@ All had `--nodes 20 --outbound 6 --seed 1`, on a machine that was busy with othe
 - **A surge was taken in for far too long**: 900 tx/s for 20 s, on a network that carried about 250 (`overload.toml --rate 140`
   with a fifth of the caps). Some had not arrived 70 s later.
 
+A later review undid that change to `ready`. It had loosened a check after a failure, and when most nodes were down together
+it asked for next to nothing of what they had missed. The checker again asks for what most hold when the node is ready. It
+excuses only what a fault had kept at its origin until under 3 s before, which is the time that anything new is given.
+
 Two alarms were the checker's own. It blamed a node for saying `busy` between a failed sync and its exit. And it looked at a
 node's clock only when a submission was sent and answered, so it missed a jump that began and ended while a child waited.
 

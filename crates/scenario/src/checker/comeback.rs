@@ -47,33 +47,52 @@ impl Checker {
 
     /// A node is back from this fault. Before it is [ready](Self::ready), it must get what most nodes hold by now.
     pub fn returned(&self, now: Duration, node: usize, fault: &Episode) {
-        let (owed, held) = (self.clients.lock().owed.clone(), self.nodes[node].lock().held.clone());
-        let is_settled =
-            |&serial: &usize| self.entries[serial].accepted.get().is_some_and(|it| it.at + IN_FLIGHT < fault.until);
-        let mut holders: Vec<_> = owed.without(&held).filter(is_settled).map(|serial| (serial, 0)).collect();
-        for record in self.nodes.iter().map(|record| record.lock()) {
-            holders.iter_mut().for_each(|(serial, count)| *count += usize::from(record.held.contains(*serial)));
-        }
-        let due = holders.into_iter().filter(|&(_, count)| self.is_most(count)).map(|(serial, _)| serial).collect();
+        let due = self.missed(node, fault);
         self.nodes[node].lock().comeback = Some(Comeback { at: now, due });
     }
 
     /// A node says that it is ready, for the first time since this fault. All that it has admitted must have been told.
+    ///
+    /// It must also hold what most nodes have gained since its return, unless a fault has only just let go of that.
     pub fn ready(&self, now: Duration, node: usize, fault: &Episode) {
-        let record = &mut *self.nodes[node].lock();
-        let Some(Comeback { due, .. }) = record.comeback.take() else { return };
+        let Some(Comeback { due, .. }) = self.nodes[node].lock().comeback.take() else { return };
         // It cannot know of what only the other side of a partition has.
         let side = |cut: &Episode| (0..self.nodes.len()).filter(|&other| !cut.separates(other, node)).count();
         let mut since = self.plan.episodes_ending_after(fault.until).map(|(_, episode)| episode);
         if since.any(|it| it.kind.is_partition() && it.from <= now && !self.is_most(side(it))) {
             return;
         }
+        let missed = self.missed(node, fault);
+        let gained = missed.without(&due).filter(|&serial| !self.is_just_released(serial, node, now));
+        let record = &mut *self.nodes[node].lock();
         record.comebacks += 1;
-        let lacking = due.without(&record.held).map(|serial| &self.entries[serial]);
+        let lacking = due.without(&record.held).chain(gained).map(|serial| &self.entries[serial]);
         if let missed @ 1.. = lacking.filter(|entry| !self.has_expired(&entry.id, now)).count() {
             let what = format!("was ready after a {}, while it lacked {missed} transactions", fault.kind.name());
             self.breach(Rule::Ready, now, node, what);
         }
+    }
+
+    /// What a node lacks and most nodes hold, of all that was accepted well before the end of its fault.
+    fn missed(&self, node: usize, fault: &Episode) -> Bits {
+        let owed = self.clients.lock().owed.clone();
+        let held = self.nodes[node].lock().held.clone();
+        let is_settled =
+            |&serial: &usize| self.entries[serial].accepted.get().is_some_and(|it| it.at + IN_FLIGHT < fault.until);
+        let mut holders: Vec<_> = owed.without(&held).filter(is_settled).map(|serial| (serial, 0)).collect();
+        for record in self.nodes.iter().map(|record| record.lock()) {
+            holders.iter_mut().for_each(|(serial, count)| *count += usize::from(record.held.contains(*serial)));
+        }
+        holders.into_iter().filter(|&(_, count)| self.is_most(count)).map(|(serial, _)| serial).collect()
+    }
+
+    /// Whether a fault caught a transaction at its origin, and ended so lately that it is as good as new.
+    fn is_just_released(&self, serial: usize, node: usize, now: Duration) -> bool {
+        let Some(accepted) = self.entries[serial].accepted.get() else { return false };
+        self.plan.episodes_ending_after(now.saturating_sub(IN_FLIGHT)).any(|(_, it)| {
+            let holds_origin = it.kind.is_partition() || it.strikes(accepted.node);
+            holds_origin && it.separates(accepted.node, node) && it.from <= accepted.at + IN_FLIGHT
+        })
     }
 
     pub(super) fn find_unready(&self, now: Duration) {

@@ -48,6 +48,34 @@ fn a_node_that_comes_back_must_be_ready_neither_too_soon_nor_never() {
 }
 
 #[test]
+fn a_ready_node_must_hold_what_spread_after_its_return_unless_a_fault_just_released_it() {
+    // Nodes 0 and 1 are paused together. The others get the late one only once they are back.
+    for (origin, ready_at, broken) in [(2, 27, true), (1, 27, false), (1, 29, true)] {
+        let run = Run::new("load.families = 0\nfault = [{ kind = 'pause', lasting = '20s', share = 0.5 }]");
+        let (checker, fault) = (&run.checker, &run.checker.plan.episodes[0]);
+        let late = *run.accepted.iter().find(|it| it.node == origin && it.at > 4 * SECOND).unwrap().transaction.id();
+        (0..NODES).for_each(|node| checker.admitted(SECOND, node, run.ids().filter(|id| *id != late)));
+        checker.returned(25 * SECOND, 0, fault);
+        (1..NODES).for_each(|node| checker.admitted(26 * SECOND, node, [late]));
+        checker.ready(ready_at * SECOND, 0, fault);
+        checker.admitted(30 * SECOND, 0, [late]);
+        assert_eq!(run.broken().contains(&"ready".into()), broken);
+    }
+}
+
+#[test]
+fn a_failed_sync_excuses_only_its_victim_and_only_until_the_restart() {
+    for (busy_node, until, broken) in [(0, 10, false), (1, 10, true), (0, 12, true)] {
+        let run = Run::serving(&FULL_DISK.replace("full-disk", "failed-sync"), |it| {
+            let is_busy = it.node == busy_node && (5 * SECOND..until * SECOND).contains(&it.sent_at);
+            (if is_busy { Answer::Busy } else { Answer::Accepted }, Duration::ZERO)
+        });
+        run.relay_soundly();
+        assert_eq!(run.broken().contains(&"busy".into()), broken);
+    }
+}
+
+#[test]
 fn a_jumped_clock_must_not_take_an_accepted_transaction_with_it() {
     for (dropped, broken) in [(0, &[][..]), (1, &["expiry"])] {
         let run = Run::new("");
