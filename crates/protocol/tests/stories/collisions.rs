@@ -84,5 +84,5 @@ fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_st
     let transactions = network.load(&[ALICE, BOB, CAROL], 2000, seconds(5));
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
-    assert!(network.events(ALICE, Event::Repaired) > 100);
+    assert!((0..6).map(|node| network.events(node, Event::Repaired)).sum::<u64>() > 6 * 1000);
 }

@@ -36,7 +36,7 @@ fn a_full_listener_keeps_its_senior_peers_and_lets_the_others_take_turns() {
     for _ in 0..30 {
         network.run_for(seconds(1));
         let linked = network.peers(ALICE, |_| true);
-        assert!(linked.contains(&BOB) && linked.len() <= 2);
+        assert!(linked.contains(&BOB) && linked.len() == 2);
         ever_linked.extend(linked);
     }
     assert!(latecomers.iter().all(|latecomer| ever_linked.contains(latecomer)));
