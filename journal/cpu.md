@@ -38,9 +38,10 @@ The first two were not measured apart. Sample counts are from `perf record`, ove
   numbers. The first version (`e86d220`) shared one list among all slices, and missed the cache gathering a slice's rows.
   Lists of their own mended that, but lose about as much in copying as they grow: I could not tell the two apart.
   The price is memory when slices are nearly empty: by reckoning some 200 B for a slice with one row, against 80.
-- **Bodies read for a peer are checked by their CRC and position, and not hashed again**, and they share the buffer that
-  they were read into. The peer hashes them anyway. The `reader` threads' samples in user space fell from 489 to 210.
-  Whatever goes to a client is still hashed.
+- **Bodies read for a peer share the buffer that they were read into.** `e86d220` also stopped hashing them, and with both
+  the `reader` threads' samples in user space fell from 489 to 210. I had reasoned that the peer hashes them anyway. A review
+  showed that to be no guard: the peer takes altered bytes for a new transaction, so only a CRC stood behind a promise. They
+  are hashed again now. The figures above are from before that, and what it costs was not measured.
 - **The writer rests only if it is asked again within 2 ms.** Sleeping after every sync was a wake-up for nothing: 340 a
   second became 214.
 - **The checker fetches a batch's slots and entries before it judges them, and a cursor needs no allocation** in the

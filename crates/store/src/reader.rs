@@ -16,9 +16,8 @@ const SPAN_MAX: u64 = 256 * 1024;
 
 /// Reads a store while its owner goes on inserting. Methods may wait for the disk unless they say otherwise.
 ///
-/// Whatever comes from the disk must pass its checksum, and is hashed anew too unless it is [for a peer](Reader::read).
-/// A damaged transaction is left out, and soon leaves the index: see
-/// [`Store::take_damaged_slices`](crate::Store::take_damaged_slices).
+/// Whatever comes from the disk is hashed anew, so a damaged transaction is never returned. It is left out instead,
+/// and soon leaves the index: see [`Store::take_damaged_slices`](crate::Store::take_damaged_slices).
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
@@ -50,8 +49,8 @@ impl Reader {
 
     /// The transactions for these entries, in the same order, less those that have expired or are damaged.
     ///
-    /// Neighbours in the log are read together, so give the entries in ascending order of position. They must be
-    /// this store's own, since their IDs are trusted. The bodies share large buffers: send them, and do not keep them.
+    /// Neighbours in the log are read together, so give the entries in ascending order of position. The bodies
+    /// share large buffers: send them, and do not keep them.
     pub fn read(&self, entries: &[Entry]) -> Vec<Transaction> {
         let mut transactions = Vec::with_capacity(entries.len());
         let mut rest = entries;

@@ -118,11 +118,11 @@ impl Record {
     }
 
     /// The transaction that the index lists as `entry`, if its record is intact at `start` in `bytes`, which is where
-    /// its origin lies. A position is never used twice, so the checksum vouches for the ID. It shares `bytes`.
+    /// its origin lies. It shares `bytes`.
     pub fn restore(checksum: Checksum, entry: &Entry, bytes: &Bytes, start: usize) -> Option<Transaction> {
-        let wanted = Position(entry.position);
-        let (position, _, body) = Self::open(checksum, wanted.origin(), &bytes[start..])?;
-        Transaction::restore(entry.id, bytes.slice_ref(body)).filter(|_| position == wanted)
+        let (_, _, body) = Self::open(checksum, Position(entry.position).origin(), &bytes[start..])?;
+        // A checksum can pass by chance, and a peer would take altered bytes for a new transaction.
+        Transaction::parse(bytes.slice_ref(body)).ok().filter(|found| *found.id() == entry.id)
     }
 
     /// The position, time of admission and body of a record whose checksum is right.

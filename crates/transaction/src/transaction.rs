@@ -11,8 +11,7 @@ const HEADER_SIZE: usize = 10;
 
 /// A well-formed transaction together with its ID.
 ///
-/// Making one hashes its bytes, so holding one proves that the two match; see [`Transaction::restore`] for the one
-/// exception. Cloning shares the bytes.
+/// The only way to make one is to hash its bytes, so holding one proves that the two match. Cloning shares the bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Transaction {
     id: TransactionId,
@@ -47,20 +46,6 @@ impl Transaction {
 
     /// Checks every rule but the one in [`Lifetime::check`](crate::Lifetime::check), and computes the ID.
     pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
-        let created_ms = Self::check(&bytes)?;
-        Ok(Self { id: TransactionId { created_ms, hash: Sha256::digest(&bytes).into() }, bytes })
-    }
-
-    /// Puts a transaction that was hashed before together again, without hashing it.
-    ///
-    /// Only for bytes that the caller stored under this ID itself and has just checked by other means, and only to pass
-    /// them to a peer, which hashes them anyway. `None` if they are malformed or bear another stamp.
-    pub fn restore(id: TransactionId, bytes: Bytes) -> Option<Self> {
-        (Self::check(&bytes) == Ok(id.created_ms)).then_some(Self { id, bytes })
-    }
-
-    /// The stamp of well-formed bytes.
-    fn check(bytes: &[u8]) -> Result<u64, Invalid> {
         let size = bytes.len();
         if size > Self::SIZE_MAX {
             return Err(Invalid::TooLarge(size));
@@ -87,7 +72,7 @@ impl Transaction {
                 return Err(Invalid::ParentTooNew(parent));
             }
         }
-        Ok(created_ms)
+        Ok(Self { id: TransactionId { created_ms, hash: Sha256::digest(&bytes).into() }, bytes })
     }
 
     /// Wraps a payload, as a client does.

@@ -56,6 +56,17 @@ fn a_flipped_bit_anywhere_costs_at_most_its_own_record() {
 }
 
 #[test]
+fn damage_that_passes_the_checksum_is_not_served_as_the_original() {
+    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let (disk, name, transactions) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    let entries = all_entries(&store);
+    let payload = 70 * RECORD_SIZE + 50;
+    disk.tamper(&name, |bytes| bytes[payload..].iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, flip)| *byte ^= flip));
+    assert!(store.reader().read(&entries) == without(&transactions, 70..71));
+}
+
+#[test]
 fn the_owner_hears_of_damage_and_can_store_a_replacement() {
     let (disk, name, transactions) = closed_pool(true);
     let mut store = open(&disk, START_MS);
