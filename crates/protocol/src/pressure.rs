@@ -25,6 +25,10 @@ const DELAY_MAX: Duration = Duration::from_millis(600);
 const WITNESS_FOR: Duration = Duration::from_secs(2);
 /// What was stuck behind a cut all comes late, but in one burst. So a first sign must last this long.
 const PERSISTENCE: Duration = Duration::from_millis(800);
+/// Two cuts in a row make two bursts, and links recover from one at different times. So some one link must also have been
+/// late on this many occasions running, this far apart.
+const OCCASIONS_MIN: u8 = 4;
+const OCCASION: Duration = Duration::from_millis(200);
 /// A sign has passed when it has not been seen for this long.
 const HOLD: Duration = Duration::from_millis(1000);
 /// How long after an overload slow peers are still borne with, and a sign counts at once.
@@ -72,7 +76,7 @@ impl Pressure {
     /// Something that this node sent took so long. The answer to an announcement shows that from end to end.
     pub fn sent(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) {
         if self.outgoing.are_mostly_late(links, link, delay, now) {
-            self.clogged.seen(now);
+            self.clogged.seen(now, self.outgoing.is_steadily_late(link));
         }
     }
 
@@ -80,7 +84,7 @@ impl Pressure {
     pub fn received(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) {
         let is_chosen = links.get(link).is_some_and(|peer| peer.is_outbound()) || links.outbound_count() == 0;
         if is_chosen && self.incoming.are_mostly_late(links, link, delay, now) {
-            self.behind.seen(now);
+            self.behind.seen(now, self.incoming.is_steadily_late(link));
         }
     }
 
@@ -96,7 +100,7 @@ impl Pressure {
         let (now, links) = (node.context.now, &node.links);
         let outbound = || links.iter().filter(|(link, peer)| peer.is_outbound() && links.is_lively(*link, now));
         if 2 * outbound().filter(|(_, peer)| peer.audience.is_strained).count() > outbound().count().max(2) {
-            self.behind.seen(now);
+            self.behind.seen(now, true);
         }
         // A backlog alone is no overload: it may come from a restart or a heal. But one that an overload left behind is
         // worked off first, or fresh traffic would take all the room for as long as clients press.
@@ -142,18 +146,36 @@ impl Pressure {
     }
 }
 
-/// For each link that has carried a parcel lately, when, and whether it was late.
+/// The links that have carried a parcel lately.
 #[derive(Default)]
-struct Witnesses(BTreeMap<LinkId, (Instant, bool)>);
+struct Witnesses(BTreeMap<LinkId, Witness>);
+
+#[derive(Default)]
+struct Witness {
+    heard_at: Instant,
+    /// The occasions on which it has been late since it was last on time, and when the last of them began.
+    occasions: u8,
+    occasion_at: Instant,
+}
 
 impl Witnesses {
     /// Notes a parcel. Returns whether it was late, and most of the others too.
     fn are_mostly_late(&mut self, links: &Links, link: LinkId, delay: Duration, now: Instant) -> bool {
         let is_late = delay > DELAY_MAX + links.round_trip(link);
-        self.0.retain(|_, (at, _)| now - *at < WITNESS_FOR);
-        self.0.insert(link, (now, is_late));
-        let late = || self.0.values().filter(|(_, is_late)| *is_late).count();
+        self.0.retain(|_, witness| now - witness.heard_at < WITNESS_FOR);
+        let witness = self.0.entry(link).or_default();
+        witness.heard_at = now;
+        if !is_late {
+            witness.occasions = 0;
+        } else if witness.occasions == 0 || now - witness.occasion_at >= OCCASION {
+            (witness.occasions, witness.occasion_at) = (witness.occasions.saturating_add(1), now);
+        }
+        let late = || self.0.values().filter(|witness| witness.occasions > 0).count();
         is_late && late() >= links.iter().take(2).count() && 2 * late() > self.0.len()
+    }
+
+    fn is_steadily_late(&self, link: LinkId) -> bool {
+        self.0.get(&link).is_some_and(|witness| witness.occasions >= OCCASIONS_MIN)
     }
 }
 
@@ -167,10 +189,10 @@ struct Sign {
 }
 
 impl Sign {
-    fn seen(&mut self, now: Instant) {
+    fn seen(&mut self, now: Instant, is_steady: bool) {
         let first = self.spell.filter(|&(_, last)| now - last < WITNESS_FOR).map_or(now, |(first, _)| first);
         self.spell = Some((first, now));
-        if now - first >= PERSISTENCE || self.counted_within(now, FORBEARANCE) {
+        if is_steady && now - first >= PERSISTENCE || self.counted_within(now, FORBEARANCE) {
             self.counted_at = Some(now);
         }
     }

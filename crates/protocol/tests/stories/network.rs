@@ -26,6 +26,8 @@ pub struct Network {
     apart: BTreeSet<usize>,
     /// Links that a cut has swallowed something of. Like TCP backing off, they stay silent after the heal.
     stalled: BTreeSet<LinkId>,
+    /// Nothing that is sent before this time leaves until then.
+    held_until: Instant,
     verdicts: BTreeMap<Ticket, Verdict>,
     random: ChaCha8Rng,
 }
@@ -42,9 +44,10 @@ struct Node {
 impl Network {
     /// Nodes that each dial the nodes listed for them. It has run long enough for links and feeds to settle.
     pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
-        let (nodes, now, in_flight, links, apart, stalled, verdicts) = Default::default();
+        let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(1);
-        let mut network = Self { nodes, now, in_flight, serial: 0, links, apart, stalled, verdicts, random };
+        let mut network =
+            Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, random };
         for (node, seeds) in seeds.iter().enumerate() {
             let mut config = Config { listens: true, ..Config::default() };
             configure(node, &mut config);
@@ -98,6 +101,11 @@ impl Network {
 
     pub fn heal(&mut self) {
         self.apart.clear();
+    }
+
+    /// Holds up all traffic for a while and loses none, like a cut too short for TCP to give up.
+    pub fn hold_up(&mut self, duration: Duration) {
+        self.held_until = self.now + duration;
     }
 
     pub fn set_clock_error(&mut self, node: usize, error_ms: i64) {
@@ -309,7 +317,7 @@ impl Network {
         if self.is_cut(from, to) || self.stalled.contains(&link) {
             self.stalled.insert(link);
         } else {
-            self.schedule(ONE_WAY, to, input);
+            self.schedule(self.held_until.max(self.now) - self.now + ONE_WAY, to, input);
         }
     }
 

@@ -74,3 +74,16 @@ fn a_clock_that_jumps_forward_expires_nothing_early() {
     network.run_for(seconds(2));
     assert!(!network.holds(ALICE, &transaction));
 }
+
+#[test]
+fn short_cuts_in_a_row_are_not_taken_for_overload() {
+    let mut network = Network::mesh(4, |_, _| {});
+    let mut transactions = network.load(&[ALICE, BOB], 100, seconds(3));
+    for _ in 0..2 {
+        network.hold_up(milliseconds(950));
+        transactions.extend(network.load(&[ALICE, BOB], 100, seconds(1)));
+    }
+    transactions.extend(network.load(&[ALICE, BOB], 100, seconds(3)));
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+}
