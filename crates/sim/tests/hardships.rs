@@ -6,7 +6,11 @@ use tidewire_sim::Machines;
 const SMALL: &str = "warm_up = '5s'\nduration = '45s'\nnetwork.nodes = 30\nnode.outbound = 8\n";
 
 fn passes(text: &str) -> Report {
-    let plan = Plan::new(Scenario::parse(&format!("{SMALL}{text}"), &[]).unwrap(), 1);
+    passes_as_written(&format!("{SMALL}{text}"))
+}
+
+fn passes_as_written(text: &str) -> Report {
+    let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), 1);
     let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
     assert_eq!(report.outcome, Outcome::Pass, "{report}");
     report
@@ -47,5 +51,15 @@ fn churn_breaks_no_promise_while_transactions_expire() {
         "node.ttl = '20s'\nnode.max_clock_error = '15s'\nload.rate = 300
         fault = [{ kind = 'power-loss', every = '4s', lasting = '2s' }, { kind = 'pause', every = '8s', lasting = '5s' },
             { kind = 'partition', every = '12s', lasting = '8s' }]",
+    );
+}
+
+/// Only wrong clocks stamp the time before the load began, so it is traded in wider stretches than the rest.
+#[test]
+fn misses_among_wrong_clocks_in_a_quiet_stretch_do_not_wait_behind_the_busy_ones() {
+    passes_as_written(
+        "warm_up = '5s'\nduration = '45s'\nnetwork = { nodes = 3, listening = 1.0 }\nlimits.heal = '15s'
+        load = { rate = 2500, wrong_clocks = 0.3, clock_error = '58s' }
+        fault = [{ kind = 'partition', at = '10s', lasting = '12s', count = 1 }]",
     );
 }

@@ -144,14 +144,18 @@ impl Leads {
     /// Draws a doubtful lead from those that `weight` gives any.
     ///
     /// Wrong clocks make an endless supply of them, so any fixed order would starve something. Instead the kinds take
-    /// turns: surveys of the newest zone, other surveys, and trades. Within a kind the narrowest go first, so that a
-    /// search is finished before the next begins.
+    /// turns: surveys of the newest zone, other surveys, and trades. The narrowest surveys go first, so that a search
+    /// is finished before the next begins. Not so trades, of which the wide ones are merely where transactions are few.
     pub fn draw_doubtful(&mut self, context: &mut Context, weight: impl Fn(&Lead) -> f32) -> Option<Lead> {
         let mut best = [None::<(_, Lead)>; 3];
         for lead in self.all().filter(|lead| !lead.is_sure) {
             let weight = weight(lead);
             let kind = if lead.calls_for_trade() { 2 } else { usize::from(lead.place.zone != Zone::Newest) };
-            let depth = if lead.place.is_whole { u32::MAX } else { lead.stretch.width().ilog2() / 4 };
+            let depth = match (lead.calls_for_trade(), lead.place.is_whole) {
+                (true, _) => 0,
+                (false, true) => u32::MAX,
+                (false, false) => lead.stretch.width().ilog2() / 4,
+            };
             let rank = (Reverse(depth), context.random.random::<f32>() * weight * lead.gap.promise());
             if weight > 0.0 && best[kind].is_none_or(|(leader, _)| rank > leader) {
                 best[kind] = Some((rank, *lead));

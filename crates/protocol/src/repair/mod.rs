@@ -15,6 +15,7 @@ mod exchange;
 mod leads;
 mod probes;
 mod responder;
+mod searched;
 mod seeker;
 mod window;
 

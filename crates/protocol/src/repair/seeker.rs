@@ -18,6 +18,7 @@ use super::EXCHANGES_PER_PEER_MAX;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads, Place};
+use super::searched::Searched;
 use super::window::Window;
 use crate::context::Violation;
 use crate::node::Node;
@@ -39,6 +40,7 @@ pub(crate) struct Seeker {
     last_id: u16,
     budget: Budget,
     window: Window,
+    searched: Searched,
     standings: BTreeMap<LinkId, Standing>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
@@ -54,8 +56,8 @@ struct Standing {
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
-        let (leads, exchanges, standings) = Default::default();
-        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), standings, has_news: false }
+        let (leads, exchanges, searched, standings) = Default::default();
+        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), searched, standings, has_news: false }
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
@@ -196,6 +198,7 @@ impl Seeker {
                 let is_outbound = node.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
                 let is_trusted = self.standing(lead.link).distrusted_until <= now;
                 f32::from(1u8 << (u8::from(is_outbound) + u8::from(is_trusted)))
+                    * self.searched.neglect(lead.stretch, now)
             });
             self.leads = leads;
             let Some(lead) = drawn else { return };
@@ -282,6 +285,7 @@ impl Seeker {
 
     fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
         node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
+        self.searched.traded(lead.stretch, node.context.now);
         let shown = (node.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
         // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
         if shown * 16 < lead.sure_gain() && !node.holdings.is_full() {
