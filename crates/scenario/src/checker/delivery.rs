@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Acceptance, Checker, Entry, Latest, Rule};
+use super::{Acceptance, CLOCK_SLACK_MS, Checker, Entry, Latest, Rule};
 use crate::report::{Heal, Spread};
 use crate::{Episode, FaultKind};
 
@@ -37,9 +37,15 @@ impl Checker {
     /// Counts each accepted transaction that a node still lacks as arriving never.
     pub(super) fn find_undelivered(&self, now: Duration) {
         let owed = self.clients.lock().owed.clone();
-        // What no node holds, unless as an orphan so lately freed by its ancestor's expiry that it is not yet due.
-        let is_due =
-            |serial: usize| self.entries[serial].orphan_arrival.get() + self.plan.scenario.limits.delivery_p99 < now;
+        // What no node holds, unless as an orphan so lately freed by its ancestor's expiry that it is not yet due, or
+        // expired itself before it was.
+        let is_due = |serial: usize| {
+            let entry = &self.entries[serial];
+            let freed_at = entry.orphan_arrival.get();
+            let due = freed_at + self.plan.scenario.limits.delivery_p99;
+            let spreading = self.unix_ms(freed_at).saturating_sub(CLOCK_SLACK_MS)..self.unix_ms(due);
+            due < now && !spreading.contains(&self.lifetime.expires_at_ms(entry.id.created_ms))
+        };
         let mut nowhere = owed.clone();
         for record in self.nodes.iter().map(|record| record.lock()) {
             nowhere

@@ -316,7 +316,8 @@ fn a_node_that_is_catching_up_may_not_put_off_what_is_new_for_ever() {
 
 #[test]
 fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
-    for (freed_at, is_excused) in [(75, true), (60, false)] {
+    // At 45 s it is about to expire itself, and has no time left to spread.
+    for (freed_at, is_excused) in [(75, true), (60, false), (45, true)] {
         let run = Run::new(
             "node = { ttl = '40s', max_clock_error = '5s' }
             fault = [{ kind = 'wipe', at = '5s', lasting = '1s', share = 0.25 }]",
