@@ -36,7 +36,8 @@ All had `--nodes 20 --outbound 6 --seed 1`, on a machine that was busy with othe
   backlogs as they spread. It now asks for what most held when the node came back. That is fairer, and changed nothing: 34
   and 37 before, 35 after. Nodes that came back together lacked the same transactions, so they were probably going by each
   other's word. A node now waits 2 s after its first link, and 1 of 72 is left, lacking 8. Readiness goes by counts, in which
-  what only this node holds can cancel what it lacks; that is the likely cause, and is not fixed.
+  what only this node holds can cancel what it lacks; that is the likely cause. Since `9454251` and `d79f078` a node that
+  is just back also goes by its digests.
 - **A slow disk said `busy` after 2.09 s** at p99 (`bad-disks.toml --rate 1000`, one disk of 0.7 Mbit/s), because that is how
   long the node waited for a sync. With 900 ms, and 700 for newcomers, it is 930 ms. The price is that a real disk which
   stalls for a second now turns clients away.

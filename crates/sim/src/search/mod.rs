@@ -15,7 +15,7 @@ use crate::protocol::Tidewire;
 use crate::world::World;
 pub use case::Case;
 
-/// What the brief promises.
+/// What is promised after a partition.
 const HEAL_MAX: Duration = Duration::from_secs(30);
 /// The checker's verdicts on each fault by itself.
 const SINGLE_FAULT_VERDICTS: [&str; 4] = ["meanwhile", "heal", "fresh", "behind"];
