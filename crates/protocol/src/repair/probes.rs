@@ -179,7 +179,7 @@ impl Probes {
 
     /// Whether the node has come back so lately that any difference may be a miss of its own.
     pub fn is_wary(&self, now: Instant) -> bool {
-        !self.caught_up && now - self.alone_at < WARY_FOR
+        !self.caught_up && now < self.alone_at.max(self.outdated_until) + WARY_FOR
     }
 
     pub fn is_caught_up(&self) -> bool {
