@@ -37,6 +37,9 @@ const FORBEARANCE: Duration = Duration::from_secs(10);
 /// What the quota is multiplied by in a second, with signs of overload and without.
 const QUOTA_SHRINKS: f64 = 0.7;
 const QUOTA_GROWS: f64 = 1.3;
+/// When it has grown for this long and nothing has shown, the trouble is probably over, and it grows faster.
+const QUOTA_CAUTIOUS_FOR: Duration = Duration::from_secs(3);
+const QUOTA_GROWS_BOLDLY: f64 = 2.0;
 /// Submissions a second that the quota never falls below.
 const QUOTA_MIN: f64 = 5.0;
 /// The time over which the rate of submissions is averaged, in seconds.
@@ -62,6 +65,7 @@ struct Quota {
     per_second: f64,
     left: f64,
     reached_at: Instant,
+    shrunk_at: Instant,
 }
 
 impl Pressure {
@@ -134,12 +138,13 @@ impl Pressure {
         if self.overload(now).is_some() {
             let before = self.quota.as_ref().map_or(self.rate, |quota| quota.per_second.min(2.0 * self.rate));
             let per_second = QUOTA_MIN.max(before * QUOTA_SHRINKS.powf(seconds));
-            self.quota = Some(Quota { per_second, left: 0.0, reached_at: now });
+            self.quota = Some(Quota { per_second, left: 0.0, reached_at: now, shrunk_at: now });
         } else if let Some(quota) = &mut self.quota {
             if quota.left < 1.0 {
                 quota.reached_at = now;
             }
-            quota.per_second *= QUOTA_GROWS.powf(seconds);
+            let growth = if now - quota.shrunk_at < QUOTA_CAUTIOUS_FOR { QUOTA_GROWS } else { QUOTA_GROWS_BOLDLY };
+            quota.per_second *= growth.powf(seconds);
             quota.left = (quota.left + quota.per_second * seconds).min(quota.per_second);
         }
         self.quota.take_if(|quota| now - quota.reached_at > FORBEARANCE);
