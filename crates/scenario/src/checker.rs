@@ -70,7 +70,8 @@ struct Entry {
     family_made_at: Duration,
     accepted: OnceLock<Acceptance>,
     ordinary_arrival: Latest,
-    /// When a node last admitted it without some ancestor.
+    /// When a node first, and last, admitted it without some ancestor.
+    freed_at: OnceLock<Duration>,
     orphan_arrival: Latest,
     /// The latest fresh arrival after each episode. Only the end of the run shows which of those were still healing.
     fresh_arrivals: Mutex<Vec<(usize, Duration)>>,
@@ -196,6 +197,7 @@ impl Checker {
                 record.totals.admitted += 1;
                 record.totals.admitted_bytes += entry.size;
                 if is_orphan {
+                    entry.freed_at.get_or_init(|| now);
                     entry.orphan_arrival.include(now);
                 }
                 // If its ancestor went with a wiped folder, it could not be admitted until that had expired.
@@ -260,6 +262,7 @@ impl Checker {
             parents,
             accepted: OnceLock::new(),
             ordinary_arrival: Latest::default(),
+            freed_at: OnceLock::new(),
             orphan_arrival: Latest::default(),
             fresh_arrivals: Mutex::default(),
         });

@@ -40,11 +40,11 @@ impl Checker {
         // What no node holds, unless as an orphan so lately freed by its ancestor's expiry that it is not yet due, or
         // expired itself before it was.
         let is_due = |serial: usize| {
-            let entry = &self.entries[serial];
-            let freed_at = entry.orphan_arrival.get();
-            let due = freed_at + self.plan.scenario.limits.delivery_p99;
-            let spreading = self.unix_ms(freed_at).saturating_sub(CLOCK_SLACK_MS)..self.unix_ms(due);
-            due < now && !spreading.contains(&self.lifetime.expires_at_ms(entry.id.created_ms))
+            let (entry, allowed) = (&self.entries[serial], self.plan.scenario.limits.delivery_p99);
+            let spreading = |&at| self.unix_ms(at).saturating_sub(CLOCK_SLACK_MS)..self.unix_ms(at + allowed);
+            let expires_at_ms = self.lifetime.expires_at_ms(entry.id.created_ms);
+            let had_no_time = entry.freed_at.get().is_some_and(|at| spreading(at).contains(&expires_at_ms));
+            entry.orphan_arrival.get() + allowed < now && !had_no_time
         };
         let mut nowhere = owed.clone();
         for record in self.nodes.iter().map(|record| record.lock()) {

@@ -316,15 +316,15 @@ fn a_node_that_is_catching_up_may_not_put_off_what_is_new_for_ever() {
 
 #[test]
 fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
-    // At 45 s it is about to expire itself, and has no time left to spread.
-    for (freed_at, is_excused) in [(75, true), (60, false), (45, true)] {
+    // At 45 s it is about to expire itself, and has no time left to spread, unless it has had some before.
+    for (arrivals, is_excused) in [(&[75][..], true), (&[60], false), (&[45], true), (&[20, 45], false)] {
         let run = Run::new(
             "node = { ttl = '40s', max_clock_error = '5s' }
             fault = [{ kind = 'wipe', at = '5s', lasting = '1s', share = 0.25 }]",
         );
         let is_lost_child = |it: &&Accepted| it.node == 0 && it.transaction.parents().len() > 0;
         let child = *run.accepted.iter().find(is_lost_child).unwrap().transaction.id();
-        run.checker.admitted(freed_at * SECOND, 1, [child]);
+        arrivals.iter().zip(1..).for_each(|(&at, node)| run.checker.admitted(at * SECOND, node, [child]));
         // Only the child is owed, so that nothing else can be missed.
         run.checker.clients.lock().owed = run.checker.serial(&child).into_iter().collect();
         assert_eq!(!run.broken().contains(&"complete".into()), is_excused);
