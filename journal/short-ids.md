@@ -62,3 +62,25 @@ That run had 3,515 collisions in 16.7 million downloads. Counted from outside ov
 A body starts with a constant version byte and a stamp that its announcement has nearly given away, so about 7 B could be
 left out of each. It would make the overhead look close to nothing. But that is compressing transactions, not relaying
 them more cheaply, and it would make our figure incomparable with anyone else's.
+
+## Widths
+
+Measured as in [flood](flood.md#how-it-was-measured), with `--set node.short_id_bits=...`, at 7,000 tx/s on 120 nodes and on 3,000.
+*B* is the overhead, times are seconds to the last node, and *repairs* is how many arrivals in a million came by the repair.
+
+| Bits | **120:** B | p99 | max | repairs | **3,000:** B | p99 | max | repairs |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 6.49 | 3.81 | 8.26 | 5,501 | 5.92 | 6.74 | 9.05 | 1,510 |
+| 16 | 6.69 | 2.57 | 7.06 | 535 | 6.74 | 4.16 | 7.38 | 273 |
+| **20** | 7.46 | 1.18 | 6.33 | 180 | 7.73 | 1.78 | 7.41 | 202 |
+| 24 | 8.45 | 1.16 | 5.18 | 167 | 8.73 | 1.77 | 6.56 | 193 |
+| 28 | 9.47 | 1.18 | 1.60 | 164 | 9.73 | 1.76 | 2.80 | 197 |
+| 32, not packed (`eff48cd`) | 12.10 | 1.25 | 1.66 | 9 | 12.24 | 2.03 | 8.52 | 57 |
+
+Four bits cost one byte, as two feeds each send them. Below 20 the twins that slip through reach 1% of transactions, and p99
+jumps to the repair's time; at 12 bits on 120 nodes the repair also eats most of the saving. Above 20, p99
+gains nothing. That holds at both sizes, as hoped. **20 bits** is the narrowest tried that keeps p99, and the widest under 8 B.
+
+The price is the tail. At 20 bits the slowest transaction of a run takes 6 to 7 s, and at 28 bits under 3 s. An operator
+who cares for the slowest few can have that for 2 B. The last row is an older commit that differs in much else, so
+compare only its overhead: 8.5 B of it was announcements, against 4.5 B now.

@@ -40,6 +40,7 @@ up a node searches six times as hard.
 
 ## What is left
 
-The search among latecomers is random, so the time to find a lone miss has an exponential tail, with a mean of about ten
-seconds when only one node can find it. In a large network many nodes search at once, and the first to find it mentions it
-to the rest. Remembering which stretches have been cleared would cut the tail. Not tried.
+A lone miss among latecomers is found only when its stretch is traded. The search was random, and
+[starved the quiet stretches](bugs-found-by-search.md); since `22d9f6d` it prefers what it has left alone longest. A sweep still
+takes seconds when only one node can find the miss. In a large network many nodes search at once, and the first to find it
+mentions it to the rest.

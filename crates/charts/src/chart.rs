@@ -29,7 +29,7 @@ pub enum Axis {
 }
 
 pub struct Series {
-    pub name: &'static str,
+    pub name: String,
     pub points: Vec<(f64, f64)>,
 }
 
@@ -71,7 +71,7 @@ impl Chart {
             let line = LineSeries::new(places, colour.filled().stroke_width(2));
             chart
                 .draw_series(line.point_size(if series.points.len() <= MARKED_MAX { 3 } else { 0 }))?
-                .label(series.name)
+                .label(&series.name)
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(3)));
         }
         let mut legend = chart.configure_series_labels();

@@ -34,11 +34,15 @@ fn charts() -> Result<[(&'static str, Chart); 3]> {
 }
 
 fn overhead() -> Result<Chart> {
+    let tidewire = &reports("links/tidewire")?[0];
     let series = DESIGNS.map(|(folder, name)| {
-        Series::of(name, &reports(&format!("links/{folder}"))?, "/scenario/node/outbound", "/costs/all/overhead")
+        let reports = reports(&format!("links/{folder}"))?;
+        let (own, usual) = (rate(&reports[0])?, rate(tidewire)?);
+        let name = if own == usual { name.to_owned() } else { format!("{name} (at {own})") };
+        Series::of(&name, &reports, "/scenario/node/outbound", "/costs/all/overhead")
     });
     Ok(Chart {
-        title: format!("Overhead against links: {}", conditions(&reports("links/tidewire")?[0])?),
+        title: format!("Overhead against links: {}", conditions(tidewire)?),
         x: Axis::Linear("outbound links"),
         y: Axis::Logarithmic("bytes received per transaction, beyond its body"),
         series: series.into_iter().collect::<Result<_>>()?,
@@ -52,8 +56,10 @@ fn delivery() -> Result<Chart> {
         .map(|(key, name)| Series::of(name, &reports, "/scenario/network/nodes", &format!("/time_to_last_node/{key}")));
     Ok(Chart {
         title: format!(
-            "Delivery time against network size, at {} links",
-            number(&reports[0], "/scenario/node/outbound")?
+            "Delivery time against network size: {} links, {} of {}",
+            number(&reports[0], "/scenario/node/outbound")?,
+            reports[0]["scenario"]["duration"].as_str().context("the report has no duration")?,
+            rate(&reports[0])?
         ),
         x: Axis::Logarithmic("nodes"),
         y: Axis::Linear("seconds from the OK to the last node"),
@@ -78,17 +84,20 @@ fn heal() -> Result<Chart> {
 
 impl Series {
     /// A point for each record, with its coordinates at these JSON pointers.
-    fn of(name: &'static str, records: &[Value], x: &str, y: &str) -> Result<Self> {
+    fn of(name: &str, records: &[Value], x: &str, y: &str) -> Result<Self> {
         let points = records.iter().map(|record| Ok((number(record, x)?, number(record, y)?)));
-        let mut points: Vec<_> = points.collect::<Result<_>>().context(name)?;
+        let mut points: Vec<_> = points.collect::<Result<_>>().context(name.to_owned())?;
         points.sort_by(|one, other| one.0.total_cmp(&other.0));
-        Ok(Self { name, points })
+        Ok(Self { name: name.to_owned(), points })
     }
 }
 
 fn conditions(report: &Value) -> Result<String> {
-    let (nodes, rate) = (number(report, "/scenario/network/nodes")?, number(report, "/scenario/load/rate")?);
-    Ok(format!("{} nodes, {} tx/s", chart::label(nodes), chart::label(rate)))
+    Ok(format!("{} nodes, {}", chart::label(number(report, "/scenario/network/nodes")?), rate(report)?))
+}
+
+fn rate(report: &Value) -> Result<String> {
+    Ok(format!("{} tx/s", chart::label(number(report, "/scenario/load/rate")?)))
 }
 
 /// The reports in one folder, of which there is at least one.
