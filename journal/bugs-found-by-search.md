@@ -8,10 +8,11 @@ evidence, since any change throws the dice again; what counts is that its kind s
 |---|---|---|
 | About 3,400 seeds | `742ddfb` | 12 |
 | Seeds 0 to 9,999 | `19e2c12` | 20 |
-| Seeds 0 to 9,999 | `16d483e` | None |
+| Seeds 0 to 10,999 | `16d483e` | None |
+| Seeds 0 to 9,999 | `949bfe4` | None |
 
 No run has shown a panic, an accepted transaction lost by its node, a child before its parent, or an honest peer accused.
-The last fixes were made with the second run's failures in hand, and seeds from 10,000 on have not been tried.
+The last fixes were made with the second run's failures in hand, so only the last thousand seeds of the third were new to them.
 
 ## In the protocol
 
@@ -21,7 +22,7 @@ The last fixes were made with the second run's failures in hand, and seeds from 
 | 1042, 1595, 1828, 2147, 2355 | `f643915` | With short IDs of 9 to 16 bits and thousands of transactions a second, the heal took up to 72 s or never ended. The cause was not traced | Pass since `355f8f3` changed how collisions are handled |
 | 373, 705, 2546 | `742ddfb` | **Locked out.** While some nodes are down, the rest fill each other's inbound slots. A full listener makes room only for a peer that it lost to silence, not one that was killed, so those that come back stay alone, or form a network of their own, for good | Fixed in `24abe54`: a stranger may displace a junior peer every 10 s |
 | 1591, 2219, 2688, 2763 | `742ddfb` | **A miss hides among wrong clocks.** The last of a backlog took 32 to 42 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one doubtful lead among many. Seed 2157 at `f643915` was alike | `ad7edc4` searched harder. That made it rarer, but missed the cause: see *starved* below |
-| 1286, 2591 | `742ddfb` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes feed only each other, and do not blame their feeds because at that rate the repair brings transactions too late to count as fresh | Not traced. Not seen in 20,000 runs since, after several changes to how feeds are judged |
+| 1286, 2591 | `742ddfb` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes feed only each other, and do not blame their feeds because at that rate the repair brings transactions too late to count as fresh | Not traced. Not seen in 31,000 runs since, after several changes to how feeds are judged |
 | 90, 1747, 3070 | `742ddfb` | **Busy when cut off.** A node whose peers stop hearing it answers `busy` until it judges them silent, though a node that is cut off is not busy. In one-way partitions that was up to 41% of the run's answers | Fixed in `7e7191d`: a queue that is stuck is no evidence, only one that moves slowly |
 | Not kept | Before `83ae715` | **Busy after a short cut.** The queue behind it looked like overload while it emptied | Fixed in `83ae715`: a sign must last 0.8 s |
 | 1132, 2697, 3540, 3573, 3775, 3897, 4555, 5434, 7578, 8256, 9818 | `19e2c12` | **Busy after two short cuts.** In the five that were read, cuts or pauses ended within a second or two of each other. Each let out a burst of late parcels, and two bursts passed for a sign that had lasted. 0.11% to 21% of answers were `busy` | Fixed in `9ec5783`: some one link must be late on four occasions running |

@@ -33,7 +33,7 @@ differences mean nothing.
 
 With one feed each, nodes must form rings with trees hanging from them, and a transaction floods only the rings that it is
 launched into. Half of everything then comes by the repair, which is both slower and dearer. On 3,000 nodes some were still
-catching up 10 s after the load had ended, when the run was stopped for its cost in CPU. It is not quite a fair trial,
+catching up 20 s after the load had ended, when the run was stopped for its cost in CPU. It is not quite a fair trial,
 since a lone feed is a near one; a lone random feed was not tried. A third feed costs about 2 B, a quarter more, for 0.2 s
 at 120 nodes and next to nothing at 3,000, where listeners seem to run out of room for subscribers. **Two.**
 
