@@ -33,3 +33,8 @@ links across *itself* until dead ones timed out and were replaced.
 Simulated, 300 nodes heal 90 s of the peak in 14 s, and 24 real ones heal 40 s of it in 5.5 s. But the first run of 100
 real nodes on one machine took 48 s, with every core busy: that heal is 31 million admissions, and a node then cost 20 µs
 for each. See [cpu](cpu.md).
+
+That also showed that the lanes protect live traffic only on the wire. With a fixed window of 50,000 transactions, 100
+real nodes (`partition-even.toml`) healed in 17.9 s, but fresh transactions took 16.1 s at p99 and 31% of answers were
+`busy`. The window now shrinks when the feeds are 200 ms late, whatever the reason (`19e2c12`): 20.7 s, 11.9 s and 0.1%.
+Those are single runs on a saturated machine, and the second still misses both limits by a little.

@@ -43,3 +43,14 @@ their stamps, and a node with a fast clock would be busy for ever.
 
 At 80% of capacity in the same network, 2.7% of answers are `busy`. And the signs take two to three seconds to count, so a
 sudden fivefold surge still gets that much in, which is most of the 21 s above.
+
+## Still open
+
+- **A thin uplink** hid seconds of queue in the kernel, so the time until an announcement is *answered* now counts too
+  (`d79f078`). The node does then say `busy`, but what it accepted before takes 16 s to get out: it goes on sharing its
+  uplink among subscribers and trades, which give up on it and waste what it sent. Shedding those while it is clogged is
+  the next thing to try. The danger is that in a general overload every listener would do so at once.
+- **Resuming.** From its floor the quota took over 20 s to reach a busy submitter's rate, so after 3 s without a sign it now
+  doubles each second (`a0ec048`). That mended `slow-neighbours.toml`. But `overload.toml` at full size went from a p99 of
+  31.7 s to 36.1 s, against a limit of 30, over this change and the more cautious first sign of `9ec5783`. Those are single
+  runs, and I do not know which of the two did it.
