@@ -3,6 +3,7 @@
 use bytes::{BufMut, Bytes};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
+use hyper::header::HeaderValue;
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
@@ -26,20 +27,36 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Debug, Clone)]
 pub struct Client {
     address: Authority,
+    authorization: Option<HeaderValue>,
     http: legacy::Client<HttpConnector, Full<Bytes>>,
 }
 
 impl Client {
     /// A client for the node whose API is at `HOST:PORT`. It connects when it is first used.
     pub fn new(address: &str) -> Result<Self, Error> {
-        let address = address.parse().map_err(|_| Error::Address(address.into()))?;
+        let bare = address.strip_prefix("http://").map_or(address, |rest| rest.trim_end_matches('/'));
+        let parsed = bare.parse().ok().filter(|parsed: &Authority| parsed.port().is_some() && !bare.contains('@'));
+        let address = parsed.ok_or_else(|| Error::Address(address.into()))?;
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let mut builder = legacy::Client::builder(TokioExecutor::new());
         Ok(Self {
             address,
+            authorization: None,
             http: builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector),
         })
+    }
+
+    /// Sends this bearer token with every request. Nothing is encrypted, so reach a distant node through a tunnel.
+    pub fn with_token(self, token: &str) -> Result<Self, Error> {
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| Error::Token)?;
+        authorization.set_sensitive(true);
+        Ok(Self { authorization: Some(authorization), ..self })
+    }
+
+    /// The node's `HOST:PORT`.
+    pub fn address(&self) -> &str {
+        self.address.as_str()
     }
 
     /// Submits a transaction. If the node lacks a parent, the answer may take ten seconds.
@@ -102,6 +119,11 @@ impl Client {
         Ok(serde_json::from_slice(&read(self.get("/v1/status").await?).await?)?)
     }
 
+    /// All that the node says of its state, including what this version of the client does not know of.
+    pub async fn status_json(&self) -> Result<serde_json::Value, Error> {
+        Ok(serde_json::from_slice(&read(self.get("/v1/status").await?).await?)?)
+    }
+
     /// Succeeds if the node's API answers.
     pub async fn health(&self) -> Result<(), Error> {
         read(self.get("/healthz").await?).await.map(drop)
@@ -131,6 +153,9 @@ impl Client {
 
     async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>, Error> {
         let mut request = Request::builder().uri(format!("http://{}{path}", self.address));
+        if let Some(authorization) = &self.authorization {
+            request = request.header(header::AUTHORIZATION, authorization);
+        }
         if method == Method::POST {
             request = request.header(header::CONTENT_TYPE, "application/octet-stream");
         }

@@ -83,6 +83,9 @@ pub enum Error {
     /// The text given for a node's address is not one.
     #[error("{0:?} is not an address like 127.0.0.1:7401")]
     Address(String),
+    /// The text given for a token cannot be sent as one.
+    #[error("a token must be one line of printable text")]
+    Token,
     /// The node could not be reached, or the connection broke. A submission may still have been taken.
     #[error("the connection to the node failed")]
     Connection(#[source] Box<dyn std::error::Error + Send + Sync>),

@@ -15,8 +15,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 use tidewire_store::{Admission, Admissions, Progress, Reader};
 use tokio::task::{JoinError, spawn_blocking};
+use utoipa::{IntoParams, ToSchema};
 
-use super::answer::Problem;
+use super::answer::{Hex, Problem};
 use super::crowd::{Client, Purpose};
 use super::{Query, Shared};
 
@@ -30,14 +31,45 @@ const FRUGAL_CHUNK_SIZE: usize = 16 << 10;
 /// A line without a body.
 const LINE_SIZE: usize = 160;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Options {
+    /// Resume after the line with this cursor. Another node's cursor starts from the beginning.
     after: Option<String>,
+    /// Go on with new admissions as they come.
+    #[param(default = true)]
     follow: Option<bool>,
+    /// Add each transaction's bytes.
+    #[param(default = false)]
     bodies: Option<bool>,
+    /// Keep only the IDs whose last 4 bytes, as a big-endian number, divide by this.
+    #[param(value_type = Option<u64>, minimum = 1)]
     sample: Option<NonZeroU64>,
 }
 
+/// One line of the stream of admissions.
+#[derive(ToSchema)]
+#[schema(as = Admission)]
+#[expect(dead_code, reason = "it only describes what `write_line` writes")]
+struct Line {
+    /// Opaque, and good only at this node.
+    cursor: String,
+    id: Hex,
+    /// By this node's clock.
+    admitted_at_ms: u64,
+    /// With `bodies=true`: the whole transaction.
+    #[schema(nullable = false, content_encoding = "base64")]
+    body: Option<String>,
+}
+
+/// Follow what the node admits
+///
+/// A line of JSON for each transaction held, in the order admitted and so parents first, and then for each new one.
+/// Resuming skips none, but after a crash it may repeat some. The answer never ends unless `follow=false`.
+#[utoipa::path(get, path = "/v1/admissions", operation_id = "admissions", tag = "Reading", params(Options), responses(
+    (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
+    (status = 400, description = "`invalid`: a parameter is malformed"),
+))]
 pub(super) async fn stream(
     State(api): Shared,
     Extension(client): Extension<Client>,

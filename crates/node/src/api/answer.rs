@@ -6,31 +6,45 @@ use bytes::Bytes;
 use serde::{Serialize, Serializer};
 use std::fmt::Display;
 use tidewire_transaction::{Invalid, TransactionId};
+use utoipa::ToSchema;
 
 /// The answer to one submission.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 pub(super) enum Answer {
-    Accepted { code: Code, id: Hex, expires_at_ms: u64 },
+    Accepted(Accepted),
     Refused(Box<Problem>),
 }
 
+/// The transaction and its ancestors are synced to this node's disk.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Accepted {
+    code: Code,
+    id: Hex,
+    /// When every node will drop it.
+    expires_at_ms: u64,
+}
+
 /// A request that failed, and what a person can do about it.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, ToSchema)]
 pub(super) struct Problem {
     code: Code,
+    /// The HTTP status, which within a batch is the one that it would have got alone.
     status: u16,
     title: &'static str,
+    /// For people.
     detail: String,
+    /// With `clock`: the node's time.
     #[serde(skip_serializing_if = "Option::is_none")]
     time_ms: Option<u64>,
+    /// With `missing_parents`: which.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     missing: Vec<Hex>,
 }
 
 /// The word that a program acts on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(into = "&'static str")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(into = "&'static str", rename_all = "snake_case")]
 pub(super) enum Code {
     Accepted,
     Busy,
@@ -41,18 +55,19 @@ pub(super) enum Code {
     NotReady,
 }
 
-/// An ID as JSON.
-#[derive(Debug, Clone, Copy)]
+/// A transaction's full ID: its stamp's 8 bytes and then its SHA-256, in hex.
+#[derive(Debug, Clone, Copy, ToSchema)]
+#[schema(as = Id, value_type = String, pattern = "^[0-9a-f]{80}$")]
 pub(super) struct Hex(TransactionId);
 
 impl Answer {
     pub fn accepted(id: TransactionId, expires_at_ms: u64) -> Self {
-        Self::Accepted { code: Code::Accepted, id: Hex(id), expires_at_ms }
+        Self::Accepted(Accepted { code: Code::Accepted, id: Hex(id), expires_at_ms })
     }
 
     pub fn code(&self) -> Code {
         match self {
-            Self::Accepted { code, .. } => *code,
+            Self::Accepted(accepted) => accepted.code,
             Self::Refused(problem) => problem.code,
         }
     }
@@ -112,7 +127,7 @@ impl From<Problem> for Answer {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let mut response = respond("application/problem+json", to_json(&self));
+        let mut response = respond(PROBLEM_JSON, to_json(&self));
         *response.status_mut() = StatusCode::from_u16(self.status).expect("it was made from a status");
         if self.code == Code::Busy {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
@@ -152,6 +167,7 @@ impl Serialize for Hex {
 }
 
 pub(super) const JSON: &str = "application/json";
+pub(super) const PROBLEM_JSON: &str = "application/problem+json";
 
 /// A 200.
 pub(super) fn respond(content_type: &'static str, body: impl Into<Bytes>) -> Response {

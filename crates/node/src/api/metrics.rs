@@ -29,6 +29,11 @@ impl Submissions {
     }
 }
 
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", operation_id = "metrics", tag = "Watching", responses(
+    (status = 200, description = "Each has its help text", body = String, content_type = "application/openmetrics-text"),
+    (status = 503, description = "`busy`: the node is stopping"),
+))]
 pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     let snapshot = api.ask(Request::Inspect).await?;
     let mut metrics = Metrics(Registry::with_prefix("tidewire"));

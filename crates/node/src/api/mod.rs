@@ -5,13 +5,13 @@ mod answer;
 mod crowd;
 mod health;
 mod metrics;
+mod openapi;
 mod read;
 mod submit;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::{Method, StatusCode, Uri, request::Parts};
-use axum::routing::{get, post};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -58,16 +58,7 @@ type Shared = axum::extract::State<Arc<Api>>;
 impl Api {
     /// Serves everyone who connects.
     pub async fn serve(self, listener: TcpListener) {
-        let routes = Router::new()
-            .route("/v1/transactions", post(submit::one))
-            .route("/v1/batches", post(submit::batch))
-            .route("/v1/transactions/{id}", get(read::transaction))
-            .route("/v1/digest", get(read::digest))
-            .route("/v1/admissions", get(admissions::stream))
-            .route("/v1/status", get(health::status))
-            .route("/healthz", get(async || "ok\n"))
-            .route("/readyz", get(health::ready))
-            .route("/metrics", get(metrics::scrape))
+        let routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
             .method_not_allowed_fallback(async |method: Method| {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))

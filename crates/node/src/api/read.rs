@@ -5,18 +5,26 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use data_encoding::HEXLOWER;
-use serde::Deserialize;
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tidewire_transaction::TransactionId;
+use utoipa::{IntoParams, ToSchema};
 
-use super::answer::{JSON, Problem, respond, to_json};
+use super::answer::{Hex, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Purpose};
+use super::openapi::Binary;
 use super::{Query, Shared, off_thread};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;
 
+/// Get a transaction
+#[utoipa::path(get, path = "/v1/transactions/{id}", tag = "Reading", params(("id" = Hex, Path)), responses(
+    (status = 200, description = "Its bytes", body = inline(Binary), content_type = "application/octet-stream"),
+    (status = 400, description = "`invalid`: that is not an ID"),
+    (status = 404, description = "`not_found`: it has not reached this node, or has expired"),
+    (status = 503, description = "`busy`: the node is stopping"),
+))]
 pub(super) async fn transaction(
     State(api): Shared,
     Extension(client): Extension<Client>,
@@ -31,12 +39,32 @@ pub(super) async fn transaction(
     Ok(respond("application/octet-stream", client.lend_until_sent(Purpose::Reading, found.bytes().to_vec())))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Stretch {
+    /// The earliest stamp to count.
     from_ms: Option<u64>,
+    /// The earliest stamp not to count. At least `from_ms`.
     to_ms: Option<u64>,
 }
 
+#[derive(Serialize, ToSchema)]
+#[schema(as = Digest)]
+struct Summary {
+    count: usize,
+    /// Of their 40-byte IDs, sorted and joined.
+    #[schema(pattern = "^[0-9a-f]{64}$")]
+    sha256: String,
+}
+
+/// Sum up a stretch of time
+///
+/// Two nodes that give the same digest hold the same transactions with stamps in that stretch.
+#[utoipa::path(get, path = "/v1/digest", tag = "Reading", params(Stretch), responses(
+    (status = 200, description = "What the node holds", body = Summary),
+    (status = 400, description = "`invalid`: a bound is malformed, or they are the wrong way round"),
+    (status = 503, description = "`busy`: the node is stopping"),
+))]
 pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -> Result<Response, Problem> {
     let (from_ms, to_ms) = (stretch.from_ms.unwrap_or(0), stretch.to_ms.unwrap_or(u64::MAX));
     if from_ms > to_ms {
@@ -52,7 +80,7 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
         .await?;
         count += hashed;
         if hashed < DIGEST_STEP {
-            return Ok(respond(JSON, to_json(&json!({"count": count, "sha256": HEXLOWER.encode(&hasher.finalize())}))));
+            return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));
         }
     }
 }

@@ -12,9 +12,11 @@ use tidewire_protocol::Verdict;
 use tidewire_store::Shortage;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::timeout;
+use utoipa::ToSchema;
 
-use super::answer::{Answer, JSON, Problem, respond, to_json};
+use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Loan, Purpose};
+use super::openapi::Binary;
 use super::{Api, Shared, off_thread, stopping};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE};
 
@@ -25,6 +27,22 @@ const MEMBER_COST: usize = 256;
 /// How long a body may take to arrive: the largest batch at 600 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Submit a transaction
+///
+/// The body is a version byte (1), the stamp in milliseconds since 1970 (8 bytes, big-endian), the number of parents
+/// (1 byte, at most 64), their IDs (40 bytes each), and the payload: at most 65,536 bytes in all. Only `accepted` is a
+/// promise. Sending the same bytes again, to any node, is always safe.
+#[utoipa::path(post, path = "/v1/transactions", operation_id = "submit", tag = "Submitting",
+    request_body(content = inline(Binary), content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "`accepted`, now or before", body = Accepted),
+        (status = 400, description = "`invalid`: no node will ever take these bytes"),
+        (status = 409, description = "`missing_parents`: submit those, and then this again"),
+        (status = 413, description = "`invalid`: too long"),
+        (status = 422, description = "`clock`: the stamp is too far from the node's clock"),
+        (status = 503, description = "`busy`: send the same bytes later, or elsewhere"),
+    )
+)]
 pub(super) async fn one(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
     let answer = match receive(&client, body, "transaction", Transaction::SIZE_MAX).await {
         Ok((bytes, loan)) => api.submit(&client, vec![bytes], loan).await.map(|mut answers| answers.remove(0)),
@@ -38,12 +56,25 @@ pub(super) async fn one(State(api): Shared, Extension(client): Extension<Client>
     }
 }
 
-pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
-    #[derive(Serialize)]
-    struct Results {
-        results: Vec<Answer>,
-    }
+#[derive(Serialize, ToSchema)]
+struct Results {
+    /// For each transaction, in the order sent, the answer that it would have got alone.
+    results: Vec<Answer>,
+}
 
+/// Submit a batch
+///
+/// Up to 1,000 transactions in any order, each behind its length (4 bytes, big-endian), and at most 4 MiB in all.
+#[utoipa::path(post, path = "/v1/batches", operation_id = "submit_batch", tag = "Submitting",
+    request_body(content = inline(Binary), content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "Each has been judged, which is not to say accepted", body = Results),
+        (status = 400, description = "`invalid`: the framing is broken, and none is taken"),
+        (status = 413, description = "`invalid`: too many or too long, and none is taken"),
+        (status = 503, description = "`busy`: none is taken"),
+    )
+)]
+pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
     let answers = async {
         let (bytes, loan) = receive(&client, body, "batch", BATCH_SIZE_MAX).await?;
         api.submit(&client, split_batch(bytes)?, loan).await

@@ -1,0 +1,80 @@
+//! `GET /openapi.json`: the API described by the code that serves it.
+//!
+//! A handler is routed by its own description, so no path can go unlisted, and each schema is derived from the type that
+//! is serialised. The doc comments of those handlers and types are therefore read by clients' authors.
+
+use axum::Router;
+use axum::routing::get;
+use bytes::Bytes;
+use std::sync::Arc;
+use utoipa::openapi::path::Operation;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, Header, Ref, RefOr, Response};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
+use super::{Api, admissions, health, metrics, read, submit};
+
+const TOKEN_SCHEME: &str = "token";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tidewire", description = "Submit Kestrel Pay's transactions to a relay node, and follow them."),
+    components(schemas(Problem))
+)]
+struct Document;
+
+/// Raw bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(#[expect(dead_code, reason = "it only describes")] Bytes);
+
+/// Every route, and one more for the document that describes them.
+pub(super) fn routes() -> Router<Arc<Api>> {
+    let (routes, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(submit::one))
+        .routes(routes!(submit::batch))
+        .routes(routes!(read::transaction))
+        .routes(routes!(read::digest))
+        .routes(routes!(admissions::stream))
+        .routes(routes!(health::status))
+        .routes(routes!(health::alive))
+        .routes(routes!(health::ready))
+        .routes(routes!(metrics::scrape))
+        .split_for_parts();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, token);
+    for (path, item) in &mut document.paths.paths {
+        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+            if !matches!(path.as_str(), "/healthz" | "/readyz") {
+                describe_token(operation);
+            }
+            describe_problems(operation);
+        }
+    }
+    let document = Bytes::from(to_json(&document));
+    routes.route("/openapi.json", get(async || respond(JSON, document)))
+}
+
+/// Whether a token is needed is up to the node's operator, which the empty requirement says.
+fn describe_token(operation: &mut Operation) {
+    operation.security = Some(vec![SecurityRequirement::default(), SecurityRequirement::new(TOKEN_SCHEME, [""; 0])]);
+    let refusal = Response::new("`unauthorized`: this node needs a token, and it is missing or wrong");
+    operation.responses.responses.insert("401".into(), refusal.into());
+}
+
+/// Every failure has the same form, so a handler says only when each one happens.
+fn describe_problems(operation: &mut Operation) {
+    for (status, response) in operation.responses.responses.range_mut("400".to_owned()..) {
+        let RefOr::T(response) = response else { continue };
+        let problem = Content::new(Some(Ref::from_schema_name(Problem::name())));
+        response.content.insert(PROBLEM_JSON.into(), problem.into());
+        if status == "503" {
+            let mut header = Header::default();
+            header.description = Some("With `busy`: the seconds to wait before asking this node again".into());
+            response.headers.insert("Retry-After".into(), header.into());
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! How the commands that talk to a running node find it.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use std::path::PathBuf;
+use tidewire_client::Client;
+
+#[derive(Args)]
+#[group(id = "connect")]
+#[command(next_help_heading = "The node")]
+pub struct Flags {
+    /// The node's HTTP API. For submit, get and watch, name several to fail over between them
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401", env = "TIDEWIRE_API")]
+    #[arg(value_delimiter = ',')]
+    api: Vec<String>,
+    /// A file that holds the API's bearer token, if the node asks for one
+    #[arg(long, value_name = "FILE", env = "TIDEWIRE_API_TOKEN_FILE")]
+    api_token_file: Option<PathBuf>,
+}
+
+impl Flags {
+    /// A client for each node, in the order named. There is at least one.
+    pub fn clients(&self) -> Result<Vec<Client>> {
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read the token in {}", path.display()))
+        };
+        let token = self.api_token_file.as_ref().map(read).transpose()?;
+        let client = |address: &String| match &token {
+            Some(token) => Client::new(address)?.with_token(token.trim()),
+            None => Client::new(address),
+        };
+        Ok(self.api.iter().map(client).collect::<Result<_, _>>()?)
+    }
+}
