@@ -2,11 +2,14 @@
 
 mod experiment;
 mod node;
+mod settings;
 mod sim;
 #[cfg(unix)]
 mod testnet;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use std::io::Write;
 use std::process::ExitCode;
 
 /// The transaction relay for Kestrel Pay.
@@ -21,6 +24,8 @@ struct Arguments {
 enum Command {
     /// Run one node in the foreground, until SIGTERM or SIGINT
     Node(Box<node::Flags>),
+    /// Check a node's settings and print them, documented, as a TOML file. With none given, these are the defaults
+    Config(Box<node::Flags>),
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
     #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
@@ -30,24 +35,47 @@ enum Command {
     FaultyNode(Box<node::Flags>),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
     Sim(Box<sim::Flags>),
+    /// Print a script that completes these commands and flags in a shell
+    #[command(after_help = "For bash: tidewire completions bash > /etc/bash_completion.d/tidewire")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
-    let command = Arguments::parse().command;
+    run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> Result<ExitCode> {
+    let (Arguments { command }, listing) = settings::parse()?;
     // Every link and every client is a file, and many systems start a process with room for only 256 or 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(65_536) {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
-    let outcome = match command {
+    match command {
         Command::Node(flags) => node::run(*flags, |config| Ok(tidewire_node::Node::start(config)?)),
+        Command::Config(flags) => flags.into_config().and_then(|_| print(listing.to_string())),
         #[cfg(unix)]
         Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
         #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
         Command::Sim(flags) => sim::run(*flags),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "tidewire", &mut script);
+            print(script)
+        }
+    }
+}
+
+/// Unlike `print!`, it takes it calmly when the reader has seen enough, as `head` does.
+fn print(text: impl AsRef<[u8]>) -> Result<ExitCode> {
+    match std::io::stdout().write_all(text.as_ref()) {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
 }

@@ -13,8 +13,13 @@ use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
+use crate::settings;
+
+// Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 #[derive(Args)]
 pub struct Flags {
+    #[command(flatten)]
+    source: settings::Source,
     /// Where the node keeps everything [default: "tidewire" in the user's data folder]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -42,7 +47,7 @@ struct LinkFlags {
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The address at which others reach this node [default: as --listen]
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, requires = "listen")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     advertise: Option<Address>,
     /// A listener to start from. May be repeated
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
@@ -122,8 +127,9 @@ fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 }
 
 impl Flags {
-    fn into_config(self) -> Result<Config> {
+    pub fn into_config(self) -> Result<Config> {
         let Self { links, network, tuning, .. } = self;
+        ensure!(links.advertise.is_none() || links.listen.is_some(), "`advertise` is of no use without `listen`");
         let data_dir = self.data_dir.or_else(|| Some(dirs::data_local_dir()?.join("tidewire")));
         let mut seeds = links.seed;
         if let Some(path) = &links.seeds_file {

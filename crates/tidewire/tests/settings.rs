@@ -1,0 +1,72 @@
+//! Flags, the environment and the file, as `tidewire config` reports them.
+
+use std::process::Command;
+
+/// What `tidewire config` prints or complains of, given a file, variables and flags.
+fn config(file: &str, variables: &[(&str, &str)], flags: &[&str]) -> Result<String, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    std::fs::write(&path, file).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+    command.arg("config").arg("--config").arg(&path).args(flags).env_clear().envs(variables.iter().copied());
+    let output = command.env("HOME", folder.path()).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap().replace(folder.path().to_str().unwrap(), "FOLDER");
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn in_force(listing: &str) -> Vec<&str> {
+    listing.lines().filter(|line| !line.is_empty() && !line.starts_with('#')).collect()
+}
+
+#[test]
+fn a_flag_beats_the_environment_which_beats_the_file() {
+    let file = "data-dir = 'pool'\nseed = ['a:1', 'b:2']\noutbound = 1\nmax-inbound = 1\nfeeds = 1";
+    let variables = [("TIDEWIRE_OUTBOUND", "2"), ("TIDEWIRE_MAX_INBOUND", "2")];
+    assert_eq!(
+        in_force(&config(file, &variables, &["--outbound", "3"]).unwrap()),
+        [
+            "data-dir = \"FOLDER/pool\"  # from the file",
+            "seed = [\"a:1\", \"b:2\"]  # from the file",
+            "outbound = 3  # from --outbound",
+            "max-inbound = 2  # from TIDEWIRE_MAX_INBOUND",
+            "feeds = 1  # from the file",
+        ]
+    );
+    let listing = config("seed = 'a:1'", &[("TIDEWIRE_SEED", "c:3,d:4")], &[]).unwrap();
+    assert_eq!(in_force(&listing), ["seed = [\"c:3\", \"d:4\"]  # from TIDEWIRE_SEED"]);
+}
+
+#[test]
+fn every_printed_default_is_documented_and_can_be_read_back() {
+    let listing = config("", &[], &[]).unwrap();
+    assert!(in_force(&listing).is_empty());
+    let lines: Vec<_> = listing.lines().collect();
+    let mut defaults = Vec::new();
+    for pair in lines.windows(2).filter(|pair| pair[1].starts_with("# ")) {
+        assert!(pair[0].starts_with("## "), "{} is not explained", pair[1]);
+        defaults.extend(Some(&pair[1][2..]).filter(|line| !line.ends_with(">\"")));
+    }
+    for promised in ["api = \"127.0.0.1:7401\"", "outbound = 32", "ttl = \"2h\"", "max-pool-size = \"32GiB\""] {
+        assert!(defaults.contains(&promised), "{promised}");
+    }
+    let read_back = config(&defaults.join("\n"), &[], &[]).unwrap().replace("  # from the file", "");
+    assert_eq!(in_force(&read_back), defaults);
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named_with_its_line() {
+    for (mistake, complaint) in [
+        ("max_inbound = 5", "line 3: `max_inbound`: there is no such setting; did you mean `max-inbound`?"),
+        ("colour = 5", "line 3: `colour`: there is no such setting; `tidewire config` lists them"),
+        ("[links]\noutbound = 5", "line 3: `links`: the file has no sections"),
+        ("outbound = -1", "line 3: `outbound`: cannot be \"-1\""),
+        ("outbound = [1]", "line 3: `outbound`: expected one value, not this array"),
+        ("seed = ['a:1', 'b']", "line 3: `seed`: cannot be \"b\": an address is written like"),
+        ("ttl = 2h", "line 3"),
+        ("advertise = 'a:1'", "`advertise` is of no use without `listen`"),
+    ] {
+        let error = config(&format!("feeds = 1\n\n{mistake}"), &[], &[]).unwrap_err();
+        assert!(error.contains(complaint), "{error}");
+    }
+    assert!(config("listen = '127.0.0.1:1'", &[], &["--advertise", "a:1"]).is_ok());
+}
