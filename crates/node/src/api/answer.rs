@@ -8,6 +8,8 @@ use std::fmt::Display;
 use tidewire_transaction::{Invalid, TransactionId};
 use utoipa::ToSchema;
 
+use super::batch::MalformedBatch;
+
 /// The answer to one submission.
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
@@ -116,6 +118,12 @@ impl Problem {
 impl From<Invalid> for Problem {
     fn from(rule: Invalid) -> Self {
         if matches!(rule, Invalid::TooLarge(_)) { Self::too_large(rule) } else { Self::invalid(rule) }
+    }
+}
+
+impl From<MalformedBatch> for Problem {
+    fn from(flaw: MalformedBatch) -> Self {
+        if flaw == MalformedBatch::TooMany { Self::too_large(flaw) } else { Self::invalid(flaw) }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod admissions;
 mod answer;
+mod batch;
 mod crowd;
 mod health;
 mod metrics;

@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Serialize;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
+use super::batch::split_batch;
 use super::crowd::{Client, Loan, Purpose};
 use super::openapi::Binary;
 use super::{Api, Shared, off_thread, stopping};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE};
 
-const BATCH_MEMBERS_MAX: usize = 1000;
 const BATCH_SIZE_MAX: usize = 4 << 20;
 /// About what a member takes in memory beside its bytes: its ID, its verdict and its answer.
 const MEMBER_COST: usize = 256;
@@ -174,23 +174,6 @@ async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -
     timeout(BODY_TIMEOUT, read).await.map_err(|_| Problem::busy("the body did not arrive in time"))??;
     let (bytes, loan) = kept.ok_or_else(|| Problem::busy("too many submissions are under way"))?;
     Ok((bytes.into(), loan.secure()))
-}
-
-/// The members share the batch's bytes.
-fn split_batch(mut batch: Bytes) -> Result<Vec<Bytes>, Problem> {
-    let mut members = Vec::new();
-    while !batch.is_empty() {
-        if members.len() == BATCH_MEMBERS_MAX {
-            return Err(Problem::too_large(format_args!("a batch may hold at most {BATCH_MEMBERS_MAX} transactions")));
-        }
-        let Some(size) = batch.try_get_u32().ok().map(|size| size as usize).filter(|&size| size <= batch.len()) else {
-            let number = members.len() + 1;
-            let detail = format!("the batch ends within transaction {number}; each follows a 4-byte big-endian length");
-            return Err(Problem::invalid(detail));
-        };
-        members.push(batch.split_to(size));
-    }
-    Ok(members)
 }
 
 #[cfg(test)]

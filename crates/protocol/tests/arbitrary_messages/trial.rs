@@ -2,9 +2,10 @@
 //!
 //! Noise alone would lose each link at its first message. So the peers listen to what the relay asks, and mostly answer
 //! in the right form, with contents that are drawn from the plausible and the extreme alike.
+//!
+//! The fuzzer drives the same trial, from `fuzz/targets/protocol.rs`.
 
 use bytes::BytesMut;
-use proptest::{prop_assert_eq, proptest};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,36 +15,17 @@ use tidewire_protocol::wire::*;
 use tidewire_protocol::*;
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
-const STEPS: usize = 1500;
 const START_MS: u64 = 1_800_000_000_000;
 const COUNT_MAX: u64 = 1 << 48;
 
-proptest! {
-    #[test]
-    fn nothing_panics_the_relay_or_leaves_a_client_unanswered(seed: u64) {
-        let mut trial = Trial::run(seed);
-        (0..100).for_each(|_| trial.pass(100));
-        prop_assert_eq!(trial.unanswered, BTreeSet::new());
-    }
-}
-
-#[test]
-fn the_peers_are_plausible_enough_to_reach_every_machine() {
-    use Event::*;
-    let trials: Vec<_> = (0..32).map(Trial::run).collect();
-    for event in [Flooded, Repaired, Parked, ParentRequested, Survey, Trade, DecodeFailed, DownloadStalled] {
-        assert!(trials.iter().any(|trial| trial.relay.counters().events(event) > 0), "{event:?} never happened");
-    }
-}
-
-struct Trial {
-    relay: Relay<MemoryPool>,
+pub struct Trial {
+    pub relay: Relay<MemoryPool>,
     lifetime: Lifetime,
     now: Now,
-    random: ChaCha8Rng,
+    pub random: ChaCha8Rng,
     serial: u64,
     /// For each open link, what the relay has said on it that has not been reacted to.
-    unread: BTreeMap<LinkId, VecDeque<Message>>,
+    pub unread: BTreeMap<LinkId, VecDeque<Message>>,
     dials: Vec<Address>,
     unanswered: BTreeSet<Ticket>,
     /// Every transaction that has been made, whether or not the relay has seen it.
@@ -54,7 +36,7 @@ struct Trial {
 
 /// The relay's surroundings.
 impl Trial {
-    fn run(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let [ttl_ms, max_clock_error_ms] =
             [(); 2].map(|()| *[1, 20_000, 120_000, 7_200_000].choose(&mut random).unwrap());
@@ -67,11 +49,16 @@ impl Trial {
         let naming = Naming { salt: Salt([0; 16]), bits: short_id_bits };
         let mut trial = Self { relay, lifetime, now, random, serial: 0, unread, dials, unanswered, made, naming };
         (0..4).for_each(|seed| trial.handle(Input::Seed(Address(seed.to_string().into()))));
-        (0..STEPS).for_each(|_| trial.step());
         trial
     }
 
-    fn step(&mut self) {
+    /// Lets time pass until every client must have been answered.
+    pub fn finish(mut self) {
+        (0..100).for_each(|_| self.pass(100));
+        assert_eq!(self.unanswered, BTreeSet::new());
+    }
+
+    pub fn step(&mut self) {
         let link = self.unread.keys().copied().choose(&mut self.random);
         match (self.random.random_range(0..1000), link) {
             (0..2, _) => self.jump(),
@@ -145,7 +132,7 @@ impl Trial {
         }
     }
 
-    fn receive(&mut self, link: LinkId, message: Message) {
+    pub fn receive(&mut self, link: LinkId, message: Message) {
         self.handle(Input::Received { link, message: over_the_wire(&message) });
     }
 
@@ -178,7 +165,7 @@ fn over_the_wire(message: &Message) -> Message {
 /// What the peers say.
 impl Trial {
     /// Something that nobody asked for. A few of these cost the link.
-    fn remark(&mut self) -> Message {
+    pub fn remark(&mut self) -> Message {
         let exchange = ExchangeId(self.pick([0, 1, 2, u16::MAX]));
         let ask = |question| Message::Ask { exchange, question };
         match self.random.random_range(0..100) {
@@ -209,7 +196,7 @@ impl Trial {
         }
     }
 
-    fn reaction(&mut self, heard: Message) -> Option<Message> {
+    pub fn reaction(&mut self, heard: Message) -> Option<Message> {
         Some(match heard {
             Message::Announce(_) => Message::Request { skipped: 0, selection: self.selection() },
             Message::Request { .. } | Message::Want(_) | Message::WantExactly(_) => self.bodies(Lane::Live),
