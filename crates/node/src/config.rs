@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidewire_protocol::Address;
 
-use crate::RelayConfig;
+use crate::{ApiToken, RelayConfig};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -15,6 +15,8 @@ pub struct Config {
     pub max_pool_size: u64,
     /// Where it serves HTTP. With port 0 the system picks one.
     pub api: SocketAddr,
+    /// What clients must show, if anything.
+    pub api_token: Option<ApiToken>,
     /// Where it accepts links, if it does. With port 0 the system picks one.
     pub listen: Option<SocketAddr>,
     /// The address at which others reach it, if that is not `listen`.

@@ -19,7 +19,9 @@ mod identity;
 mod link;
 mod node;
 mod socket;
+pub mod status;
 
+pub use api::{ApiToken, WeakToken};
 pub use clock::{SystemClock, WallClock};
 pub use config::{Config, MalformedAddress, parse_address};
 pub use node::{Node, StartError};

@@ -74,35 +74,40 @@ impl Node {
         let api_address = api_listener.local_addr()?;
         let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
         let (transactions, listen) = (store.reader().stats().transactions, listen_address.map(tracing::field::display));
-        info!(api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
+        let version = env!("CARGO_PKG_VERSION");
+        info!(version, api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
 
         let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
         let network =
             Network { identity, proxy: config.proxy, bodies: store.reader(), meter: Arc::default(), inbox: news };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
+        let relay = RelayConfig { listens: config.listen.is_some(), ..config.relay };
         let api = Api {
             driver: to_driver,
             pool: store.reader(),
             clock: clock.clone(),
-            lifetime: config.relay.lifetime,
+            relay: relay.clone(),
+            max_pool_size: config.max_pool_size,
             key: network.identity.key,
             advertised: config
                 .advertise
                 .map(|address| address.0.to_string())
                 .or(listen_address.map(|at| at.to_string())),
-            stands_alone: config.seeds.is_empty() && config.listen.is_none(),
             meter: network.meter.clone(),
             submissions: Default::default(),
         };
-        if api.stands_alone {
+        if config.api_token.is_none() && !api_address.ip().is_loopback() {
+            warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
+        }
+        let stands_alone = config.seeds.is_empty() && config.listen.is_none();
+        if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
         }
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
-        api_runtime.spawn(api.serve(api_listener));
-        let driver =
-            Driver::new(RelayConfig { listens: config.listen.is_some(), ..config.relay }, store, network, clock);
+        api_runtime.spawn(api.serve(api_listener, config.api_token));
+        let driver = Driver::new(relay, store, network, clock, stands_alone);
 
         let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
         let relay = thread::Builder::new().name("relay".into()).spawn(move || {

@@ -38,6 +38,8 @@ pub(crate) struct Clock {
     poll_at: Instant,
     /// A time that most of them had reached at the last poll that they answered.
     witnessed_ms: u64,
+    /// How far the wall clock was beyond that time, if they answered the last poll.
+    ahead_ms: Option<i64>,
 }
 
 struct Jump {
@@ -56,6 +58,7 @@ impl Clock {
             witnesses: BTreeMap::new(),
             poll_at: now.instant + FIRST_POLL_AFTER,
             witnessed_ms: 0,
+            ahead_ms: None,
         }
     }
 
@@ -95,7 +98,9 @@ impl Clock {
         self.witnesses = heard.iter().filter_map(|&(link, then)| Some((link, then?))).collect();
         let mut times: Vec<_> = heard.iter().map(|(_, then)| then.map(|then| carry_forward(then, now))).collect();
         times.sort_unstable();
+        self.ahead_ms = None;
         if let Some(&Some(reached_by_most_ms)) = times.get(times.len().saturating_sub(1) / 2) {
+            self.ahead_ms = self.unix_ms().checked_signed_diff(reached_by_most_ms);
             self.witnessed_ms = reached_by_most_ms.min(self.unix_ms());
             let confirmed_ms = self.witnessed_ms.saturating_sub(self.expiry_ms());
             shrink(self.jumps.iter_mut(), confirmed_ms);
@@ -115,6 +120,11 @@ impl Clock {
     /// The wall clock as it stands.
     pub fn unix_ms(&self) -> u64 {
         self.last.unix_ms
+    }
+
+    /// How far that is ahead of most outbound peers' clocks, at most. It is only for operators to see.
+    pub fn ahead_ms(&self) -> Option<i64> {
+        self.ahead_ms
     }
 
     /// The time that expiry goes by.

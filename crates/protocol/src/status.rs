@@ -21,6 +21,8 @@ pub struct Status {
     pub downloads: usize,
     /// How long the flood is given before a slice is reconciled.
     pub settling_delay: Duration,
+    /// How far its clock is ahead of most outbound peers', to a second or so. `None` until they have told it.
+    pub clock_ahead_ms: Option<i64>,
 }
 
 /// The state of one link.

@@ -1,6 +1,7 @@
 //! The `tidewire` command.
 
 mod experiment;
+mod logs;
 mod node;
 mod settings;
 mod sim;

@@ -3,17 +3,15 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_node::{Address, Config, Node, RelayConfig, parse_address};
+use tidewire_node::{Address, ApiToken, Config, Node, RelayConfig, parse_address};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
 
-use crate::settings;
+use crate::{logs, settings};
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 #[derive(Args)]
@@ -26,12 +24,14 @@ pub struct Flags {
     /// Where to serve the HTTP API
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     api: SocketAddr,
+    /// A file that holds a bearer token, which clients of the API must then send
+    #[arg(long, value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
     /// The most disk that the pool may take, written like 64MiB
     #[arg(long, value_name = "SIZE", default_value = "32GiB")]
     max_pool_size: ByteSize,
-    /// How much to say: off, error, warn, info or debug
-    #[arg(long, value_name = "LEVEL", default_value = "info")]
-    log_level: LevelFilter,
+    #[command(flatten)]
+    logs: logs::Flags,
     #[command(flatten)]
     links: LinkFlags,
     #[command(flatten)]
@@ -100,8 +100,7 @@ struct TuningFlags {
 }
 
 pub fn run(flags: Flags, start: fn(Config) -> Result<Node>) -> Result<ExitCode> {
-    let logs = tracing_subscriber::fmt().with_max_level(flags.log_level).with_target(false);
-    logs.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).init();
+    flags.logs.start();
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
@@ -153,6 +152,7 @@ impl Flags {
             data_dir: data_dir.context("this user has no data folder; name one with --data-dir")?,
             max_pool_size: self.max_pool_size.as_u64(),
             api: self.api,
+            api_token: self.api_token_file.as_deref().map(read_token).transpose()?,
             listen: links.listen,
             advertise: links.advertise,
             seeds,
@@ -160,6 +160,11 @@ impl Flags {
             relay,
         })
     }
+}
+
+fn read_token(path: &Path) -> Result<ApiToken> {
+    let read = || anyhow::Ok(std::fs::read_to_string(path)?.trim().parse()?);
+    read().with_context(|| format!("cannot use the token in {}", path.display()))
 }
 
 fn read_seeds(path: &Path) -> Result<Vec<Address>> {

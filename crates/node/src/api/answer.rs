@@ -55,6 +55,7 @@ pub(super) enum Code {
     Invalid,
     NotFound,
     NotReady,
+    Unauthorized,
 }
 
 /// A transaction's full ID: its stamp's 8 bytes and then its SHA-256, in hex.
@@ -164,6 +165,7 @@ impl From<Code> for &'static str {
             Code::Invalid => "invalid",
             Code::NotFound => "not_found",
             Code::NotReady => "not_ready",
+            Code::Unauthorized => "unauthorized",
         }
     }
 }

@@ -2,59 +2,83 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
-use std::sync::atomic::Ordering::Relaxed;
-use tidewire_protocol::{Counters, Event, Traffic};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+use tidewire_protocol::{Event, Traffic};
 use tidewire_store::Stats;
 
 use super::answer::{Code, Problem, respond};
-use super::health::{PeerCounts, why_not_ready};
+use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
 use crate::driver::{Request, Snapshot};
+use crate::status::PeerCounts;
 
-type Label = [(&'static str, &'static str); 1];
-
-/// How many submissions got each answer.
+/// How many submissions got each answer, and how soon.
 #[derive(Default)]
-pub(crate) struct Submissions([Counter; Code::OF_SUBMISSIONS.len()]);
+pub(crate) struct Submissions {
+    answers: [AtomicU64; Code::OF_SUBMISSIONS.len()],
+    durations: Histogram,
+}
+
+/// Records its own lifetime, so that a client who gives up waiting is counted too.
+pub(super) struct Timer<'a>(&'a Histogram, Instant);
 
 impl Submissions {
     pub(super) fn count(&self, code: Code) {
         if let Some(at) = Code::OF_SUBMISSIONS.iter().position(|&each| each == code) {
-            self.0[at].inc();
+            self.answers[at].fetch_add(1, Relaxed);
         }
+    }
+
+    pub(super) fn time(&self) -> Timer<'_> {
+        Timer(&self.durations, Instant::now())
+    }
+}
+
+impl Drop for Timer<'_> {
+    fn drop(&mut self) {
+        self.0.observe(self.1.elapsed());
     }
 }
 
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", operation_id = "metrics", tag = "Watching", responses(
-    (status = 200, description = "Each has its help text", body = String, content_type = "application/openmetrics-text"),
+    (status = 200, description = "Each has its help text", body = String),
     (status = 503, description = "`busy`: the node is stopping"),
 ))]
 pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     let snapshot = api.ask(Request::Inspect).await?;
-    let mut metrics = Metrics(Registry::with_prefix("tidewire"));
-    metrics.add_traffic(&api, &snapshot.counters);
+    let mut metrics = Metrics { text: String::new(), prefix: "tidewire" };
+    metrics.add_health(&snapshot);
+    metrics.add_traffic(&api, &snapshot);
     metrics.add_relay(&api, &snapshot);
-    metrics.add_pool(api.pool.stats());
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("strings grow");
-    Ok(respond("application/openmetrics-text; version=1.0.0; charset=utf-8", text))
+    metrics.add_pool(&api, api.pool.stats());
+    metrics.prefix = "process";
+    metrics.add_process();
+    Ok(respond(CONTENT_TYPE, metrics.text))
 }
 
-struct Metrics(Registry);
-
 impl Metrics {
-    fn add_traffic(&mut self, api: &Api, counters: &Counters) {
-        let received = Traffic::ALL.map(|traffic| (traffic.name(), counters.received(traffic)));
+    fn add_health(&mut self, snapshot: &Snapshot) {
+        self.gauges("build_info", "Always 1, to name the release", "version", [(env!("CARGO_PKG_VERSION"), 1)]);
+        self.gauge("uptime_seconds", "How long the node has been running", snapshot.uptime.as_secs());
+        self.gauge("ready", "Whether /readyz answers 200", u8::from(snapshot.not_ready.is_none()));
+        self.gauge("busy", "Whether a submission would be answered busy", u8::from(snapshot.busy.is_some()));
+        if let Some(ahead_ms) = snapshot.status.clock_ahead_ms {
+            self.gauge("clock_ahead_seconds", "The clock, less most outbound peers'", ahead_ms as f64 / 1000.0);
+        }
+    }
+
+    fn add_traffic(&mut self, api: &Api, snapshot: &Snapshot) {
+        let received = Traffic::ALL.map(|traffic| (traffic.name(), snapshot.counters.received(traffic)));
         let received = received.into_iter().chain([("transport", api.meter.transport_received.load(Relaxed))]);
         self.counters("peer_received_bytes", "Bytes from peers. All but transactions is overhead", "kind", received);
         self.counter("peer_sent_bytes", "Bytes to peers, as TCP got them", api.meter.sent.load(Relaxed));
-        let answers = Code::OF_SUBMISSIONS.iter().zip(&api.submissions.0).map(|(&code, n)| (code.into(), n.get()));
+        let Submissions { answers, durations } = &api.submissions;
+        let answers = Code::OF_SUBMISSIONS.iter().zip(answers).map(|(&code, n)| (code.into(), n.load(Relaxed)));
         self.counters("submissions", "Answers to submissions. A batch refused whole counts once", "code", answers);
+        self.histogram("submission_duration_seconds", "How long a submission or a batch took to answer", durations);
+        self.counter("admitted_transactions", "Transactions admitted, from anyone", snapshot.totals.admitted);
     }
 
     fn add_relay(&mut self, api: &Api, snapshot: &Snapshot) {
@@ -62,50 +86,50 @@ impl Metrics {
             let (name, help) = event.describe();
             self.counter(name, help, snapshot.counters.events(event));
         }
-        let (status, links) = (&snapshot.status, Family::<Label, Gauge>::default());
-        let peers = PeerCounts::of(status);
-        links.get_or_create(&[("direction", "outbound")]).set(peers.outbound as i64);
-        links.get_or_create(&[("direction", "inbound")]).set(peers.inbound as i64);
-        self.0.register("peers", "Links whose greetings are done", links);
+        let (status, peers) = (&snapshot.status, PeerCounts::of(&snapshot.status, &api.relay));
+        let both = |outbound, inbound| [("outbound", outbound as u64), ("inbound", inbound as u64)];
+        self.gauges("peers", "Links whose greetings are done", "direction", both(peers.outbound, peers.inbound));
+        let limits = both(peers.outbound_wanted, peers.inbound_max);
+        self.gauges("max_peers", "The links that the node dials, or accepts at most", "direction", limits);
         self.gauge("feeds", "Peers that announce everything to this node", peers.feeds as u64);
         self.gauge("subscribers", "Peers that this node announces everything to", peers.subscribers as u64);
-        self.gauge("ready", "Whether /readyz answers 200", why_not_ready(api, snapshot).is_none().into());
         self.gauge("backlog_transactions", "About how many settled ones the node lacks", status.backlog.unwrap_or(0));
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
         self.gauge("parked_bytes", "Bytes of transactions that wait for a parent", status.parked_bytes as u64);
-        let delay = ConstGauge::new(status.settling_delay.as_secs_f64());
-        self.0.register("settling_delay_seconds", "How long the flood is given before reconciliation", delay);
+        let delay = status.settling_delay.as_secs_f64();
+        self.gauge("settling_delay_seconds", "How long the flood is given before reconciliation", delay);
     }
 
-    fn add_pool(&mut self, pool: Stats) {
+    fn add_pool(&mut self, api: &Api, pool: Stats) {
         self.gauge("pool_transactions", "Transactions held", pool.transactions);
         self.gauge("pool_body_bytes", "The sum of their lengths", pool.body_bytes);
         self.gauge("pool_disk_bytes", "The size of the pool's files", pool.disk_bytes);
+        self.gauge("pool_max_disk_bytes", "The most that they may take", api.max_pool_size);
         self.gauge("pool_segments", "The pool's files", pool.segments);
         self.gauge("pool_unwritten_bytes", "Memory taken by transactions that wait for the disk", pool.unwritten_bytes);
         self.counter("pool_syncs", "Syncs of the log", pool.syncs);
         self.counter("pool_damage", "Times that a file of the pool was found damaged", pool.damage_found);
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: u64) {
-        self.0.register(name, help, ConstGauge::new(value as i64));
-    }
-
-    fn counter(&mut self, name: &str, help: &str, total: u64) {
-        self.0.register(name, help, ConstCounter::new(total));
-    }
-
-    fn counters(
-        &mut self,
-        name: &str,
-        help: &str,
-        by: &'static str,
-        totals: impl Iterator<Item = (&'static str, u64)>,
-    ) {
-        let family = Family::<Label, Counter>::default();
-        for (label, total) in totals {
-            family.get_or_create(&[(by, label)]).inc_by(total);
+    /// The figures that every Prometheus client gives under these names.
+    fn add_process(&mut self) {
+        if let Some(ticks) = cpu_ticks() {
+            self.counter("cpu_seconds", "Time on a CPU, as user and in the kernel", ticks as f64 / 100.0);
         }
-        self.0.register(name, help, family);
+        if let Some(kibibytes) = resident_kibibytes() {
+            self.gauge("resident_memory_bytes", "Memory in use", kibibytes * 1024);
+        }
     }
+}
+
+/// Linux shows programs 100 ticks a second, whatever its own rate.
+fn cpu_ticks() -> Option<u64> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    let user_and_kernel = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    user_and_kernel.map(|ticks| ticks.parse::<u64>().ok()).sum()
+}
+
+fn resident_kibibytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()
 }

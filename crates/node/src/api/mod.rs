@@ -4,11 +4,13 @@ mod admissions;
 mod answer;
 mod batch;
 mod crowd;
+mod exposition;
 mod health;
 mod metrics;
 mod openapi;
 mod read;
 mod submit;
+mod token;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
@@ -21,17 +23,17 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::NodeKey;
 use tidewire_store::Reader;
-use tidewire_transaction::Lifetime;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Request;
 use crate::link::Meter;
-use crate::{WallClock, socket};
+use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use crowd::Loan;
 use crowd::{Client, Crowd};
+pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,11 +47,10 @@ pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
     pub pool: Reader,
     pub clock: Arc<dyn WallClock>,
-    pub lifetime: Lifetime,
+    pub relay: RelayConfig,
+    pub max_pool_size: u64,
     pub key: NodeKey,
     pub advertised: Option<String>,
-    /// With no seed and no listener the node is a network of one, which has no peer to wait for.
-    pub stands_alone: bool,
     pub meter: Arc<Meter>,
     pub submissions: metrics::Submissions,
 }
@@ -57,14 +58,17 @@ pub(crate) struct Api {
 type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    /// Serves everyone who connects.
-    pub async fn serve(self, listener: TcpListener) {
-        let routes = openapi::routes()
+    /// Serves everyone who connects, or if there is a token, those who show it.
+    pub async fn serve(self, listener: TcpListener, token: Option<ApiToken>) {
+        let mut routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
             .method_not_allowed_fallback(async |method: Method| {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
             })
             .with_state(Arc::new(self));
+        if let Some(token) = token {
+            routes = routes.layer(axum::middleware::from_fn_with_state(token, token::require));
+        }
         let crowd = Crowd::default();
         loop {
             let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());

@@ -48,7 +48,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     document.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, token);
     for (path, item) in &mut document.paths.paths {
         for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
-            if !matches!(path.as_str(), "/healthz" | "/readyz") {
+            if !super::token::is_open(path) {
                 describe_token(operation);
             }
             describe_problems(operation);

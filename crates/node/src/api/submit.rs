@@ -44,6 +44,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
     )
 )]
 pub(super) async fn one(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
+    let _timer = api.submissions.time();
     let answer = match receive(&client, body, "transaction", Transaction::SIZE_MAX).await {
         Ok((bytes, loan)) => api.submit(&client, vec![bytes], loan).await.map(|mut answers| answers.remove(0)),
         Err(problem) => Err(problem),
@@ -75,6 +76,7 @@ struct Results {
     )
 )]
 pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
+    let _timer = api.submissions.time();
     let answers = async {
         let (bytes, loan) = receive(&client, body, "batch", BATCH_SIZE_MAX).await?;
         api.submit(&client, split_batch(bytes)?, loan).await
@@ -136,7 +138,7 @@ impl Api {
 
     fn answer(&self, id: TransactionId, verdict: Verdict, durable: &Result<(), Problem>) -> Answer {
         Answer::from(match (verdict, durable) {
-            (Verdict::Held, Ok(())) => return Answer::accepted(id, self.lifetime.expires_at_ms(id.created_ms)),
+            (Verdict::Held, Ok(())) => return Answer::accepted(id, self.relay.lifetime.expires_at_ms(id.created_ms)),
             (Verdict::Held, Err(problem)) => problem.clone(),
             (Verdict::Invalid(rule), _) => rule.into(),
             (Verdict::Clock(time_ms), _) => Problem::clock(id.created_ms, time_ms),

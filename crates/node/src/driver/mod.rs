@@ -5,25 +5,30 @@
 
 mod batches;
 mod pool;
+mod snapshot;
+mod vitals;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_protocol::{Address, CloseReason, Connection, Counters, Input, LinkId, Now, Output, Relay, Status};
-use tidewire_store::{DiskError, Shortage, Store};
+use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay};
+use tidewire_store::{DiskError, Store};
 use tidewire_transaction::Transaction;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::{debug, warn};
 
 use crate::api::Loan;
-use crate::link::{Channel, Network, News, Outbox, Outgoing};
+use crate::link::{Channel, Facts, Network, News, Outbox, Outgoing};
 use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
 use pool::DiskPool;
 pub(crate) use pool::SYNC_PATIENCE;
+pub(crate) use snapshot::Snapshot;
+pub use vitals::CLOCK_TOLERANCE_MS;
+use vitals::Vitals;
 
 /// News from links that may wait for the driver. It is also the most that one turn takes.
 pub(crate) const INBOX_SIZE: usize = 32;
@@ -36,13 +41,6 @@ pub(crate) enum Request {
     Inspect(oneshot::Sender<Snapshot>),
 }
 
-/// The node at one moment.
-pub(crate) struct Snapshot {
-    pub status: Status,
-    pub counters: Counters,
-    pub shortage: Option<Shortage>,
-}
-
 pub(crate) struct Driver {
     relay: Relay<DiskPool>,
     network: Network,
@@ -50,18 +48,23 @@ pub(crate) struct Driver {
     next_link: u64,
     batches: Batches,
     clocks: Clocks,
-    shortage_warnings: Throttle,
-    damage_warnings: Throttle,
-    peer_warnings: Throttle,
+    vitals: Vitals,
 }
 
 struct Link {
     outbox: Outbox,
+    facts: Arc<Facts>,
     dialled: Option<Address>,
 }
 
 impl Driver {
-    pub fn new(config: RelayConfig, store: Store, network: Network, wall: Arc<dyn WallClock>) -> Self {
+    pub fn new(
+        config: RelayConfig,
+        store: Store,
+        network: Network,
+        wall: Arc<dyn WallClock>,
+        stands_alone: bool,
+    ) -> Self {
         let clocks = Clocks { start: Instant::now(), wall };
         Self {
             relay: Relay::new(config, network.identity.key, rand::random(), DiskPool::new(store), clocks.now()),
@@ -70,9 +73,7 @@ impl Driver {
             next_link: 0,
             batches: Batches::default(),
             clocks,
-            shortage_warnings: Throttle::default(),
-            damage_warnings: Throttle::default(),
-            peer_warnings: Throttle::default(),
+            vitals: Vitals::new(stands_alone),
         }
     }
 
@@ -113,7 +114,10 @@ impl Driver {
     fn hear(&mut self, news: News) {
         let input = match news {
             News::Connected { channel, dialled } => Input::Connected(self.open(*channel, dialled)),
-            News::DialFailed(address) => Input::DialFailed(address),
+            News::DialFailed(address, reason) => {
+                self.vitals.last_failure = Some(format!("it could not dial {}: {reason}", address.0));
+                Input::DialFailed(address)
+            }
             News::OnLink(link, _) if !self.links.contains_key(&link) => return,
             News::OnLink(_, input) => input,
         };
@@ -136,8 +140,7 @@ impl Driver {
             Request::Inspect(reply) => {
                 // A process that has just been woken must not answer with what it knew before.
                 self.handle(now, Input::Tick);
-                let (status, counters) = (self.relay.status(), self.relay.counters().clone());
-                let _ = reply.send(Snapshot { status, counters, shortage: self.relay.pool().shortage() });
+                let _ = reply.send(self.snapshot());
             }
         }
     }
@@ -148,15 +151,10 @@ impl Driver {
             return Err(failure);
         }
         pool.check_syncs();
-        if let Some(reason) = pool.shortage().filter(|_| self.shortage_warnings.allows()) {
-            warn!(%reason, "refusing submissions");
-        }
         let damaged = pool.store.take_damaged_slices();
-        if !damaged.is_empty() && self.damage_warnings.allows() {
-            warn!("found damage on the disk; what was lost will be fetched again from peers");
-        }
         damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
         self.handle(now, Input::Tick);
+        self.check_vitals();
         Ok(())
     }
 
@@ -177,7 +175,8 @@ impl Driver {
         let (link, key, round_trip) = (LinkId(self.next_link), channel.session.peer, channel.session.round_trip);
         self.next_link += 1;
         debug!(link = link.0, dialled = dialled.as_ref().map(|address| &*address.0), ?round_trip, "linked");
-        self.links.insert(link, Link { outbox: self.network.open(link, channel), dialled: dialled.clone() });
+        let (outbox, facts) = self.network.open(link, channel);
+        self.links.insert(link, Link { outbox, facts, dialled: dialled.clone() });
         Connection { link, dialled, key, round_trip }
     }
 
@@ -194,9 +193,9 @@ impl Driver {
         // Anyone may dial in. But a listener that we chose, and cannot work with, may mean that we are misconfigured.
         if let Some(Link { dialled: Some(address), .. }) = self.links.remove(&link)
             && matches!(reason, CloseReason::Incompatible(_) | CloseReason::Violation(_))
-            && self.peer_warnings.allows()
         {
             warn!(address = &*address.0, %reason, "gave up a link");
+            self.vitals.last_failure = Some(format!("it gave up {}: {reason}", address.0));
         }
     }
 }
@@ -209,21 +208,5 @@ struct Clocks {
 impl Clocks {
     fn now(&self) -> Now {
         Now { instant: tidewire_protocol::Instant::from_start(self.start.elapsed()), unix_ms: self.wall.unix_ms() }
-    }
-}
-
-/// Lets one kind of warning through once a minute, so that no peer and no lasting fault can flood the log.
-#[derive(Default)]
-struct Throttle {
-    last: Option<Instant>,
-}
-
-impl Throttle {
-    fn allows(&mut self) -> bool {
-        let due = self.last.is_none_or(|last| last.elapsed() >= Duration::from_secs(60));
-        if due {
-            self.last = Some(Instant::now());
-        }
-        due
     }
 }

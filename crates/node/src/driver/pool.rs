@@ -16,6 +16,8 @@ const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 /// A store that also turns clients away while its syncs are stalling.
 pub(super) struct DiskPool {
     pub store: Store,
+    /// How many transactions it has taken since the start.
+    pub admitted: u64,
     /// When each unfinished sync was asked for, oldest first, and a token that is gone once it has finished.
     syncs: VecDeque<(Instant, Weak<()>)>,
     sync_overdue: bool,
@@ -26,7 +28,7 @@ pub(crate) type Synced = oneshot::Receiver<Result<(), DiskError>>;
 
 impl DiskPool {
     pub fn new(store: Store) -> Self {
-        Self { store, syncs: VecDeque::new(), sync_overdue: false }
+        Self { store, admitted: 0, syncs: VecDeque::new(), sync_overdue: false }
     }
 
     /// Asks for everything inserted so far to be synced, unless there is no point in waiting for that.
@@ -64,6 +66,7 @@ impl Pool for DiskPool {
     }
 
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
+        self.admitted += 1;
         self.store.insert(transaction, now_ms)
     }
 

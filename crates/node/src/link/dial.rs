@@ -29,7 +29,7 @@ impl Network {
             Ok(channel) => self.report(News::Connected { channel, dialled: Some(address) }).await,
             Err(error) => {
                 debug!(address = &*address.0, %error, "cannot dial");
-                self.report(News::DialFailed(address)).await;
+                self.report(News::DialFailed(address, error.to_string())).await;
             }
         }
     }

@@ -5,13 +5,14 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use tidewire_protocol::{Input, LinkId, Message};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::ReadHalf;
 
 use super::frame::{self, Opener};
-use super::{LinkError, Network, News};
+use super::{Facts, LinkError, Network, News};
 
 /// The most that one link reads before the others get a turn.
 const READ_SIZE: usize = 128 << 10;
@@ -26,12 +27,14 @@ impl Network {
     pub(super) async fn receive(
         &self,
         link: LinkId,
+        facts: &Facts,
         mut socket: ReadHalf<'_>,
         mut opener: Opener,
     ) -> Result<Infallible, LinkError> {
         let mut plain = BytesMut::new();
         loop {
             let size = poll_fn(|context| self.poll_frames(context, &mut socket, &mut opener, &mut plain)).await?;
+            facts.received.fetch_add(size as u64, Relaxed);
             while let Some(message) = Message::decode(&mut plain)? {
                 self.report(News::OnLink(link, Input::Received { link, message })).await;
             }

@@ -16,10 +16,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use tidewire_protocol::{Address, Input, LinkId, WireError};
+use tidewire_protocol::{Address, Input, LinkId, NodeKey, WireError};
 use tidewire_store::Reader;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use tracing::debug;
 
 use crate::identity::Identity;
@@ -44,8 +45,8 @@ pub(crate) struct Network {
 pub(crate) enum News {
     /// A handshake is done. [`Network::open`] makes a link of it.
     Connected { channel: Box<Channel>, dialled: Option<Address> },
-    /// A dial came to nothing.
-    DialFailed(Address),
+    /// A dial came to nothing, for this reason.
+    DialFailed(Address, String),
     /// Something happened on a link. It means nothing once the link is closed.
     OnLink(LinkId, Input),
 }
@@ -62,6 +63,15 @@ pub(crate) struct Meter {
     /// Handshakes, and the lengths and tags of frames.
     pub transport_received: AtomicU64,
     /// Everything written to a peer's socket.
+    pub sent: AtomicU64,
+}
+
+/// What an operator may want to know of one link.
+pub(crate) struct Facts {
+    pub key: NodeKey,
+    pub remote: Option<SocketAddr>,
+    pub opened_at: Instant,
+    pub received: AtomicU64,
     pub sent: AtomicU64,
 }
 
@@ -85,10 +95,13 @@ enum LinkError {
 
 impl Network {
     /// Starts a link. Dropping its outbox closes it.
-    pub fn open(&self, link: LinkId, channel: Channel) -> Outbox {
+    pub fn open(&self, link: LinkId, channel: Channel) -> (Outbox, Arc<Facts>) {
         let (keep_open, dropped) = oneshot::channel();
         let (outbox, queue) = outgoing::queue(keep_open);
         let (network, Channel { session, mut stream }) = (self.clone(), channel);
+        let (remote, (received, sent)) = (stream.peer_addr().ok(), Default::default());
+        let facts = Arc::new(Facts { key: session.peer, remote, opened_at: Instant::now(), received, sent });
+        let handles = (outbox, facts.clone());
         tokio::spawn(async move {
             let (sealer, opener) = frame::split(session.keys);
             let (reader, writer) = stream.split();
@@ -96,16 +109,18 @@ impl Network {
                 let _ = dropped.await;
                 tokio::time::sleep(FAREWELL).await;
             };
+            let sending = network.send(link, &facts, queue, sealer, writer);
+            let receiving = network.receive(link, &facts, reader, opener);
             tokio::select! {
                 biased;
-                Err(error) = network.send(link, queue, sealer, writer) => debug!(link = link.0, %error, "cannot send"),
-                Err(error) = network.receive(link, reader, opener) => debug!(link = link.0, %error, "cannot receive"),
+                Err(error) = sending => debug!(link = link.0, %error, "cannot send"),
+                Err(error) = receiving => debug!(link = link.0, %error, "cannot receive"),
                 // Otherwise the kernel would go on for minutes, offering what is left to a peer that is not there.
                 () = farewell => drop(socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))),
             }
             network.report(News::OnLink(link, Input::Closed(link))).await;
         });
-        outbox
+        handles
     }
 
     async fn shake_hands(&self, mut stream: TcpStream, role: Role) -> Result<Box<Channel>, LinkError> {

@@ -12,7 +12,7 @@ use tokio::net::tcp::WriteHalf;
 use tokio::sync::{mpsc, oneshot};
 
 use super::frame::{self, Sealer};
-use super::{LinkError, Network, News};
+use super::{Facts, LinkError, Network, News};
 
 /// The memory that may wait for one peer: at 7,000 tx/s, ten seconds of requests for everything.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
@@ -66,6 +66,7 @@ impl Network {
     pub(super) async fn send(
         &self,
         link: LinkId,
+        facts: &Facts,
         mut queue: Queue,
         mut sealer: Sealer,
         mut socket: WriteHalf<'_>,
@@ -84,6 +85,7 @@ impl Network {
             drop(plain);
             socket.write_all(&wire).await?;
             self.meter.count_sent(wire.len());
+            facts.sent.fetch_add(wire.len() as u64, Relaxed);
             for _ in 0..parcels {
                 self.report(News::OnLink(link, Input::Served(link))).await;
             }

@@ -27,6 +27,7 @@ impl TestNode {
             data_dir: folder.path().into(),
             max_pool_size: 1 << 30,
             api: any_port,
+            api_token: None,
             listen: Some(any_port),
             advertise: None,
             seeds: Vec::new(),

@@ -1,6 +1,7 @@
 //! Whole nodes, over real sockets.
 
 mod harness;
+mod operating;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -35,7 +36,10 @@ fn a_node_that_is_meant_to_have_peers_is_not_ready_without_one() {
     let dialler = listener.start_dialler(None);
     eventually("it is ready", || dialler.request("GET", "/readyz", b"").0 == 200);
     drop(listener);
-    eventually("it misses its peer", || dialler.json("GET", "/v1/status", b"")["not_ready"] == "the node has no peer");
+    eventually("it misses its peer, and says why", || {
+        let reason = dialler.json("GET", "/v1/status", b"")["not_ready"].take();
+        reason.as_str().is_some_and(|reason| reason.starts_with("the node has no peer; it could not dial localhost:"))
+    });
     assert_eq!(dialler.request("GET", "/readyz", b"").0, 503);
     assert_eq!(TestNode::start(|config| config.listen = None).request("GET", "/readyz", b"").0, 200);
 }

@@ -140,6 +140,7 @@ impl<P: Pool> Relay<P> {
             parked_bytes: self.node.holdings.parked.size(),
             downloads: self.node.downloads.len(),
             settling_delay: self.settling.delay(),
+            clock_ahead_ms: self.node.clock.ahead_ms(),
         }
     }
 

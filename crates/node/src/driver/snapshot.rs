@@ -1,0 +1,74 @@
+//! The node at one moment, for those who ask how it is.
+
+use data_encoding::HEXLOWER;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tidewire_protocol::{Counters, Event, PeerStatus, Status, Traffic};
+
+use super::Driver;
+use super::vitals::{Totals, why_busy};
+use crate::status::{self, CatchUp, Recent};
+
+pub(crate) struct Snapshot {
+    pub uptime: Duration,
+    pub status: Status,
+    pub counters: Counters,
+    pub totals: Totals,
+    pub recent: Recent,
+    pub links: Vec<status::Link>,
+    pub catch_up: Option<CatchUp>,
+    pub busy: Option<String>,
+    pub not_ready: Option<String>,
+}
+
+impl Driver {
+    pub(super) fn snapshot(&self) -> Snapshot {
+        let (status, shortage, totals) = (self.relay.status(), self.relay.pool().shortage(), self.totals());
+        Snapshot {
+            uptime: self.clocks.start.elapsed(),
+            counters: self.relay.counters().clone(),
+            totals,
+            recent: self.vitals.recent(totals),
+            links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
+            catch_up: self.vitals.catch_up(&status, totals),
+            busy: why_busy(&status, shortage),
+            not_ready: self.vitals.why_not_ready(&status, shortage),
+            status,
+        }
+    }
+
+    pub(super) fn check_vitals(&mut self) {
+        if self.vitals.is_due() {
+            self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());
+        }
+    }
+
+    fn totals(&self) -> Totals {
+        let (counters, meter) = (self.relay.counters(), &self.network.meter);
+        let messages: u64 = Traffic::ALL.into_iter().map(|traffic| counters.received(traffic)).sum();
+        let received_bytes = messages + meter.transport_received.load(Relaxed);
+        Totals {
+            admitted: self.relay.pool().admitted,
+            repaired: counters.events(Event::Repaired),
+            received_bytes,
+            overhead_bytes: received_bytes - counters.received(Traffic::Transactions),
+            sent_bytes: meter.sent.load(Relaxed),
+        }
+    }
+
+    fn describe(&self, peer: &PeerStatus) -> Option<status::Link> {
+        let facts = &self.links.get(&peer.link)?.facts;
+        Some(status::Link {
+            id: peer.link.0,
+            key: HEXLOWER.encode(&facts.key.0),
+            dialled: peer.dialled.as_ref().map(|address| address.0.to_string()),
+            remote: facts.remote.map(|address| address.to_string()),
+            age_ms: facts.opened_at.elapsed().as_millis() as u64,
+            round_trip_ms: peer.round_trip.as_millis() as u64,
+            feed: peer.is_feed,
+            subscriber: peer.is_subscriber,
+            received_bytes: facts.received.load(Relaxed),
+            sent_bytes: facts.sent.load(Relaxed),
+        })
+    }
+}

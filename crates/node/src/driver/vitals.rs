@@ -1,0 +1,172 @@
+//! How the node is doing over time: its recent rates, how far it has caught up, and what is worth a line in the log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewire_protocol::Status;
+use tidewire_store::Shortage;
+use tokio::time::Instant;
+use tracing::{info, warn};
+
+use crate::status::{CatchUp, Recent};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Rates are averaged over this many checks.
+const SAMPLES_MAX: usize = 30;
+/// A node takes a few seconds to find its peers, and may be busy for a moment. Neither needs an operator.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+/// Peers' clocks are known only to a second or so, and links may lag by several.
+pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
+
+/// Sums since the node started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    pub admitted: u64,
+    pub repaired: u64,
+    pub received_bytes: u64,
+    pub overhead_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+pub(super) struct Vitals {
+    /// With no seed and no listener the node is a network of one, which has no peer to wait for.
+    stands_alone: bool,
+    /// Why the last dial or outbound link came to nothing, since the node last had a peer.
+    pub last_failure: Option<String>,
+    /// Oldest first, and never empty.
+    samples: VecDeque<(Instant, Totals)>,
+    /// The last sample at which the node was not known to lack anything.
+    before_catch_up: (Instant, Totals),
+    was_ever_ready: bool,
+    unreadiness: Complaint,
+    wrong_clock: Complaint,
+}
+
+impl Vitals {
+    pub fn new(stands_alone: bool) -> Self {
+        let start = (Instant::now(), Totals::default());
+        Self {
+            stands_alone,
+            last_failure: None,
+            samples: [start].into(),
+            before_catch_up: start,
+            was_ever_ready: false,
+            unreadiness: Complaint::default(),
+            wrong_clock: Complaint::default(),
+        }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.samples.back().is_none_or(|(taken_at, _)| taken_at.elapsed() >= CHECK_INTERVAL)
+    }
+
+    /// Takes a sample, and logs what has gone wrong or come right.
+    pub fn check(&mut self, status: &Status, shortage: Option<Shortage>, totals: Totals) {
+        let now = Instant::now();
+        if self.samples.len() == SAMPLES_MAX {
+            self.samples.pop_front();
+        }
+        self.samples.push_back((now, totals));
+        if !status.peers.is_empty() {
+            self.last_failure = None;
+        }
+        if lacking(status).is_none() {
+            self.before_catch_up = (now, totals);
+        }
+
+        let reason = self.why_not_ready(status, shortage);
+        let is_first = reason.is_none() && !std::mem::replace(&mut self.was_ever_ready, true);
+        match self.unreadiness.review(now, reason.is_some()) {
+            Remark::Complain => warn!(reason, "not ready"),
+            Remark::Nothing if !is_first => {}
+            _ => info!(peers = status.peers.len(), "ready"),
+        }
+        if let Some(ahead_ms) = status.clock_ahead_ms {
+            match self.wrong_clock.review(now, ahead_ms.unsigned_abs() > CLOCK_TOLERANCE_MS) {
+                Remark::Complain => warn!(ahead_seconds = ahead_ms / 1000, "the clock differs from most peers'"),
+                Remark::AllClear => info!("the clock agrees with most peers' again"),
+                Remark::Nothing => {}
+            }
+        }
+    }
+
+    pub fn why_not_ready(&self, status: &Status, shortage: Option<Shortage>) -> Option<String> {
+        why_busy(status, shortage).or_else(|| match (status.backlog, &self.last_failure) {
+            _ if self.stands_alone => None,
+            (_, Some(failure)) if status.peers.is_empty() => Some(format!("the node has no peer; {failure}")),
+            _ if status.peers.is_empty() => Some("the node has no peer".into()),
+            _ if status.caught_up => None,
+            (Some(backlog @ 1..), _) => {
+                Some(format!("the node is catching up, and lacks about {backlog} transactions"))
+            }
+            _ => Some("the node is comparing its pool with its peers'".into()),
+        })
+    }
+
+    pub fn recent(&self, totals: Totals) -> Recent {
+        let (since, then) = self.samples[0];
+        Recent {
+            duration_ms: since.elapsed().as_millis() as u64,
+            transactions: totals.admitted - then.admitted,
+            received_bytes: totals.received_bytes - then.received_bytes,
+            overhead_bytes: totals.overhead_bytes - then.overhead_bytes,
+            sent_bytes: totals.sent_bytes - then.sent_bytes,
+        }
+    }
+
+    pub fn catch_up(&self, status: &Status, totals: Totals) -> Option<CatchUp> {
+        let (since, then) = self.before_catch_up;
+        let (duration_ms, fetched) = (since.elapsed().as_millis() as u64, totals.repaired - then.repaired);
+        Some(CatchUp { duration_ms, fetched, lacking: lacking(status)? })
+    }
+}
+
+/// The store knows better than the protocol why it has no room.
+pub(super) fn why_busy(status: &Status, shortage: Option<Shortage>) -> Option<String> {
+    shortage.map(|reason| reason.to_string()).or(status.busy.map(|reason| reason.to_string()))
+}
+
+fn lacking(status: &Status) -> Option<u64> {
+    status.backlog.filter(|&backlog| backlog > 0 && !status.caught_up)
+}
+
+/// Speaks of a trouble only once it has lasted, and of its end only if it spoke of it.
+#[derive(Default)]
+struct Complaint {
+    due_at: Option<Instant>,
+    was_made: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Remark {
+    Nothing,
+    Complain,
+    AllClear,
+}
+
+impl Complaint {
+    fn review(&mut self, now: Instant, is_troubled: bool) -> Remark {
+        if !is_troubled {
+            return if std::mem::take(self).was_made { Remark::AllClear } else { Remark::Nothing };
+        }
+        if now < *self.due_at.get_or_insert(now + COMPLAIN_AFTER) {
+            return Remark::Nothing;
+        }
+        *self = Self { due_at: Some(now + COMPLAIN_EVERY), was_made: true };
+        Remark::Complain
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_trouble_that_lasts_is_spoken_of() {
+        let (mut complaint, start) = (Complaint::default(), Instant::now());
+        let is_troubled = |second| (0..9).contains(&second) || (20..100).contains(&second);
+        let remarks = (0..200).map(|at| (at, complaint.review(start + Duration::from_secs(at), is_troubled(at))));
+        let remarks: Vec<_> = remarks.filter(|(_, remark)| *remark != Remark::Nothing).collect();
+        assert_eq!(remarks, [(30, Remark::Complain), (90, Remark::Complain), (100, Remark::AllClear)]);
+    }
+}

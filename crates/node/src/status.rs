@@ -1,0 +1,144 @@
+//! The document that `GET /v1/status` answers with.
+//!
+//! During an upgrade a new `tidewire status` reads an old node. So a member that is added after a release must be an
+//! `Option`, or have `#[serde(default)]`.
+
+use serde::{Deserialize, Serialize};
+use tidewire_protocol::{PeerStatus, Status};
+use utoipa::ToSchema;
+
+pub use crate::driver::CLOCK_TOLERANCE_MS;
+
+/// The state of a node.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[schema(as = Status)]
+pub struct Report {
+    /// The release that it runs.
+    pub version: String,
+    /// Its public key, in hex.
+    pub key: String,
+    /// The address that it advertises, if it accepts links.
+    pub address: Option<String>,
+    /// How long it has been running.
+    pub uptime_ms: u64,
+    /// Its clock, to stamp transactions by.
+    pub time_ms: u64,
+    /// How far that is ahead of most of its outbound peers' clocks, to a second or so. Null until it knows.
+    pub clock_ahead_ms: Option<i64>,
+    /// How long the network keeps a transaction.
+    pub ttl_ms: u64,
+    /// How far a submission's stamp may be from `time_ms`.
+    pub max_clock_error_ms: u64,
+    /// How many it holds.
+    pub transactions: u64,
+    /// The disk that they take.
+    pub disk_bytes: u64,
+    /// The most disk that they may take.
+    pub max_disk_bytes: u64,
+    /// How often it has found a file damaged since it started.
+    pub damage_found: u64,
+    /// How many links it has.
+    pub peers: PeerCounts,
+    /// Each of them.
+    pub links: Vec<Link>,
+    /// Its traffic of late.
+    pub recent: Recent,
+    /// About how many transactions it lacks. Null until it has compared with a peer.
+    pub backlog: Option<u64>,
+    /// Whether it lacks no more than the usual stragglers.
+    pub caught_up: bool,
+    /// How far it has come, while it is catching up.
+    pub catch_up: Option<CatchUp>,
+    /// How many transactions are on their way to it.
+    pub downloads: usize,
+    /// The memory of those that wait for a parent.
+    pub parked_bytes: usize,
+    /// How long it gives the flood before it reconciles.
+    pub settling_delay_ms: u64,
+    /// Why it would answer `busy`, or null.
+    pub busy: Option<String>,
+    /// Why `/readyz` would fail, or null.
+    pub not_ready: Option<String>,
+}
+
+/// How many links are of each kind.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct PeerCounts {
+    /// Those that it dialled.
+    pub outbound: usize,
+    /// How many it tries to keep.
+    pub outbound_wanted: usize,
+    /// Those that it accepted.
+    pub inbound: usize,
+    /// The most that it accepts.
+    pub inbound_max: usize,
+    /// The peers that announce everything to it.
+    pub feeds: usize,
+    /// The peers that it announces everything to.
+    pub subscribers: usize,
+}
+
+/// A link to another node.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Link {
+    /// Its number in the log.
+    pub id: u64,
+    /// The peer's public key, in hex.
+    pub key: String,
+    /// The address that was dialled, or null if the link is inbound.
+    pub dialled: Option<String>,
+    /// The other end of the connection, which may be a proxy.
+    pub remote: Option<String>,
+    /// How long ago it was made.
+    pub age_ms: u64,
+    /// As measured then.
+    pub round_trip_ms: u64,
+    /// The peer announces everything to this node.
+    pub feed: bool,
+    /// This node announces everything to the peer.
+    pub subscriber: bool,
+    /// All that has come over it.
+    pub received_bytes: u64,
+    /// All that has gone over it.
+    pub sent_bytes: u64,
+}
+
+/// What happened in the last half minute or so.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Recent {
+    /// How long exactly.
+    pub duration_ms: u64,
+    /// The transactions admitted, from clients and from peers.
+    pub transactions: u64,
+    /// All that came from peers.
+    pub received_bytes: u64,
+    /// The part of that beyond one copy of each transaction.
+    pub overhead_bytes: u64,
+    /// All that went to peers.
+    pub sent_bytes: u64,
+}
+
+/// The progress of a node that has fallen behind.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct CatchUp {
+    /// How long it has been at it.
+    pub duration_ms: u64,
+    /// The transactions that it has fetched in that time.
+    pub fetched: u64,
+    /// About how many are left.
+    pub lacking: u64,
+}
+
+impl PeerCounts {
+    pub(crate) fn of(status: &Status, config: &crate::RelayConfig) -> Self {
+        let count = |test: fn(&PeerStatus) -> bool| status.peers.iter().filter(|peer| test(peer)).count();
+        Self {
+            outbound: count(|peer| peer.dialled.is_some()),
+            outbound_wanted: config.outbound,
+            inbound: count(|peer| peer.dialled.is_none()),
+            inbound_max: if config.listens { config.max_inbound } else { 0 },
+            feeds: count(|peer| peer.is_feed),
+            subscribers: count(|peer| peer.is_subscriber),
+        }
+    }
+}

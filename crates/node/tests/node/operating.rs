@@ -1,0 +1,61 @@
+//! What an operator sees, and the token.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::Ordering::SeqCst;
+use tidewire_node::status::{CLOCK_TOLERANCE_MS, Report};
+
+use crate::harness::{TestNode, eventually, payment};
+
+fn status(node: &TestNode) -> Report {
+    serde_json::from_value(node.json("GET", "/v1/status", b"")).unwrap()
+}
+
+#[test]
+fn both_ends_describe_a_link_alike() {
+    let listener = TestNode::start(|_| {});
+    let (dialler, transaction) = (listener.start_dialler(None), payment(10_000));
+    listener.accept(&transaction);
+    dialler.wait_for(&transaction);
+    eventually("they agree", || {
+        let (near, far) = (status(&dialler), status(&listener));
+        let ([outbound], [inbound]) = (&near.links[..], &far.links[..]) else { return false };
+        assert_eq!((&outbound.key, &inbound.key), (&far.key, &near.key));
+        outbound.feed && inbound.subscriber && (10_000..=inbound.sent_bytes).contains(&outbound.received_bytes)
+    });
+    assert_eq!(dialler.metric("tidewire_admitted_transactions_total"), 1);
+    assert!(listener.metric("tidewire_submission_duration_seconds_count") >= 1);
+}
+
+#[test]
+fn a_node_knows_that_its_clock_is_ahead_of_its_peers() {
+    let listener = TestNode::start(|_| {});
+    let dialler = listener.start_dialler(None);
+    dialler.faults.clock_ahead_ms.store(600_000, SeqCst);
+    eventually("it has compared", || {
+        status(&dialler).clock_ahead_ms.is_some_and(|ahead_ms| ahead_ms.abs_diff(600_000) < CLOCK_TOLERANCE_MS)
+    });
+}
+
+#[test]
+fn with_a_token_only_those_who_show_it_are_served() {
+    const TOKEN: &str = "correct-horse-battery-staple";
+    let node = TestNode::start(|config| (config.api_token, config.listen) = (TOKEN.parse().ok(), None));
+    let get = |path: &str, authorization: &str| {
+        let (mut stream, mut reply) = (TcpStream::connect(node.node.api_address()).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: {authorization}\r\n\r\n").unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        reply
+    };
+    for path in ["/v1/status", "/v1/digest", "/v1/admissions?follow=false", "/metrics"] {
+        for wrong in ["", "Bearer", &format!("Bearer {TOKEN}s"), &format!("Bearer {}", &TOKEN[1..]), TOKEN] {
+            let reply = get(path, wrong);
+            assert!(reply.starts_with("HTTP/1.0 401") && reply.contains("www-authenticate: Bearer"), "{reply}");
+        }
+        assert!(get(path, &format!("bearer {TOKEN}")).starts_with("HTTP/1.0 200"));
+    }
+    assert_eq!(node.submit(&payment(100)), "unauthorized");
+    assert_eq!(node.json("POST", "/v1/batches", b"")["code"], "unauthorized");
+    assert!(get("/v1/digest", &format!("Bearer {TOKEN}")).contains(r#""count":0"#));
+    assert_eq!(["/healthz", "/readyz"].map(|path| node.request("GET", path, b"").0), [200, 200]);
+}
