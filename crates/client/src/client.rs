@@ -22,6 +22,8 @@ pub const BATCH_BYTES_MAX: usize = 4 << 20;
 const REPLY_BYTES_MAX: usize = 16 << 20;
 /// A burst of requests opens many connections, which should not outlast it for long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A follower sends nothing, so only TCP's own probes can tell it that the node's machine has forgotten the connection.
+const KEEPALIVE: Duration = Duration::from_secs(15);
 
 /// A client for one node. Clones share their connections.
 #[derive(Debug, Clone)]
@@ -39,6 +41,7 @@ impl Client {
         let address = parsed.ok_or_else(|| Error::Address(address.into()))?;
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.set_keepalive(Some(KEEPALIVE));
         let mut builder = legacy::Client::builder(TokioExecutor::new());
         Ok(Self {
             address,

@@ -1,24 +1,33 @@
-//! A client for a Tidewire node's HTTP API. It needs a tokio runtime.
+//! Clients for Tidewire's HTTP API. They need a tokio runtime.
 //!
-//! Each call is one request: it neither retries nor gives up, so wrap it in the timeout that suits you.
+//! Wallets and ledgers want a [`Network`]. It stamps by a node's clock, tries again with back-off, fails over between
+//! nodes, and resumes the stream of admissions.
 //!
 //! ```no_run
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
-//! use tidewire_client::{Answer, Client};
-//! use tidewire_transaction::Transaction;
+//! use tidewire_client::{Client, FollowOptions, Network};
 //!
-//! let node = Client::new("127.0.0.1:7401")?;
-//! let transaction = Transaction::new(node.status().await?.time_ms, &[], b"a signed payment")?;
-//! if let Answer::Accepted { id, .. } = node.submit(&transaction).await? {
-//!     println!("{id} is on the node's disk");
+//! let network = Network::new([Client::new("10.0.0.1:7401")?, Client::new("10.0.0.2:7401")?]);
+//! let first = network.submit(&[], b"a signed payment").await?;
+//! network.submit(&[first.id], b"one that spends its change").await?;
+//!
+//! let mut follower = network.follow(FollowOptions::default());
+//! while let Some(arrivals) = follower.next().await? {
+//!     arrivals.iter().for_each(|arrival| println!("{}", arrival.id));
 //! }
 //! # Ok(()) }
 //! ```
+//!
+//! Beneath it, a [`Client`] is one node, and each of its calls is one request that neither retries nor gives up. That is
+//! for tools that must see every answer, and for sending batches.
 
 mod admissions;
 mod client;
+mod network;
 mod replies;
 
 pub use admissions::{Admission, Admissions, AdmissionsQuery};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
+pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};
+pub use tidewire_transaction::{Transaction, TransactionId};

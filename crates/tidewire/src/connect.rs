@@ -7,7 +7,6 @@ use tidewire_client::Client;
 
 #[derive(Args)]
 #[group(id = "connect")]
-#[command(next_help_heading = "The node")]
 pub struct Flags {
     /// The node's HTTP API. For submit, get and watch, name several to fail over between them
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401", env = "TIDEWIRE_API")]

@@ -1,8 +1,10 @@
 //! The `tidewire` command.
 
+mod connect;
 mod experiment;
 mod logs;
 mod node;
+mod pipes;
 mod settings;
 mod sim;
 #[cfg(unix)]
@@ -27,6 +29,12 @@ enum Command {
     Node(Box<node::Flags>),
     /// Check a node's settings and print them, documented, as a TOML file. With none given, these are the defaults
     Config(Box<node::Flags>),
+    /// Submit payloads, and print their IDs once a node has them on its disk
+    Submit(pipes::submit::Flags),
+    /// Print the payloads of transactions, by their IDs
+    Get(pipes::get::Flags),
+    /// Print the IDs or payloads of the transactions that a node holds, and then of new ones as they come
+    Watch(pipes::watch::Flags),
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
     #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
@@ -60,6 +68,9 @@ fn run() -> Result<ExitCode> {
     match command {
         Command::Node(flags) => node::run(*flags, |config| Ok(tidewire_node::Node::start(config)?)),
         Command::Config(flags) => flags.into_config().and_then(|_| print(listing.to_string())),
+        Command::Submit(flags) => pipes::submit::run(flags),
+        Command::Get(flags) => Ok(pipes::get::run(flags)),
+        Command::Watch(flags) => Ok(pipes::watch::run(flags)),
         #[cfg(unix)]
         Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
         #[cfg(unix)]

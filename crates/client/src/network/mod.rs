@@ -1,0 +1,111 @@
+//! Several nodes used as one.
+
+mod follower;
+mod submit;
+mod tries;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::Instant;
+
+use crate::Client;
+pub use follower::{Arrival, FollowOptions, Follower, Position};
+pub use submit::{Receipt, SubmitError};
+use tries::{ANSWER_TIMEOUT, Tries, within};
+pub use tries::{Setback, Unavailable};
+
+/// How often one node's trouble is logged, however many calls run into it.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The network, as reached through one or more of its nodes.
+///
+/// A call goes to the node that last served one, and on to the others if that fails. When all have failed, it rests for
+/// a growing while and goes round again. Setbacks are logged through `tracing`. Clones share what they learn, and
+/// their connections, so for throughput make many calls at once.
+#[derive(Debug, Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    nodes: Vec<Node>,
+    preferred: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Node {
+    client: Client,
+    /// What its clock last read, and when that was heard.
+    clock: Mutex<Option<(u64, Instant)>>,
+    warned_at: Mutex<Option<Instant>>,
+}
+
+impl Network {
+    /// How long a call goes on trying, unless told otherwise.
+    pub const PATIENCE_DEFAULT: Duration = Duration::from_secs(30);
+
+    /// Uses these nodes, which must belong to one network, starting with the first.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn new(clients: impl IntoIterator<Item = Client>) -> Self {
+        let node = |client| Node { client, clock: Mutex::default(), warned_at: Mutex::default() };
+        let nodes: Vec<_> = clients.into_iter().map(node).collect();
+        assert!(!nodes.is_empty(), "a network is reached through at least one node");
+        Self { shared: Arc::new(Shared { nodes, preferred: AtomicUsize::new(0) }), patience: Self::PATIENCE_DEFAULT }
+    }
+
+    /// Starts no new round of tries once a call has gone on for this long. With zero, each node is tried once.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// The transaction with this ID, checked against it, or `None` if none of the nodes that answer holds it.
+    pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Unavailable> {
+        let mut tries = Tries::new(self.patience);
+        loop {
+            let mut has_answer = false;
+            for (number, node) in self.round() {
+                match within(ANSWER_TIMEOUT, node.client.transaction(id)).await {
+                    Ok(Some(transaction)) => {
+                        self.prefer(number);
+                        return Ok(Some(transaction));
+                    }
+                    Ok(None) => has_answer = true,
+                    Err(setback) => tries.note(node, setback),
+                }
+            }
+            if has_answer {
+                return Ok(None);
+            }
+            tries.rest().await?;
+        }
+    }
+
+    /// Every node with its number, starting with the preferred one.
+    fn round(&self) -> impl Iterator<Item = (usize, &Node)> {
+        self.round_from(self.shared.preferred.load(Relaxed))
+    }
+
+    fn round_from(&self, first: usize) -> impl Iterator<Item = (usize, &Node)> {
+        self.shared.nodes.iter().enumerate().cycle().skip(first).take(self.shared.nodes.len())
+    }
+
+    fn prefer(&self, number: usize) {
+        self.shared.preferred.store(number, Relaxed);
+    }
+}
+
+impl Node {
+    fn warn(&self, setback: &Setback) {
+        let mut warned_at = self.warned_at.lock().expect("no holder panics");
+        if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            *warned_at = Some(Instant::now());
+            tracing::warn!("{}: {setback}", self.client.address());
+        }
+    }
+}

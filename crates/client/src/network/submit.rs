@@ -1,0 +1,170 @@
+//! Getting a transaction accepted.
+//!
+//! Bytes that got no OK may still spread, so every try sends the same bytes, to whichever node. A new envelope is a
+//! second transaction with the same payment, and is made only when the first can no longer be accepted: each node that
+//! answers finds its stamp too old. A node that holds it says `accepted` whatever its age, so that round also recovers
+//! an OK that was lost on its way.
+
+use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::Instant;
+
+use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
+use super::{Network, Node};
+use crate::Answer;
+
+/// The longest that a node may wait for a parent before it answers.
+const PARENT_WAIT: Duration = Duration::from_secs(10);
+/// How long one reading of a node's clock is counted on from.
+const CLOCK_TRUSTED: Duration = Duration::from_secs(10);
+
+/// A node's promise that a transaction is on its disk, and will reach the others.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Receipt {
+    /// The ID to name it by, as a parent or to look it up.
+    pub id: TransactionId,
+    /// When every node will drop it.
+    pub expires_at_ms: u64,
+    /// Earlier envelopes of the same payload, whose stamps grew too old without an OK. They too may reach a ledger.
+    pub superseded: Vec<TransactionId>,
+}
+
+/// Why there is no [`Receipt`].
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// It breaks this rule, and no node will ever take it.
+    #[error("the transaction is invalid: {0}")]
+    Invalid(String),
+    /// No node accepted it in time. That does not mean that it failed: what was sent may still spread.
+    #[error("no node accepted the transaction")]
+    Unconfirmed {
+        /// Each envelope that was sent, if any was. [`Network::submit_transaction`] with the last takes up the work again.
+        sent: Vec<Transaction>,
+        /// What stood in the way.
+        #[source]
+        why: Unavailable,
+    },
+}
+
+impl Network {
+    /// Wraps a payload, and sends it until a node accepts it. If its stamp grows too old first, wraps it anew.
+    pub async fn submit(&self, parents: &[TransactionId], payload: &[u8]) -> Result<Receipt, SubmitError> {
+        let (mut tries, mut sent) = (Tries::new(self.patience), Vec::<Transaction>::new());
+        let mut now_ms = match self.time_ms(&mut tries).await {
+            Ok(now_ms) => Some(now_ms),
+            Err(why) => return Err(SubmitError::Unconfirmed { sent, why }),
+        };
+        loop {
+            sent.extend(now_ms.map(|now_ms| envelope(now_ms, parents, payload)).transpose()?);
+            let (latest, earlier) = sent.split_last().expect("the first round makes one");
+            if let Some(receipt) = self.offer(latest, &mut tries).await? {
+                return Ok(Receipt { superseded: earlier.iter().map(|it| *it.id()).collect(), ..receipt });
+            }
+            let (outdated_at_ms, heard) = (outdated_at_ms(tries.setbacks()), Instant::now());
+            if let Err(why) = tries.rest().await {
+                return Err(SubmitError::Unconfirmed { sent, why });
+            }
+            now_ms = outdated_at_ms.map(|time_ms| count_on(time_ms, heard));
+        }
+    }
+
+    /// Wraps a payload without sending it, for a wallet that records the ID first.
+    ///
+    /// The stamp is a node's time, or the latest parent's if that is later. This machine's clock plays no part.
+    pub async fn wrap(&self, parents: &[TransactionId], payload: &[u8]) -> Result<Transaction, SubmitError> {
+        match self.time_ms(&mut Tries::new(self.patience)).await {
+            Ok(now_ms) => envelope(now_ms, parents, payload),
+            Err(why) => Err(SubmitError::Unconfirmed { sent: Vec::new(), why }),
+        }
+    }
+
+    /// Sends these very bytes until a node accepts them. It stops early if their stamp has grown too old.
+    pub async fn submit_transaction(&self, transaction: &Transaction) -> Result<Receipt, SubmitError> {
+        let mut tries = Tries::new(self.patience);
+        loop {
+            if let Some(receipt) = self.offer(transaction, &mut tries).await? {
+                return Ok(receipt);
+            }
+            if tries.setbacks().all(|setback| outdated_at_ms([setback]).is_some()) {
+                tries.lose_patience();
+            }
+            tries.rest().await.map_err(|why| SubmitError::Unconfirmed { sent: vec![transaction.clone()], why })?;
+        }
+    }
+
+    /// One round, which ends at the first node that accepts.
+    async fn offer(&self, transaction: &Transaction, tries: &mut Tries) -> Result<Option<Receipt>, SubmitError> {
+        let id = *transaction.id();
+        let limit = if transaction.parents().len() == 0 { ANSWER_TIMEOUT } else { ANSWER_TIMEOUT + PARENT_WAIT };
+        for (number, node) in self.round() {
+            let setback = match within(limit, node.client.submit(transaction)).await {
+                Ok(Answer::Accepted { expires_at_ms, .. }) => {
+                    self.prefer(number);
+                    return Ok(Some(Receipt { id, expires_at_ms, superseded: Vec::new() }));
+                }
+                Ok(Answer::Invalid { detail }) => return Err(SubmitError::Invalid(detail)),
+                Ok(Answer::Busy { detail }) => Setback::Busy(detail),
+                Ok(Answer::MissingParents { missing }) => Setback::MissingParents(missing),
+                Ok(Answer::Clock { time_ms }) => {
+                    Setback::Clock { created_ms: id.created_ms, time_ms: node.heard(time_ms) }
+                }
+                Err(setback) => setback,
+            };
+            tries.note(node, setback);
+        }
+        Ok(None)
+    }
+
+    /// The time by the first node that tells it, which is then the first to be offered what is stamped with it.
+    async fn time_ms(&self, tries: &mut Tries) -> Result<u64, Unavailable> {
+        loop {
+            for (number, node) in self.round() {
+                match node.time_ms().await {
+                    Ok(time_ms) => {
+                        self.prefer(number);
+                        tries.forget_round();
+                        return Ok(time_ms);
+                    }
+                    Err(setback) => tries.note(node, setback),
+                }
+            }
+            tries.rest().await?;
+        }
+    }
+}
+
+impl Node {
+    async fn time_ms(&self) -> Result<u64, Setback> {
+        let reading = *self.clock.lock().expect("no holder panics");
+        match reading.filter(|(_, heard)| heard.elapsed() < CLOCK_TRUSTED) {
+            Some((time_ms, heard)) => Ok(count_on(time_ms, heard)),
+            None => Ok(self.heard(within(ANSWER_TIMEOUT, self.client.status()).await?.time_ms)),
+        }
+    }
+
+    fn heard(&self, time_ms: u64) -> u64 {
+        *self.clock.lock().expect("no holder panics") = Some((time_ms, Instant::now()));
+        time_ms
+    }
+}
+
+fn count_on(time_ms: u64, heard: Instant) -> u64 {
+    time_ms.saturating_add(heard.elapsed().as_millis() as u64)
+}
+
+fn envelope(now_ms: u64, parents: &[TransactionId], payload: &[u8]) -> Result<Transaction, SubmitError> {
+    let created_ms = parents.iter().map(|parent| parent.created_ms).fold(now_ms, u64::max);
+    Transaction::new(created_ms, parents, payload).map_err(|rule| SubmitError::Invalid(rule.to_string()))
+}
+
+/// If each node that answered found the stamp too old, the earliest of their times.
+///
+/// A node judges the stamp before it says `busy` or `missing_parents`, so either means that the stamp is still good there.
+fn outdated_at_ms<'a>(setbacks: impl IntoIterator<Item = &'a Setback>) -> Option<u64> {
+    let answers = setbacks.into_iter().filter(|setback| !matches!(setback, Setback::Failed(_) | Setback::Silent(_)));
+    let times = answers.map(|setback| match *setback {
+        Setback::Clock { created_ms, time_ms } if created_ms < time_ms => Some(time_ms),
+        _ => None,
+    });
+    times.collect::<Option<Vec<_>>>()?.into_iter().min()
+}

@@ -1,0 +1,139 @@
+//! Trying again: how long to wait for an answer, how long to rest, and when to give up.
+
+use std::error::Error as _;
+use std::fmt;
+use std::time::Duration;
+use tidewire_transaction::TransactionId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Node;
+use crate::Error;
+
+/// A node that cannot sync says `busy` within a second, so one that is silent for this long has stopped.
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a busy node's `Retry-After` asks for.
+const REST_MIN: Duration = Duration::from_secs(1);
+const REST_MAX: Duration = Duration::from_secs(8);
+
+/// Why one node did not serve one try.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Setback {
+    #[error("{}", with_root_cause(.0))]
+    Failed(Error),
+    #[error("no answer in {} s", .0.as_secs())]
+    Silent(Duration),
+    #[error("busy: {0}")]
+    Busy(String),
+    #[error("not ready: {0}")]
+    NotReady(String),
+    #[error("it lacks the parents {}", .0.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))]
+    MissingParents(Vec<TransactionId>),
+    #[error("its clock reads {time_ms}, which is too far from the stamp, {created_ms}")]
+    Clock { created_ms: u64, time_ms: u64 },
+}
+
+/// No node served a call in time, or all of them turned it down, as they do a wrong token.
+#[derive(Debug, thiserror::Error)]
+pub struct Unavailable {
+    /// Each node's address, and what went wrong there in the last round.
+    pub setbacks: Vec<(String, Setback)>,
+}
+
+impl Unavailable {
+    /// Whether every node found fault with the request itself, so that waiting will not help.
+    pub fn is_final(&self) -> bool {
+        let is_final = |setback: &Setback| {
+            matches!(setback, Setback::Failed(Error::Refused { status: 400 | 401 | 403..=405, .. }))
+        };
+        self.setbacks.iter().all(|(_, setback)| is_final(setback))
+    }
+}
+
+impl fmt::Display for Unavailable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let each: Vec<_> = self.setbacks.iter().map(|(address, setback)| format!("{address}: {setback}")).collect();
+        formatter.write_str(&each.join("; "))
+    }
+}
+
+/// One call's rounds of tries.
+pub(super) struct Tries {
+    began: Instant,
+    patience: Duration,
+    rest: Duration,
+    /// Of this round.
+    setbacks: Vec<(String, Setback)>,
+}
+
+impl Tries {
+    pub fn new(patience: Duration) -> Self {
+        Self { began: Instant::now(), patience, rest: REST_MIN, setbacks: Vec::new() }
+    }
+
+    pub fn note(&mut self, node: &Node, setback: Setback) {
+        node.warn(&setback);
+        self.setbacks.push((node.client.address().into(), setback));
+    }
+
+    pub fn setbacks(&self) -> impl Iterator<Item = &Setback> {
+        self.setbacks.iter().map(|(_, setback)| setback)
+    }
+
+    /// Ends a round that succeeded.
+    pub fn forget_round(&mut self) {
+        self.setbacks.clear();
+    }
+
+    /// Makes this round the last.
+    pub fn lose_patience(&mut self) {
+        self.patience = Duration::ZERO;
+    }
+
+    /// Ends a round that failed: waits until the next is due, or gives up.
+    pub async fn rest(&mut self) -> Result<(), Unavailable> {
+        let round = Unavailable { setbacks: std::mem::take(&mut self.setbacks) };
+        let left = self.patience.saturating_sub(self.began.elapsed());
+        if left.is_zero() || round.is_final() {
+            return Err(round);
+        }
+        // Clients that one outage turned away must not all come back at the same moment.
+        sleep(self.rest.mul_f64(rand::random_range(1.0..1.5)).min(left)).await;
+        self.rest = REST_MAX.min(2 * self.rest);
+        Ok(())
+    }
+}
+
+pub(super) async fn within<T>(limit: Duration, request: impl Future<Output = Result<T, Error>>) -> Result<T, Setback> {
+    timeout(limit, request).await.map_err(|_| Setback::Silent(limit))?.map_err(Setback::Failed)
+}
+
+/// The layers between say only "client error" and "tcp connect error".
+fn with_root_cause(error: &Error) -> String {
+    match std::iter::successors(error.source(), |&cause| cause.source()).last() {
+        Some(cause) => format!("{error}: {cause}"),
+        None => error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rests_grow_to_a_limit_and_end_with_the_patience() {
+        let (mut tries, mut rests) = (Tries::new(Duration::from_secs(60)), Vec::new());
+        loop {
+            let before = Instant::now();
+            tries.setbacks.push(("node".into(), Setback::Busy("full".into())));
+            match tries.rest().await {
+                Ok(()) => rests.push(before.elapsed().as_secs_f64()),
+                Err(unavailable) => break assert_eq!(unavailable.to_string(), "node: busy: full"),
+            }
+        }
+        for (rest, least) in rests[..5].iter().zip([1.0, 2.0, 4.0, 8.0, 8.0]) {
+            assert!((least..1.51 * least).contains(rest), "{rests:?}");
+        }
+        assert_eq!(tries.began.elapsed().as_secs(), 60);
+    }
+}

@@ -1,0 +1,45 @@
+//! `tidewire get`: IDs in, payloads out.
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use serde_json::json;
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use tidewire_client::TransactionId;
+
+use super::format::OutputFlags;
+use super::{NetworkFlags, Outcome, lines};
+
+#[derive(Args)]
+#[command(after_help = super::EXIT_STATUSES)]
+pub struct Flags {
+    /// Which to get [default: those on standard input, one a line]
+    #[arg(value_name = "ID", required = io::stdin().is_terminal())]
+    ids: Vec<TransactionId>,
+    #[command(flatten)]
+    output: OutputFlags,
+    #[command(flatten)]
+    network: NetworkFlags,
+}
+
+pub fn run(flags: Flags) -> ExitCode {
+    Outcome::of_reading(get(flags)).into()
+}
+
+fn get(flags: Flags) -> Result<Outcome> {
+    let (network, runtime) = flags.network.open()?;
+    let parse = |(line, number): (Result<Vec<u8>>, u64)| {
+        line.and_then(|line| Ok(String::from_utf8_lossy(&line).trim().parse()?)).context(format!("line {number}"))
+    };
+    let piped = flags.ids.is_empty().then(|| lines(io::stdin().lock()).zip(1..).map(parse));
+    let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
+    for id in flags.ids.into_iter().map(Ok).chain(piped.into_iter().flatten()) {
+        let id = id?;
+        match runtime.block_on(network.transaction(&id))? {
+            Some(transaction) => flags.output.write(&mut output, &transaction, || json!({}))?,
+            None => outcome = Outcome::report(&anyhow!("{id} is not held: it has not arrived, or has expired")),
+        }
+        output.flush()?;
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,99 @@
+//! `tidewire submit`, `get` and `watch`.
+//!
+//! Standard output carries only results, so that one command can feed another. Everything else goes to standard error.
+
+mod format;
+pub mod get;
+pub mod submit;
+pub mod watch;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use std::io::{self, BufRead, ErrorKind, IsTerminal, Read};
+use std::process::ExitCode;
+use std::time::Duration;
+use tidewire_client::{Network, Transaction, Unavailable};
+use tokio::runtime::Runtime;
+
+use crate::connect;
+
+/// The longest transaction in hex, and the end of its line.
+const LINE_SIZE_MAX: usize = 2 * Transaction::SIZE_MAX + 2;
+
+pub const EXIT_STATUSES: &str = "\
+Exit status:
+  0  Done
+  1  Not done, and trying again will not help: invalid, not found, a wrong token
+  2  The command line is wrong
+  3  No node was available in time. What was submitted may still spread";
+
+#[derive(Args)]
+struct NetworkFlags {
+    #[command(flatten)]
+    connect: connect::Flags,
+    /// How long to go on trying while no node will serve. With 0s, each is tried once
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(default_value = humantime::format_duration(Network::PATIENCE_DEFAULT).to_string())]
+    patience: Duration,
+    /// Do not report setbacks that are being tried again
+    #[arg(long, short)]
+    quiet: bool,
+}
+
+impl NetworkFlags {
+    /// The runtime has a thread of its own, so that requests go on while a slow pipe holds up the main one.
+    fn open(&self) -> Result<(Network, Runtime)> {
+        if !self.quiet {
+            let logs = tracing_subscriber::fmt().without_time().with_target(false).log_internal_errors(false);
+            logs.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok((Network::new(self.connect.clients()?).with_patience(self.patience), runtime))
+    }
+}
+
+/// How a command went, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Done = 0,
+    Refused = 1,
+    Unavailable = 3,
+}
+
+impl Outcome {
+    /// Says what went wrong.
+    fn report(error: &anyhow::Error) -> Self {
+        eprintln!("error: {error:#}");
+        let unavailable = error.chain().find_map(|cause| cause.downcast_ref::<Unavailable>());
+        if unavailable.is_some_and(|why| !why.is_final()) { Self::Unavailable } else { Self::Refused }
+    }
+
+    /// For commands that only read. A reader that has seen enough, as `head` does, is no failure of theirs.
+    fn of_reading(result: Result<Self>) -> Self {
+        result.unwrap_or_else(|error| match error.downcast_ref::<io::Error>() {
+            Some(error) if error.kind() == ErrorKind::BrokenPipe => Self::Done,
+            _ => Self::report(&error),
+        })
+    }
+}
+
+impl From<Outcome> for ExitCode {
+    fn from(outcome: Outcome) -> Self {
+        Self::from(outcome as u8)
+    }
+}
+
+/// Lines without their ends, as they come. One that is too long is an error, and is not held in memory.
+fn lines(mut input: impl BufRead) -> impl Iterator<Item = Result<Vec<u8>>> {
+    let mut read_line = move || {
+        let mut line = Vec::new();
+        let size = input.by_ref().take(LINE_SIZE_MAX as u64).read_until(b'\n', &mut line).context("cannot read")?;
+        if line.pop_if(|end| *end == b'\n').is_some() {
+            line.pop_if(|end| *end == b'\r');
+        } else {
+            ensure!(size < LINE_SIZE_MAX, "the line is longer than any transaction");
+        }
+        Ok((size > 0).then_some(line))
+    };
+    std::iter::from_fn(move || read_line().transpose())
+}

@@ -1,0 +1,72 @@
+//! `tidewire watch`: what the network admits, as it comes.
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use serde_json::json;
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::process::ExitCode;
+use tidewire_client::{Arrival, FollowOptions, Follower, Position};
+use tokio::io::Interest;
+use tokio::net::unix::pipe;
+
+use super::format::OutputFlags;
+use super::{NetworkFlags, Outcome};
+
+#[derive(Args)]
+#[command(after_help = super::EXIT_STATUSES)]
+pub struct Flags {
+    /// Resume after the line of --json that had this position
+    #[arg(long, value_name = "POSITION")]
+    after: Option<Position>,
+    /// Stop at the end of what the node holds now
+    #[arg(long)]
+    no_follow: bool,
+    /// Show one transaction in about N. Every node shows the same ones
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    sample: Option<u32>,
+    #[command(flatten)]
+    output: OutputFlags,
+    #[command(flatten)]
+    network: NetworkFlags,
+}
+
+pub fn run(flags: Flags) -> ExitCode {
+    Outcome::of_reading(watch(flags)).into()
+}
+
+fn watch(Flags { after, no_follow, sample, output, network }: Flags) -> Result<Outcome> {
+    let (network, runtime) = network.open()?;
+    let bodies = output.format.is_some() || output.whole || output.json;
+    let follower = network.follow(FollowOptions { after, stop_at_end: no_follow, bodies, sample });
+    runtime.block_on(async {
+        tokio::select! {
+            printed = print(follower, &output) => printed.map(|()| Outcome::Done),
+            () = output_closed() => Ok(Outcome::Done),
+        }
+    })
+}
+
+async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
+    let mut output = BufWriter::new(io::stdout().lock());
+    while let Some(arrivals) = follower.next().await? {
+        for Arrival { id, admitted_at_ms, transaction, position } in arrivals {
+            let details = || json!({"admitted_at_ms": admitted_at_ms, "position": position.to_string()});
+            match transaction {
+                Some(transaction) => flags.write(&mut output, &transaction, details)?,
+                None => writeln!(output, "{id}")?,
+            }
+        }
+        output.flush()?;
+    }
+    Ok(())
+}
+
+/// On a quiet network there may be no next write to find that out by, and `watch | head -1` would never end.
+async fn output_closed() {
+    match io::stdout().as_fd().try_clone_to_owned().and_then(pipe::Sender::from_owned_fd_unchecked) {
+        Ok(output) if output.ready(Interest::ERROR).await.is_ok() => {}
+        // A file cannot be watched, and does not close.
+        _ => std::future::pending().await,
+    }
+}

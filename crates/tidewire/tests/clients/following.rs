@@ -1,0 +1,103 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewire_client::{Arrival, FollowOptions, Follower, Network, TransactionId};
+use tokio::time::timeout;
+
+use crate::node::{DEADLINE, Node, network};
+
+async fn pay(network: &Network, payload: &str) -> TransactionId {
+    network.submit(&[], payload.as_bytes()).await.unwrap().id
+}
+
+/// All that is delivered, up to and including `last`.
+async fn follow_to(follower: &mut Follower, last: TransactionId) -> Vec<Arrival> {
+    let mut seen = Vec::<Arrival>::new();
+    while seen.iter().all(|arrival| arrival.id != last) {
+        seen.extend(timeout(DEADLINE, follower.next()).await.unwrap().unwrap().unwrap());
+    }
+    seen
+}
+
+fn ids(arrivals: &[Arrival]) -> Vec<TransactionId> {
+    arrivals.iter().map(|arrival| arrival.id).collect()
+}
+
+#[tokio::test]
+async fn a_follower_outlasts_its_nodes_crash_and_its_own() {
+    let (other, mut node) = (Node::start(""), Node::start(""));
+    let alone = network(&[&node]).with_patience(Duration::from_secs(1));
+    let first = pay(&network(&[&node]), "first").await;
+    let mut follower = alone.follow(FollowOptions { bodies: true, ..FollowOptions::default() });
+    let saved = follow_to(&mut follower, first).await.remove(0);
+    assert_eq!(saved.transaction.unwrap().payload(), b"first");
+
+    node.kill();
+    assert!(!follower.next().await.unwrap_err().is_final());
+    node.restart();
+    let second = pay(&network(&[&node]), "second").await;
+    assert_eq!(ids(&follow_to(&mut follower, second).await), [second]);
+
+    // The position finds its own node, wherever that is in the list.
+    let after = Some(saved.position.to_string().parse().unwrap());
+    let mut reborn = network(&[&other, &node]).follow(FollowOptions { after, ..FollowOptions::default() });
+    assert_eq!(ids(&follow_to(&mut reborn, second).await), [second]);
+}
+
+#[tokio::test]
+async fn leaving_a_frozen_node_skips_nothing_that_the_next_admitted_earlier_and_repeats_nothing() {
+    let (first, second) = (Node::start(""), Node::start(""));
+    let only_on_second = pay(&network(&[&second]), "never reached the first").await;
+    let common = network(&[&first]).wrap(&[], b"on both").await.unwrap();
+    for node in [&first, &second] {
+        network(&[node]).submit_transaction(&common).await.unwrap();
+    }
+    let mut follower = network(&[&first, &second]).follow(FollowOptions::default());
+    assert_eq!(ids(&follow_to(&mut follower, *common.id()).await), [*common.id()]);
+
+    first.freeze();
+    let last = pay(&network(&[&second]), "last").await;
+    assert_eq!(ids(&follow_to(&mut follower, last).await), [only_on_second, last]);
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_is_left_for_one_that_is_ready() {
+    let (cut_off, ready) = (Node::start("--seed 127.0.0.1:1"), Node::start(""));
+    let id = pay(&network(&[&ready]), "payment").await;
+    let mut follower = network(&[&cut_off, &ready]).follow(FollowOptions::default());
+    assert_eq!(ids(&follow_to(&mut follower, id).await), [id]);
+}
+
+#[tokio::test]
+async fn a_chain_of_payments_reaches_the_ledger_once_and_in_order_while_each_node_is_killed_in_turn() {
+    let (mut first, mut second) = Node::pair();
+    let network = network(&[&first, &second]);
+    let (mut follower, mut chain, mut seen) = (network.follow(FollowOptions::default()), Vec::new(), Vec::new());
+    for number in 0..90u32 {
+        match number {
+            30 => first.kill(),
+            31 => first.restart(),
+            60 => second.kill(),
+            61 => second.restart(),
+            _ => {}
+        }
+        let parents = Vec::from_iter(chain.last().copied());
+        let id = network.submit(&parents, &number.to_be_bytes()).await.unwrap().id;
+        chain.push(id);
+        // The next payment needs this one, which must not be only on the node that is about to go.
+        while number % 30 == 29 && !both_hold([&first, &second], &id).await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        if number % 10 == 0 || number == 89 {
+            seen.extend(follow_to(&mut follower, id).await);
+        }
+    }
+    assert_eq!(ids(&seen), chain);
+    let nodes: BTreeSet<_> =
+        seen.iter().map(|it| it.position.to_string().split_once('@').unwrap().1.to_owned()).collect();
+    assert_eq!(nodes.len(), 2, "the follower never moved");
+}
+
+async fn both_hold(nodes: [&Node; 2], id: &TransactionId) -> bool {
+    let (first, second) = (nodes[0].client(), nodes[1].client());
+    matches!(tokio::join!(first.transaction(id), second.transaction(id)), (Ok(Some(_)), Ok(Some(_))))
+}

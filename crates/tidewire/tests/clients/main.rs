@@ -1,0 +1,8 @@
+//! The Rust client and the commands built on it, against real nodes that are killed, frozen, full or wrong.
+
+#![cfg(target_os = "linux")]
+
+mod following;
+mod node;
+mod pipes;
+mod submitting;

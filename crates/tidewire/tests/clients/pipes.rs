@@ -1,0 +1,93 @@
+use std::process::Command;
+
+use crate::node::{DEADLINE, Node};
+
+/// Runs a script with `tidewire` on its path. Returns the exit status, standard output and standard error.
+fn shell(api: &str, script: &str) -> (i32, String, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_tidewire")).parent().unwrap();
+    let mut command = Command::new("timeout");
+    command.arg(DEADLINE.as_secs().to_string()).args(["bash", "-eo", "pipefail", "-c", script]).current_dir(&folder);
+    command.env("PATH", format!("{}:{}", programs.display(), env!("PATH"))).env("TIDEWIRE_API", api);
+    let output = command.output().unwrap();
+    let text = |bytes: Vec<u8>| String::from_utf8(bytes).unwrap();
+    (output.status.code().unwrap(), text(output.stdout), text(output.stderr))
+}
+
+#[track_caller]
+fn succeed(node: &Node, script: &str) -> String {
+    let (status, output, errors) = shell(&node.api(), script);
+    assert_eq!(status, 0, "{errors}");
+    output
+}
+
+#[test]
+fn what_goes_in_comes_out_in_every_format() {
+    let (node, other) = (Node::start(""), Node::start(""));
+    succeed(&node, "head -c 65526 /dev/urandom > payment; tidewire submit payment | tidewire get | cmp - payment");
+    succeed(&node, "seq 500 | tidewire submit -f lines | tidewire get -f lines | cmp - <(seq 500)");
+    assert_eq!(succeed(&node, r"printf '00FF0a\r\n' | tidewire submit -f hex | tidewire get -f base64"), "AP8K\n");
+    assert_eq!(succeed(&node, r"printf 'a\nb\e' | tidewire submit | tidewire get -f lines"), "a\u{FFFD}b\u{FFFD}\n");
+
+    let copy =
+        format!("tidewire watch --no-follow --whole -f hex | tidewire submit --whole -f hex --api {}", other.api());
+    assert_eq!(succeed(&node, &copy), succeed(&node, "tidewire watch --no-follow"));
+}
+
+#[test]
+fn json_names_the_parents_and_where_to_resume() {
+    let node = Node::start("");
+    let parent = succeed(&node, "printf parent | tidewire submit");
+    let child = succeed(&node, &format!("printf child | tidewire submit --parent {parent}"));
+    let lines = succeed(&node, "tidewire watch --no-follow --json");
+    let lines: Vec<serde_json::Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!((&lines[1]["parents"][0], &lines[1]["payload"]), (&parent.trim().into(), &"Y2hpbGQ=".into()));
+    assert_eq!(succeed(&node, &format!("tidewire watch --no-follow --after {}", lines[0]["position"])), child);
+}
+
+#[test]
+fn a_closed_pipe_ends_reading_calmly_and_submitting_loudly() {
+    let node = Node::start("");
+    let id = succeed(&node, "printf payment | tidewire submit");
+    assert_eq!(shell(&node.api(), "tidewire watch | head -1"), (0, id.clone(), String::new()));
+    let get_for_ever = format!("tidewire get -f lines < <(yes {}) | head -1", id.trim());
+    assert_eq!(succeed(&node, &get_for_ever), "payment\n");
+
+    let (status, _, errors) = shell(&node.api(), "tidewire submit -f lines < <(seq 1000000000) | head -1");
+    assert!(status == 1 && errors.contains("may not be submitted"), "{status}: {errors}");
+}
+
+#[test]
+fn an_answer_does_not_wait_for_the_next_line() {
+    let script =
+        "coproc tidewire submit -f lines; echo payment >&${COPROC[1]}; read id <&${COPROC[0]}; tidewire get $id";
+    assert_eq!(succeed(&Node::start(""), script), "payment");
+}
+
+#[test]
+fn the_exit_status_says_whether_to_try_again() {
+    let (node, absent, unknown) = (Node::start(""), Node::absent(""), "0".repeat(80));
+    for (api, script, expected, message) in [
+        (&node, &*format!("tidewire get {unknown}"), 1, "is not held"),
+        (&node, "echo nonsense | tidewire get", 1, "line 1: a transaction ID is 80"),
+        (&node, &format!("echo orphan | tidewire submit --parent {unknown}"), 1, "more than the network's ttl older"),
+        (&node, "tidewire submit < /dev/zero", 1, "over 65536 bytes"),
+        (&node, "tidewire submit < /dev/null", 1, "the input is empty"),
+        (&node, "tidewire watch --after nonsense --patience 1h", 1, "not a cursor"),
+        (&node, "tidewire get nonsense", 2, "80 lower-case hex digits"),
+        (&absent, "echo payment | tidewire submit --patience 0s", 3, "nothing was sent"),
+        (&absent, &format!("tidewire get {unknown} --patience 0s"), 3, "Connection refused"),
+        (&absent, "tidewire watch --patience 0s", 3, "Connection refused"),
+    ] {
+        let (status, output, errors) = shell(&api.api(), script);
+        assert!(status == expected && output.is_empty() && errors.contains(message), "{script}: {status}, {errors}");
+    }
+
+    let both = format!("{},{}", absent.api(), node.api());
+    let (status, output, errors) = shell(&both, r"printf '01\nnot hex\n03\n' | tidewire submit -f hex");
+    assert_eq!((status, output.lines().map(str::len).collect()), (1, vec![80, 1, 80]));
+    assert!(errors.contains("line 2: that is not hex"), "{errors}");
+
+    let (status, _, errors) = shell(&absent.api(), "tidewire submit -f lines --patience 0s < <(yes)");
+    assert_eq!(status, 3, "{errors}");
+}

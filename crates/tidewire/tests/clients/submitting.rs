@@ -1,0 +1,124 @@
+use std::time::Duration;
+use tidewire_client::{Answer, Setback, SubmitError, Transaction, TransactionId};
+use tokio::time::sleep;
+
+use crate::node::{Node, network};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Submits until the node says that its pool is full.
+async fn fill(node: &Node) {
+    for number in 0..10_000u32 {
+        let filler = network(&[node]).wrap(&[], &number.to_be_bytes().repeat(15_000)).await.unwrap();
+        match node.client().submit(&filler).await.unwrap() {
+            Answer::Busy { detail } if detail.contains("pool") => return,
+            _ => {}
+        }
+    }
+    panic!("the node never filled up");
+}
+
+async fn holds(node: &Node, id: &TransactionId) -> bool {
+    node.client().transaction(id).await.unwrap().is_some()
+}
+
+#[tokio::test]
+async fn stamps_follow_the_nodes_clock_and_the_parents() {
+    let mut node = Node::absent("");
+    node.restart_with_clock_error(-HOUR_MS);
+    let network = network(&[&node]);
+    let first = network.submit(&[], b"first").await.unwrap();
+    assert_eq!(first.superseded, []);
+
+    let early = Transaction::new(first.id.created_ms + 100_000, &[], b"stamped ahead").unwrap();
+    network.submit_transaction(&early).await.unwrap();
+    let child = network.submit(&[first.id, *early.id()], b"child").await.unwrap();
+    assert_eq!(child.id.created_ms, early.id().created_ms);
+}
+
+#[tokio::test]
+async fn a_submission_passes_over_the_dead_the_frozen_and_the_full() {
+    let [mut dead, frozen, full, sound] = ["", "", "--max-pool-size 4MiB", ""].map(Node::start);
+    fill(&full).await;
+    let network = network(&[&dead, &frozen, &full, &sound]);
+    network.submit(&[], b"before").await.unwrap();
+    dead.kill();
+    frozen.freeze();
+
+    let receipt = network.submit(&[], b"after").await.unwrap();
+    assert!(holds(&sound, &receipt.id).await && receipt.superseded.is_empty());
+    assert_eq!(network.transaction(&receipt.id).await.unwrap().unwrap().payload(), b"after");
+}
+
+#[tokio::test]
+async fn a_full_node_is_tried_until_expiry_makes_room() {
+    let node = Node::start("--max-pool-size 4MiB --ttl 4s --max-clock-error 4s");
+    fill(&node).await;
+    let receipt = network(&[&node]).submit(&[], b"patient").await.unwrap();
+    assert!(holds(&node, &receipt.id).await);
+}
+
+#[tokio::test]
+async fn a_child_is_sent_again_until_its_parent_has_come() {
+    let node = Node::start("");
+    let network = network(&[&node]);
+    let parent = network.wrap(&[], b"parent").await.unwrap();
+    let late_parent = async {
+        let has_refused = |line: &str| line.contains("missing_parents") && line.ends_with(" 1");
+        while !node.client().metrics().await.unwrap().lines().any(has_refused) {
+            sleep(Duration::from_millis(50)).await;
+        }
+        network.submit_transaction(&parent).await
+    };
+    let parents = [*parent.id()];
+    let (child, _) = tokio::try_join!(network.submit(&parents, b"child"), late_parent).unwrap();
+    assert!(holds(&node, &child.id).await && child.superseded.is_empty());
+}
+
+#[tokio::test]
+async fn a_stamp_that_grows_too_old_is_replaced_and_owned_up_to() {
+    let node = Node::start("--max-clock-error 2s");
+    let network = network(&[&node]);
+    network.submit(&[], b"reads the clock").await.unwrap();
+    node.freeze();
+    let thaw = async {
+        sleep(Duration::from_secs(3)).await;
+        node.thaw();
+    };
+    let (receipt, ()) = tokio::join!(biased; network.submit(&[], b"payment"), thaw);
+    let receipt = receipt.unwrap();
+    assert_eq!(network.transaction(&receipt.id).await.unwrap().unwrap().payload(), b"payment");
+    assert!(receipt.superseded[0].created_ms + 2000 < receipt.id.created_ms);
+}
+
+#[tokio::test]
+async fn no_second_envelope_is_made_while_the_first_may_be_accepted() {
+    let (full, mut fast, mut slow) = (Node::start("--max-pool-size 4MiB"), Node::absent(""), Node::absent(""));
+    fill(&full).await;
+    fast.restart_with_clock_error(HOUR_MS);
+    let outcome = network(&[&full, &fast]).with_patience(Duration::from_secs(4)).submit(&[], b"payment").await;
+    let Err(SubmitError::Unconfirmed { sent, why }) = outcome else { panic!("{outcome:?}") };
+    assert!(matches!(why.setbacks[..], [(_, Setback::Busy(_)), (_, Setback::Clock { .. })]), "{why}");
+    assert_eq!(sent.len(), 1);
+
+    // A stamp that is ahead of the only node left has not grown too old either.
+    slow.restart_with_clock_error(-HOUR_MS);
+    let network = network(&[&fast, &slow]);
+    network.wrap(&[], b"reads the clock").await.unwrap();
+    fast.kill();
+    let outcome = network.with_patience(Duration::from_secs(2)).submit(&[], b"payment").await;
+    assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.len() == 1), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn an_old_transaction_is_confirmed_by_the_node_that_holds_it_and_by_no_other() {
+    let [holder, other] = ["--max-clock-error 2s"; 2].map(Node::start);
+    let id = network(&[&holder]).submit(&[], b"its OK was lost").await.unwrap().id;
+    let both = network(&[&other, &holder]);
+    let transaction = network(&[&holder]).transaction(&id).await.unwrap().unwrap();
+    sleep(Duration::from_millis(2100)).await;
+    assert_eq!(both.submit_transaction(&transaction).await.unwrap().id, id);
+
+    let for_ever = network(&[&other]).with_patience(Duration::MAX);
+    assert!(matches!(for_ever.submit_transaction(&transaction).await, Err(SubmitError::Unconfirmed { .. })));
+}
