@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::api::Api;
-use crate::driver::{self, Driver};
+use crate::driver::{self, Driver, GoBetween};
 use crate::identity::Identity;
 use crate::link::{self, Network};
 use crate::{Config, RelayConfig, SystemClock, WallClock, socket};
@@ -62,6 +62,16 @@ impl Node {
 
     /// [`Node::start`] with any disk for the pool, and any clock. The node's key is still kept in the data folder.
     pub fn start_on(config: Config, disk: Box<dyn Disk>, clock: Arc<dyn WallClock>) -> Result<Self, StartError> {
+        Self::start_behind(None, config, disk, clock)
+    }
+
+    /// [`Node::start_on`], perhaps with something that tampers with all that the protocol hears and says.
+    pub fn start_behind(
+        go_between: Option<Box<dyn GoBetween>>,
+        config: Config,
+        disk: Box<dyn Disk>,
+        clock: Arc<dyn WallClock>,
+    ) -> Result<Self, StartError> {
         let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
         let store = Store::open_on(disk, limits, clock.unix_ms());
         let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
@@ -107,7 +117,8 @@ impl Node {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.serve(api_listener, config.api_token));
-        let driver = Driver::new(relay, store, network, clock, stands_alone);
+        let mut driver = Driver::new(relay, store, network, clock, stands_alone);
+        driver.go_between = go_between;
 
         let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
         let relay = thread::Builder::new().name("relay".into()).spawn(move || {

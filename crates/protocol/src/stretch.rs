@@ -46,8 +46,8 @@ impl Stretch {
         first_of(self.start)..first_of(self.end)
     }
 
-    /// Cuts it along the borders of the lowest level of the tree that gives at most [`PARTS_MAX`] parts.
-    pub(crate) fn parts(&self) -> impl ExactSizeIterator<Item = Self> + use<> {
+    /// Cuts it along the borders of the lowest level of the tree that gives at most 32 parts.
+    pub fn parts(&self) -> impl ExactSizeIterator<Item = Self> + use<> {
         let (start, end) = (self.start.0, self.end.0);
         let count = move |step: u64| end.div_ceil(step) - start / step;
         let mut step = 1;

@@ -15,6 +15,7 @@ mod delivery;
 mod index;
 mod judge;
 mod service;
+mod targets;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -105,7 +106,7 @@ struct NodeRecord {
 struct ClientRecord {
     /// Everything accepted.
     owed: Bits,
-    /// Those whose payloads were wrapped anew.
+    /// Those that no client waits for: their payloads were wrapped anew, or attackers made them.
     superseded: Bits,
     answers: Answers,
     service: Service,
@@ -271,8 +272,13 @@ impl Checker {
 
     /// A client has wrapped the payload of `old` anew. The two count as one when it comes to being accepted.
     pub(crate) fn remade(&self, now: Duration, old: &TransactionId, new: &Transaction) {
-        self.serial(old).into_iter().for_each(|old| _ = self.clients.lock().superseded.insert(old));
+        self.disowned(old);
         self.made(now, new);
+    }
+
+    /// No client cares whether this transaction is accepted.
+    pub(crate) fn disowned(&self, id: &TransactionId) {
+        self.serial(id).into_iter().for_each(|serial| _ = self.clients.lock().superseded.insert(serial));
     }
 
     pub(crate) fn answered(&self, now: Duration, submission: &Submission, answer: Answer) {

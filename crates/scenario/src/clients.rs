@@ -112,6 +112,9 @@ impl Clients {
     /// Records an answer, and plans another attempt if it calls for one.
     pub fn answered(&mut self, now: Duration, mut submission: Submission, answer: Answer) {
         self.unanswered -= 1;
+        if self.checker.plan().topology.way(submission.node).is_some() {
+            return self.checker.disowned(submission.transaction.id());
+        }
         self.checker.answered(now, &submission, answer);
         let plan = self.checker.plan();
         let stays_near = |node| !plan.is_partitioned(node, submission.node, now);

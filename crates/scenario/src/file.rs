@@ -112,6 +112,7 @@ impl Scenario {
         lasts("limits.resume", limits.resume, Duration::ZERO)?;
         within("limits.drift", limits.drift, 0.0..=100.0)?;
         self.validate_load()?;
+        self.validate_hostile()?;
         self.faults.iter().enumerate().try_for_each(|(index, fault)| self.validate_fault(index, fault))
     }
 
@@ -148,6 +149,17 @@ impl Scenario {
             require("load.bursts.lasting", bursts.lasting <= bursts.every, "must not be longer than `every`")?;
         }
         Ok(())
+    }
+
+    fn validate_hostile(&self) -> Result<(), ScenarioError> {
+        let hostile = &self.hostile;
+        within("hostile.share", hostile.share, 0.0..=0.95)?;
+        within("hostile.pace", hostile.pace, 0.1..=1000.0)?;
+        share("hostile.stuffing", hostile.stuffing)?;
+        require("hostile.ways", !hostile.ways.is_empty(), "must name at least one")?;
+        require("hostile.share", !hostile.siege || hostile.share == 0.0, "and `siege` exclude each other")?;
+        let has_way_out = self.network.listening * self.network.nodes as f64 >= 2.0;
+        require("hostile.siege", !hostile.siege || has_way_out, "needs a listener beside the victim")
     }
 
     fn validate_fault(&self, index: usize, fault: &Fault) -> Result<(), ScenarioError> {

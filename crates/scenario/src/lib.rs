@@ -28,5 +28,5 @@ pub use faults::{Episode, Step};
 pub use file::{Override, ScenarioError};
 pub use plan::Plan;
 pub use report::{Comparison, Outcome, Report};
-pub use scenario::{Bursts, Fault, FaultKind, Latency, Limits, Load, Network, NodeSettings, Scenario};
+pub use scenario::{Bursts, Fault, FaultKind, Hostile, Latency, Limits, Load, Network, NodeSettings, Scenario, Way};
 pub use topology::Topology;

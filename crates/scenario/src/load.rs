@@ -5,7 +5,7 @@
 //! network answers, so a seed gives the same load to every driver and every build.
 
 use rand::distr::weighted::WeightedIndex;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::plan::Stream;
-use crate::{Episode, FaultKind, Plan};
+use crate::{Episode, FaultKind, Plan, Way};
 
 /// The deviation of the logarithm of sizes. At a mean of 400 B, one in a hundred is over 1,350 B.
 const SIZE_SPREAD: f64 = 0.6;
@@ -122,6 +122,8 @@ pub(crate) struct Generator {
     pub submitters: Submitters,
     shapes: Vec<Shaped>,
     surges: Vec<Episode>,
+    /// The attackers that make transactions of their own.
+    stuffers: Vec<usize>,
     /// The time of the next arrival.
     now: Duration,
     /// Everything made and not yet collected, parents first, whether or not it has been sent.
@@ -147,9 +149,10 @@ impl Generator {
             Shaped { shape, share, open: (0..open).map(|_| Family::default()).collect() }
         });
         let surges = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::Surge).cloned().collect();
+        let stuffers = plan.topology.attackers().filter(|&it| plan.topology.way(it).is_some_and(Way::stuffs)).collect();
         let (now, made, leftovers) = Default::default();
         let mut generator =
-            Self { plan, epoch_ms, random, submitters, shapes: shapes.into(), surges, now, made, leftovers };
+            Self { plan, epoch_ms, random, submitters, shapes: shapes.into(), surges, stuffers, now, made, leftovers };
         generator.advance();
         generator
     }
@@ -162,6 +165,11 @@ impl Generator {
     /// The payment that [`Self::next_due`] spoke of.
     pub(crate) fn next(&mut self) -> Payment {
         if let Some(payment) = self.leftovers.pop() {
+            return payment;
+        }
+        if !self.stuffers.is_empty() && self.random.random_bool(self.plan.scenario.hostile.stuffing) {
+            let payment = self.next_stuffing();
+            self.advance();
             return payment;
         }
         let mut point = self.random.random::<f64>();
@@ -188,6 +196,16 @@ impl Generator {
             let families = self.shapes.iter_mut().flat_map(|shaped| &mut shaped.open);
             self.leftovers = families.flat_map(|family| family.withheld.drain(..)).collect();
         }
+    }
+
+    /// A transaction of an attacker's own. The load makes it, so that the checker knows it for valid.
+    fn next_stuffing(&mut self) -> Payment {
+        let attacker = *self.stuffers.choose(&mut self.random).expect("there are some");
+        let created_ms = match self.plan.topology.way(attacker) {
+            Some(Way::StuffingMillisecond) => self.epoch_ms,
+            _ => self.epoch_ms - self.random.random_range(0..self.plan.scenario.node.lifetime().ttl_ms / 2),
+        };
+        Payment { transaction: self.make_at(created_ms, &[]), nodes: vec![attacker], family_node: attacker }
     }
 
     fn next_of_shape(&mut self, shaped: usize) -> Payment {
@@ -231,15 +249,17 @@ impl Generator {
 
     fn make(&mut self, mut parents: Vec<TransactionId>) -> Transaction {
         let created_ms = parents.iter().map(|parent| parent.created_ms).fold(self.read_clock(), u64::max);
-        let scenario = &self.plan.scenario;
-        parents.retain(|parent| created_ms - parent.created_ms <= scenario.node.lifetime().ttl_ms);
+        parents.retain(|parent| created_ms - parent.created_ms <= self.plan.scenario.node.lifetime().ttl_ms);
+        self.make_at(created_ms, &parents)
+    }
 
+    fn make_at(&mut self, created_ms: u64, parents: &[TransactionId]) -> Transaction {
         let deviation = self.random.sample::<f64, _>(StandardNormal) * SIZE_SPREAD - SIZE_SPREAD * SIZE_SPREAD / 2.0;
-        let size = (scenario.load.mean_size as f64 * deviation.exp()).round() as usize;
+        let size = (self.plan.scenario.load.mean_size as f64 * deviation.exp()).round() as usize;
         let envelope = Transaction::size_of(parents.len(), 0);
         let mut payload = vec![0; size.clamp(envelope + PAYLOAD_MIN, Transaction::SIZE_MAX) - envelope];
         self.random.fill_bytes(&mut payload);
-        let transaction = Transaction::new(created_ms, &parents, &payload).expect("the load keeps the rules");
+        let transaction = Transaction::new(created_ms, parents, &payload).expect("the load keeps the rules");
         self.made.push(transaction.clone());
         transaction
     }

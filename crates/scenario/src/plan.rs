@@ -47,7 +47,7 @@ impl Plan {
     /// Plans a [valid](Scenario::validate) scenario with this seed.
     pub fn new(mut scenario: Scenario, seed: u64) -> Self {
         scenario.seed = Some(seed);
-        let topology = Topology::new(&scenario.network, &mut Stream::Topology.of(seed));
+        let topology = Topology::new(&scenario, &mut Stream::Topology.of(seed));
         let episodes = faults::draw(&scenario, &mut Stream::Faults.of(seed));
         Self { scenario, seed, topology, episodes }
     }
@@ -62,10 +62,10 @@ impl Plan {
         steps
     }
 
-    /// How many links there are when every node has dialled all that it may and can.
+    /// How many links there are when every node has dialled all that it may and can, if there are no attackers.
     pub fn links_possible(&self) -> usize {
-        let (settings, nodes, listeners) =
-            (&self.scenario.node, self.topology.nodes(), self.topology.listeners().count());
+        let (settings, nodes) = (&self.scenario.node, self.topology.nodes());
+        let listeners = self.topology.listeners().filter(|&node| node < nodes).count();
         let wanted =
             listeners * settings.outbound.min(listeners - 1) + (nodes - listeners) * settings.outbound.min(listeners);
         wanted.min(listeners * settings.max_inbound)

@@ -1,6 +1,7 @@
 //! The contents of a scenario file. Every key may be left out. A *share* is a number from 0 to 1.
 
 mod fault;
+mod hostile;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
 pub use fault::{Fault, FaultKind};
+pub use hostile::{Hostile, Way};
 
 /// A network, what is done to it, and what is expected of it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Scenario {
     /// What goes wrong.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
+    /// Who attacks.
+    pub hostile: Hostile,
     /// What counts as a pass.
     pub limits: Limits,
 }
@@ -51,6 +55,7 @@ impl Default for Scenario {
             node: NodeSettings::default(),
             load: Load::default(),
             faults: Vec::new(),
+            hostile: Hostile::default(),
             limits: Limits::default(),
         }
     }

@@ -1,9 +1,10 @@
 //! Where the nodes are, which of them listen, and how fast their connections are.
 
 use rand::Rng;
+use std::ops::Range;
 use std::time::Duration;
 
-use crate::{Latency, Network};
+use crate::{Hostile, Latency, Network, Scenario, Way};
 
 /// Between eastern North America, western North America, Europe, Asia and South America.
 const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
@@ -17,19 +18,26 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 const REGION_SHARES: [f64; 5] = [0.28, 0.14, 0.36, 0.16, 0.06];
 const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(2);
 
-/// The nodes of one run. Any first few of them are a fair sample of the whole.
+/// The machines of one run: the nodes, of which any first few are a fair sample of the whole, and then the attackers.
 #[derive(Debug, Clone)]
 pub struct Topology {
     network: Network,
+    hostile: Hostile,
     regions: Vec<u8>,
 }
 
 impl Topology {
-    pub(crate) fn new(network: &Network, random: &mut impl Rng) -> Self {
+    /// The node that a siege is laid to. It listens.
+    pub const VICTIM: usize = 0;
+
+    pub(crate) fn new(Scenario { network, hostile, node, .. }: &Scenario, random: &mut impl Rng) -> Self {
+        let listeners = (network.nodes as f64 * network.listening - 1e-9).ceil();
+        let beside_listeners = (listeners * hostile.share / (1.0 - hostile.share)).round() as usize;
+        let machines = network.nodes + if hostile.siege { node.outbound - 1 } else { beside_listeners };
         // Steps of an irrational size cover a circle evenly, so that runs differ without differing in mean round trip.
         let (start, step) = (random.random::<f64>(), std::f64::consts::SQRT_2);
-        let regions = (0..network.nodes).map(|node| region_at((start + node as f64 * step).fract())).collect();
-        Self { network: network.clone(), regions }
+        let regions = (0..machines).map(|node| region_at((start + node as f64 * step).fract())).collect();
+        Self { network: network.clone(), hostile: hostile.clone(), regions }
     }
 
     /// How many nodes there are.
@@ -37,15 +45,48 @@ impl Topology {
         self.network.nodes
     }
 
-    /// Whether a node accepts inbound links.
-    pub fn listens(&self, node: usize) -> bool {
-        let listeners_among = |first: usize| (first as f64 * self.network.listening - 1e-9).ceil();
-        listeners_among(node + 1) > listeners_among(node)
+    /// How many nodes and attackers there are.
+    pub fn machines(&self) -> usize {
+        self.regions.len()
     }
 
-    /// The nodes that accept inbound links.
+    /// The hostile machines.
+    pub fn attackers(&self) -> Range<usize> {
+        self.nodes()..self.machines()
+    }
+
+    /// How a machine attacks, if it is hostile.
+    pub fn way(&self, machine: usize) -> Option<Way> {
+        let ways = &self.hostile.ways;
+        machine.checked_sub(self.nodes()).map(|attacker| ways[attacker % ways.len()])
+    }
+
+    /// Whether the network lets one machine dial another. Attackers waste no links on each other. In a siege the victim
+    /// can reach just one honest listener, no honest node can reach it, and no other dials an attacker.
+    pub fn may_link(&self, from: usize, to: usize) -> bool {
+        match (self.way(from).is_some(), self.way(to).is_some()) {
+            (true, is_hostile) => !is_hostile,
+            _ if !self.hostile.siege => true,
+            (false, true) => from == Self::VICTIM,
+            (false, false) if from == Self::VICTIM => self.listeners().nth(1) == Some(to),
+            (false, false) => to != Self::VICTIM,
+        }
+    }
+
+    /// Whether what a machine sends counts as its receivers' traffic. See [`Way::delivers`].
+    pub fn is_metered(&self, machine: usize) -> bool {
+        self.way(machine).is_none_or(Way::delivers)
+    }
+
+    /// Whether a machine accepts inbound links.
+    pub fn listens(&self, node: usize) -> bool {
+        let listeners_among = |first: usize| (first as f64 * self.network.listening - 1e-9).ceil();
+        node >= self.nodes() || listeners_among(node + 1) > listeners_among(node)
+    }
+
+    /// The machines that accept inbound links.
     pub fn listeners(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.nodes()).filter(|&node| self.listens(node))
+        (0..self.machines()).filter(|&node| self.listens(node))
     }
 
     /// The region of a node, from 0 to 4.
@@ -79,7 +120,7 @@ impl Topology {
     /// The most bytes a second that a node can send, and that it can receive.
     pub fn bandwidth(&self, node: usize) -> Option<f64> {
         let mbit = if self.listens(node) { self.network.listener_mbit } else { self.network.dial_only_mbit };
-        mbit.map(|mbit| mbit * 1e6 / 8.0)
+        mbit.filter(|_| node < self.nodes()).map(|mbit| mbit * 1e6 / 8.0)
     }
 }
 

@@ -54,8 +54,12 @@ impl Catalog {
     }
 
     pub fn place(&self, id: &TransactionId) -> Place {
-        let (shelf, number) = *self.places.get(id).expect("nodes know only what the load made");
-        Place { shelf: shelf as usize, number: number as usize }
+        self.find(id).expect("only attackers know more than the load made")
+    }
+
+    /// `None` for what an attacker has made up.
+    pub fn find(&self, id: &TransactionId) -> Option<Place> {
+        self.places.get(id).map(|&(shelf, number)| Place { shelf: shelf as usize, number: number as usize })
     }
 
     /// The first shelf for this slice or a later one, which may be one past the last.

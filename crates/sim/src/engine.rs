@@ -43,7 +43,7 @@ struct Shard<'w, P: Protocol> {
 
 impl<'w, P: Protocol> Engine<'w, P> {
     pub fn new(world: &'w World, settings: &'w P::Settings, threads: usize) -> Self {
-        let nodes = world.plan.topology.nodes();
+        let nodes = world.plan.topology.machines();
         let shard_size = if threads == 1 { nodes } else { nodes.div_ceil(threads * SHARDS_PER_THREAD) };
         let shard_size = shard_size.max(SHARD_SIZE_MIN);
         let mailboxes = || (0..nodes.div_ceil(shard_size)).map(|_| Vec::new()).collect();
@@ -59,15 +59,19 @@ impl<'w, P: Protocol> Engine<'w, P> {
         &self.shards[node / self.shard_size].hosts[node % self.shard_size]
     }
 
+    /// The honest ones.
     pub fn hosts(&self) -> impl Iterator<Item = &Host<'w, P>> {
-        self.shards.iter().flat_map(|shard| &shard.hosts)
+        self.shards.iter().flat_map(|shard| &shard.hosts).filter(|host| host.is_honest)
     }
 
-    /// Visits every host, with its number, on all threads.
+    /// Visits every honest host, with its number, on all threads.
     pub fn visit(&mut self, visit: impl Fn(usize, &mut Host<'w, P>) + Sync) {
         let shard_size = self.shard_size;
         self.shards.par_iter_mut().enumerate().for_each(|(index, shard)| {
-            (index * shard_size..).zip(&mut shard.hosts).for_each(|(node, host)| visit(node, host));
+            (index * shard_size..)
+                .zip(&mut shard.hosts)
+                .filter(|(_, host)| host.is_honest)
+                .for_each(|(node, host)| visit(node, host));
         });
     }
 

@@ -5,6 +5,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tidewire_hostile::Role;
 use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Room, Ticket, Verdict};
 use tidewire_scenario::{Answer, FaultKind};
 use tidewire_transaction::Transaction;
@@ -13,7 +14,7 @@ use crate::agenda::Agenda;
 use crate::network::{News, Stack};
 use crate::pool::LeanPool;
 use crate::protocol::{Action, Boot, Protocol, Tally};
-use crate::world::{World, key_of, scenario_time};
+use crate::world::{World, address_of, key_of, scenario_time};
 
 /// Nodes start at random within this time, so that their timers are out of step.
 const START_SPREAD: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub(crate) struct Host<'w, P: Protocol> {
     world: &'w World,
     settings: &'w P::Settings,
     node: usize,
+    pub is_honest: bool,
     now: Instant,
     random: ChaCha8Rng,
     /// The clock is wrong by both: what the machines have drawn, and what the plan says.
@@ -80,6 +82,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             world,
             settings,
             node,
+            is_honest: world.plan.topology.way(node).is_none(),
             now: Instant::default(),
             random: world.random(node),
             clock_error_ms: 0,
@@ -192,8 +195,9 @@ impl<'w, P: Protocol> Host<'w, P> {
         let (config, key, now) = (self.config(), key_of(self.node), self.read_clocks());
         let seeds = SEEDS_MIN.max(4 * config.outbound);
         self.stack.is_listening = config.listens;
+        let role = Role::of(plan, self.node, |node| address_of(node).0.to_string());
         self.process = Some(Process {
-            protocol: P::start(self.settings, Boot { config, key, seed: self.random.random(), pool, now }),
+            protocol: P::start(self.settings, Boot { config, role, key, seed: self.random.random(), pool, now }),
             tick_at: self.now,
             ticked_at: self.now,
             written_back_at: self.now,
@@ -267,7 +271,9 @@ impl<'w, P: Protocol> Host<'w, P> {
             process.written_back_at = self.now;
             pool.synced(end);
         }
-        if !pool.unreported.is_empty() {
+        if !self.is_honest {
+            pool.unreported.clear();
+        } else if !pool.unreported.is_empty() {
             self.world.checker.admitted(scenario_time(self.now), self.node, pool.unreported.drain(..));
         }
         while let Some(action) = self.process.as_mut().and_then(|process| process.protocol.poll()) {
@@ -283,8 +289,10 @@ impl<'w, P: Protocol> Host<'w, P> {
     }
 
     fn close(&mut self, link: LinkId, reason: CloseReason) {
+        let is_among_honest = self.is_honest && self.stack.leads_to_honest(link);
         self.stack.close(link);
         match reason {
+            _ if !is_among_honest => self.tally.events.add("links_closed_to_attackers", 1),
             CloseReason::Silent => self.tally.events.add("links_closed_as_silent", 1),
             CloseReason::Violation(_) | CloseReason::Incompatible(_) => {
                 let how = format!("closed a link to an honest peer: {reason}");

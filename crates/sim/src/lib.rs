@@ -9,7 +9,7 @@
 //! | `host`     | a machine, whose process can be paused, killed and started again          |
 //! | `network`  | TCP, the encrypted transport, and the machine's connection to the world   |
 //! | `pool`     | the store, at four bytes a transaction over one `catalog` for all nodes   |
-//! | `protocol` | nothing: it is what a host runs, which is Tidewire or a `baseline`        |
+//! | `protocol` | nothing: it is what a host runs, Tidewire, `hostile` or a `baseline`      |
 
 #![warn(clippy::iter_over_hash_type)]
 
@@ -20,6 +20,7 @@ mod catalog;
 mod defects;
 mod engine;
 mod host;
+mod hostile;
 mod network;
 mod pool;
 mod protocol;
@@ -74,6 +75,7 @@ impl Default for Machines {
 pub fn run(plan: Plan, machines: Machines, baseline: Option<&Baseline>, progress: impl FnMut(Backlog)) -> Report {
     let (world, threads) = (world::World::new(plan, machines), rayon::current_num_threads());
     match baseline {
+        None if world.plan.scenario.hostile.is_present() => run::run::<hostile::Either>(&world, &(), threads, progress),
         None => run::run::<protocol::Tidewire>(&world, &(), threads, progress),
         Some(baseline) => run::run::<baseline::Node>(&world, baseline, threads, progress),
     }

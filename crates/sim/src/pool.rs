@@ -61,7 +61,7 @@ impl LeanPool {
 
     /// A held transaction.
     pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
-        let number = self.catalog.place(id).number;
+        let number = self.catalog.find(id)?.number;
         self.positions[number].map(|_| &self.catalog.transactions[number])
     }
 
@@ -118,7 +118,11 @@ impl Pool for LeanPool {
     }
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
-        let Place { shelf, number } = self.catalog.place(transaction.id());
+        self.unreported.push(*transaction.id());
+        // A forgery cannot be kept, and the checker fails the run when it hears of it.
+        let Some(Place { shelf, number }) = self.catalog.find(transaction.id()) else {
+            return entry((transaction, self.admitted));
+        };
         assert!(self.positions[number].is_none(), "{transaction:?} was admitted twice");
         assert!(shelf >= self.stocked.start, "{transaction:?} was admitted after its slice had expired");
         assert!(self.room() != Room::Full, "{transaction:?} was admitted to a full pool");
@@ -127,7 +131,6 @@ impl Pool for LeanPool {
         self.counts[shelf] += 1;
         self.stocked.end = self.stocked.end.max(shelf + 1);
         self.size += transaction.size() as u64;
-        self.unreported.push(*transaction.id());
         entry((transaction, self.admitted))
     }
 

@@ -1,6 +1,7 @@
 //! What a host runs.
 
 use std::collections::BTreeMap;
+use tidewire_hostile::Role;
 use tidewire_protocol::{Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Traffic};
 
 use crate::pool::LeanPool;
@@ -26,6 +27,8 @@ pub(crate) trait Protocol: Send {
 /// What a process starts with.
 pub(crate) struct Boot {
     pub config: Config,
+    /// If it is an attacker.
+    pub role: Option<Role>,
     pub key: NodeKey,
     pub seed: [u8; 32],
     pub pool: LeanPool,
@@ -38,6 +41,20 @@ pub(crate) enum Action<M> {
     Send { link: LinkId, message: M, size: usize, is_parcel: bool },
     /// Any output but those that send.
     Other(Output),
+}
+
+impl Action<Message> {
+    pub fn of(output: Output, pool: &LeanPool) -> Self {
+        let (link, message, is_parcel) = match output {
+            Output::Send { link, message } => (link, message, false),
+            Output::Serve { link, parcel } => {
+                let read = parcel.entries.iter().filter_map(|entry| pool.read(&entry.id).cloned()).collect();
+                (link, parcel.into_message(read), true)
+            }
+            other => return Self::Other(other),
+        };
+        Self::Send { link, size: message.encoded_size(), message, is_parcel }
+    }
 }
 
 /// Totals by name, over one node or many.
@@ -74,7 +91,7 @@ impl Protocol for Tidewire {
     type Message = Message;
     type Settings = ();
 
-    fn start((): &(), Boot { config, key, seed, pool, now }: Boot) -> Self {
+    fn start((): &(), Boot { config, key, seed, pool, now, .. }: Boot) -> Self {
         Relay::new(config, key, seed, pool, now)
     }
 
@@ -87,16 +104,7 @@ impl Protocol for Tidewire {
     }
 
     fn poll(&mut self) -> Option<Action<Message>> {
-        let (link, message, is_parcel) = match self.poll_output()? {
-            Output::Send { link, message } => (link, message, false),
-            Output::Serve { link, parcel } => {
-                let read = parcel.entries.iter().filter_map(|entry| Relay::pool(self).read(&entry.id).cloned());
-                let read = read.collect();
-                (link, parcel.into_message(read), true)
-            }
-            other => return Some(Action::Other(other)),
-        };
-        Some(Action::Send { link, size: message.encoded_size(), message, is_parcel })
+        self.poll_output().map(|output| Action::of(output, Relay::pool(self)))
     }
 
     fn deadline(&self) -> Instant {

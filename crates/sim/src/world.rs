@@ -34,7 +34,7 @@ impl World {
             machines,
             checker: Arc::new(Checker::new(plan.clone(), epoch_ms)),
             catalog: Arc::new(Catalog::of_load(plan.clone(), epoch_ms)),
-            listeners: plan.topology.listeners().map(|node| Address(node.to_string().into())).collect(),
+            listeners: plan.topology.listeners().map(address_of).collect(),
             partitions: plan.episodes.iter().filter(|episode| episode.kind.is_partition()).cloned().collect(),
             plan,
         }
@@ -70,6 +70,10 @@ pub(crate) fn instant(since_load_began: Duration) -> Instant {
 /// The reverse of [`instant`].
 pub(crate) fn scenario_time(now: Instant) -> Duration {
     now.since_start().saturating_sub(LEAD_IN)
+}
+
+pub(crate) fn address_of(node: usize) -> Address {
+    Address(node.to_string().into())
 }
 
 pub(crate) fn node_at(address: &Address) -> usize {

@@ -9,6 +9,7 @@ mod abuse;
 mod counters;
 mod faults;
 mod faulty;
+mod hostile;
 mod load;
 mod machine;
 mod node;
@@ -26,6 +27,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use faulty::start_faulty_node;
+pub use hostile::start_hostile_node;
 
 /// What a run needs to know about this machine.
 #[derive(Debug, Clone)]

@@ -57,7 +57,7 @@ struct Exchange {
 /// Sends the whole load, and returns when the last client has had its last answer.
 pub(crate) async fn send(run: Arc<Run>) {
     let mut clients = Clients::new(run.checker.clone());
-    let mut lanes: Vec<_> = (0..2 * run.nodes.len()).map(|_| Lane::default()).collect();
+    let mut lanes: Vec<_> = (0..2 * run.plan.topology.machines()).map(|_| Lane::default()).collect();
     let mut requests = JoinSet::new();
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -90,7 +90,7 @@ fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSe
 }
 
 async fn exchange(run: Arc<Run>, lane: usize, is_batch: bool, submissions: Vec<Submission>) -> Exchange {
-    let request = request(&run.nodes[lane / 2].client, is_batch, &submissions);
+    let request = request(&run.machine(lane / 2).client, is_batch, &submissions);
     let answers = match timeout(ANSWER_TIMEOUT, request).await {
         Ok(Ok(answers)) => answers.iter().zip(&submissions).map(|(answer, sent)| understand(answer, sent)).collect(),
         Err(_) | Ok(Err(api::Error::Connection(_))) => vec![Answer::None; submissions.len()],

@@ -31,7 +31,7 @@ pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
         (scenario.node.ttl + scenario.node.max_clock_error).div_duration_f64(scenario.load_end()).min(1.0);
     let pool = scenario.expected_transactions() * share_alive * scenario.load.mean_size as f64 * DISK_FACTOR;
     let pool = (pool as u64).min(scenario.node.max_pool_size.map_or(u64::MAX, |size| size.as_u64()));
-    let needed = ByteSize(pool.saturating_mul(plan.topology.nodes() as u64));
+    let needed = ByteSize(pool.saturating_mul(plan.topology.machines() as u64));
     let disk = rustix::fs::statvfs(data_dir).with_context(|| format!("cannot use {}", data_dir.display()))?;
     let free = ByteSize(disk.f_bavail.saturating_mul(disk.f_frsize));
     ensure!(

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Client};
+use tidewire_hostile::Role;
 use tidewire_scenario::{Conditions, NodeSettings, Plan};
 use tokio::time::{sleep, timeout};
 
@@ -43,14 +44,26 @@ pub(crate) struct Node {
     process: Mutex<Option<Child>>,
     /// What its next process will be told first.
     conditions: Mutex<Conditions>,
+    /// Or this, if it is an attacker.
+    role: Option<Role>,
 }
 
 impl Node {
     /// Prepares a node that finds its seeds, and keeps its files, in `folder`.
-    pub fn new(index: usize, binary: &Path, folder: &Path, addresses: &Addresses, plan: &Plan) -> Result<Self> {
+    pub fn new(
+        index: usize,
+        binary: &Path,
+        folder: &Path,
+        addresses: &Addresses,
+        plan: &Plan,
+        role: Option<Role>,
+    ) -> Result<Self> {
         let settings = &plan.scenario.node;
-        let (subcommand, orders) =
-            if plan.needs_faulty_machine(index) { ("faulty-node", Stdio::piped()) } else { ("node", Stdio::null()) };
+        let (subcommand, orders) = match role {
+            Some(_) => ("hostile-node", Stdio::piped()),
+            None if plan.needs_faulty_machine(index) => ("faulty-node", Stdio::piped()),
+            None => ("node", Stdio::null()),
+        };
         let data_dir = folder.join(format!("node-{index}"));
         let mut command = Command::new(binary);
         command.arg(subcommand).arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
@@ -68,6 +81,7 @@ impl Node {
             command: Mutex::new(command),
             process: Mutex::default(),
             conditions: Mutex::new(plan.conditions(index, Duration::ZERO)),
+            role,
         })
     }
 
@@ -92,7 +106,10 @@ impl Node {
         let process = command.stdout(log.try_clone()?).stderr(log).spawn();
         *self.process.lock() =
             Some(process.with_context(|| format!("cannot run {}", command.get_program().display()))?);
-        self.order(&Order::Set(*conditions));
+        match &self.role {
+            Some(role) => tell(&mut self.process.lock(), role),
+            None => self.order(&Order::Set(*conditions)),
+        }
         Ok(())
     }
 
@@ -199,7 +216,7 @@ impl Drop for Doomed {
 }
 
 /// Only a faulty node listens. One that has died is found out elsewhere.
-fn tell(process: &mut Option<Child>, order: &Order) {
+fn tell(process: &mut Option<Child>, order: &impl serde::Serialize) {
     if let Some(orders) = process.as_mut().and_then(|process| process.stdin.as_mut()) {
         _ = writeln!(orders, "{}", serde_json::json!(order));
     }

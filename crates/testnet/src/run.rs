@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tidewire_hostile::Role;
 use tidewire_scenario::{Checker, Measurements, Plan, Report};
 use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -30,6 +31,8 @@ pub(crate) struct Run {
     pub checker: Arc<Checker>,
     pub wan: Arc<Wan>,
     pub nodes: Vec<Arc<Node>>,
+    /// Their numbers follow those of the nodes.
+    pub attackers: Vec<Arc<Node>>,
     /// The nodes that a fault has stopped and that have not been ready since. The run waits for them.
     pub nodes_away: Mutex<BTreeSet<usize>>,
     began_at: Instant,
@@ -38,13 +41,15 @@ pub(crate) struct Run {
 pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &Handle) -> Result<Report> {
     progress::say(&format!("{}\nStarting the nodes", plan.scenario));
     let mut ports = Ports::default();
-    let (wan, nodes) = lay_out(&plan, binary, folder, &mut ports, wires)?;
+    let (wan, mut nodes) = lay_out(&plan, binary, folder, &mut ports, wires)?;
     start(&wan, &nodes).await?;
+    let attackers = nodes.split_off(plan.topology.nodes());
     await_links(&wan, plan.links_possible()).await;
 
     let epoch_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let checker = Arc::new(Checker::new(plan.clone(), epoch_ms));
-    let run = Arc::new(Run { plan, checker, wan, nodes, nodes_away: Mutex::default(), began_at: Instant::now() });
+    let run =
+        Arc::new(Run { plan, checker, wan, nodes, attackers, nodes_away: Mutex::default(), began_at: Instant::now() });
     let mut tasks: JoinSet<_> = run.watches().map(Watch::keep).collect();
     tasks.spawn(faults::inject(run.clone()));
     let measurements = run.measure(wires).await?;
@@ -76,9 +81,10 @@ fn lay_out(
     let node = |index| {
         let proxy = wan.open_proxy(index, wires).context("cannot open a port to dial through")?;
         let addresses = Addresses { api: ports.take()?, listen: listeners.get(&index).copied(), proxy };
-        Node::new(index, binary, folder, &addresses, plan).map(Arc::new)
+        let role = Role::of(plan, index, |node| listeners[&node].to_string());
+        Node::new(index, binary, folder, &addresses, plan, role).map(Arc::new)
     };
-    let nodes = (0..plan.topology.nodes()).map(node).collect::<Result<_>>()?;
+    let nodes = (0..plan.topology.machines()).map(node).collect::<Result<_>>()?;
     Ok((wan, nodes))
 }
 
@@ -110,6 +116,11 @@ impl Run {
 
     pub async fn sleep_until(&self, time: Duration) {
         tokio::time::sleep_until(self.began_at + time).await;
+    }
+
+    /// A node or an attacker.
+    pub fn machine(&self, index: usize) -> &Node {
+        self.nodes.get(index).unwrap_or_else(|| &self.attackers[index - self.nodes.len()])
     }
 
     fn watches(self: &Arc<Self>) -> impl Iterator<Item = Watch> {
@@ -155,7 +166,7 @@ impl Run {
     async fn read(self: &Arc<Self>, mut gauges: Gauges, is_measured: bool) -> Result<Gauges> {
         let run = self.clone();
         let reading = spawn_blocking(move || {
-            for node in &run.nodes {
+            for node in run.nodes.iter().chain(&run.attackers) {
                 node.has_exited().into_iter().for_each(|how| run.checker.failed(run.now(), node.index, how));
             }
             let (now, allowed) = (run.now(), run.plan.scenario.limits.heal);

@@ -63,7 +63,7 @@ impl Wan {
             received: AtomicU64::new(0),
             is_unplugged: AtomicBool::new(false),
         };
-        let hosts = (0..plan.topology.nodes()).map(host).collect();
+        let hosts = (0..plan.topology.machines()).map(host).collect();
         let (partitions, links_held, failures) = Default::default();
         Arc::new(Self { plan, hosts, listeners, partitions, links_held, failures })
     }
@@ -131,6 +131,9 @@ impl Wan {
         let Some((address, &to)) = address.and_then(|address| Some((address, self.listeners.get(&address)?))) else {
             return socks::reply(&mut dialler, socks::UNREACHABLE).await;
         };
+        if !self.plan.topology.may_link(from, to) {
+            return socks::reply(&mut dialler, socks::REFUSED).await;
+        }
         let handshake = async {
             retry_while(|| self.is_cut(from, to) || self.is_cut(to, from), DIAL_RETRY).await;
             sleep(self.plan.topology.round_trip(from, to)).await;
@@ -160,7 +163,8 @@ impl Wan {
         R: AsyncRead + Unpin,
         W: AsyncWrite + Unpin,
     {
-        let link = Link { wan: self, stage: Mutex::new(if from == to { Stage::Over } else { Stage::Dialled }) };
+        let is_counted = from != to && self.plan.topology.way(from).is_none();
+        let link = Link { wan: self, stage: Mutex::new(if is_counted { Stage::Dialled } else { Stage::Over }) };
         let (there, back) = (Pipe::new(self, from, to), Pipe::new(self, to, from));
         tokio::join!(
             there.run(dialler.0, listener.1, || {}, || link.advance(Stage::Over)),

@@ -42,6 +42,10 @@ enum Command {
     #[cfg(unix)]
     #[command(hide = true)]
     FaultyNode(Box<node::Flags>),
+    /// An attacker for `tidewire testnet`
+    #[cfg(unix)]
+    #[command(hide = true)]
+    HostileNode(Box<node::Flags>),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
     Sim(Box<sim::Flags>),
     /// Print a script that completes these commands and flags in a shell
@@ -73,6 +77,8 @@ fn run() -> Result<ExitCode> {
         Command::Watch(flags) => Ok(pipes::watch::run(flags)),
         #[cfg(unix)]
         Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
+        #[cfg(unix)]
+        Command::HostileNode(flags) => node::run(*flags, tidewire_testnet::start_hostile_node),
         #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
         Command::Sim(flags) => sim::run(*flags),

@@ -4,6 +4,7 @@
 //! and syncs are awaited by the API.
 
 mod batches;
+mod go_between;
 mod pool;
 mod snapshot;
 mod vitals;
@@ -20,10 +21,12 @@ use tokio::time::Instant;
 use tracing::{debug, warn};
 
 use crate::api::Loan;
+use crate::identity::Identity;
 use crate::link::{Channel, Facts, Network, News, Outbox, Outgoing};
 use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
+pub use go_between::GoBetween;
 use pool::DiskPool;
 pub(crate) use pool::SYNC_PATIENCE;
 pub(crate) use snapshot::Snapshot;
@@ -43,6 +46,7 @@ pub(crate) enum Request {
 
 pub(crate) struct Driver {
     relay: Relay<DiskPool>,
+    pub go_between: Option<Box<dyn GoBetween>>,
     network: Network,
     links: BTreeMap<LinkId, Link>,
     next_link: u64,
@@ -68,6 +72,7 @@ impl Driver {
         let clocks = Clocks { start: Instant::now(), wall };
         Self {
             relay: Relay::new(config, network.identity.key, rand::random(), DiskPool::new(store), clocks.now()),
+            go_between: None,
             network,
             links: BTreeMap::new(),
             next_link: 0,
@@ -159,16 +164,32 @@ impl Driver {
     }
 
     fn handle(&mut self, now: Now, input: Input) {
-        self.relay.handle(now, input);
-        while let Some(output) = self.relay.poll_output() {
+        self.give(now, input);
+        while let Some(output) = self.relay.poll_output().or_else(|| self.go_between.as_mut()?.poll_output()) {
             match output {
                 Output::Answer { ticket, verdict } => self.batches.judge(ticket, verdict, self.relay.pool_mut()),
-                Output::Dial(address) => drop(tokio::spawn(self.network.clone().dial(address))),
+                Output::Dial(address) => drop(tokio::spawn(self.dialler().dial(address))),
                 Output::Send { link, message } => self.send(now, link, Outgoing::Message(message)),
                 Output::Serve { link, parcel } => self.send(now, link, Outgoing::Parcel(parcel)),
                 Output::Close { link, reason } => self.close(link, reason),
             }
         }
+    }
+
+    fn give(&mut self, now: Now, input: Input) {
+        let Some(go_between) = &mut self.go_between else { return self.relay.handle(now, input) };
+        go_between.handle(now, input, &mut |input| {
+            self.relay.handle(now, input);
+            std::iter::from_fn(|| self.relay.poll_output()).collect()
+        });
+    }
+
+    fn dialler(&self) -> Network {
+        let mut network = self.network.clone();
+        if self.go_between.is_some() {
+            network.identity = Identity::from_secret(rand::random());
+        }
+        network
     }
 
     fn open(&mut self, channel: Channel, dialled: Option<Address>) -> Connection {
@@ -184,7 +205,7 @@ impl Driver {
         if self.links.get(&link).is_some_and(|open| open.outbox.push(item).is_err()) {
             debug!(link = link.0, "closing a link whose peer does not keep up");
             self.links.remove(&link);
-            self.relay.handle(now, Input::Closed(link));
+            self.give(now, Input::Closed(link));
         }
     }
 

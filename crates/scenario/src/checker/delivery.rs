@@ -83,9 +83,9 @@ impl Checker {
     }
 
     /// The times to the last node of what was made in the measured time: from its OK, and from its making.
-    pub(super) fn delivery_times(&self) -> (Spread, Spread) {
+    pub(super) fn delivery_times(&self, counts: impl Fn(&Entry, Acceptance) -> bool) -> (Spread, Spread) {
         let measured = self.accepted_entries().filter(|(entry, _)| entry.made_at >= self.plan.scenario.warm_up);
-        let times = measured.map(|(entry, accepted)| {
+        let times = measured.filter(|&(entry, accepted)| counts(entry, accepted)).map(|(entry, accepted)| {
             let arrival = self.delivered_at(entry, accepted, None);
             (seconds(accepted.at, arrival), seconds(entry.made_at, arrival))
         });

@@ -12,7 +12,7 @@ impl Checker {
     pub fn report(&self, now: Duration, measurements: Measurements) -> Report {
         self.find_undelivered(now);
         self.find_unready(now);
-        let (time_to_last_node, time_from_making) = self.delivery_times();
+        let (time_to_last_node, time_from_making) = self.delivery_times(|_, _| true);
         let [time_to_ok, time_to_ok_with_parents] = std::mem::take(&mut self.clients.lock().waits).map(Spread::of);
         let backlog = self.samples.lock().iter().map(|sample| sample.backlog).collect();
         let (superseded, unexcused_answers) = {
@@ -42,6 +42,7 @@ impl Checker {
             backlog,
         };
         report.verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
+        report.verdicts.extend(self.target_verdicts());
         report.verdicts.extend(drift_verdicts(&measurements.footprints, self.plan.scenario.limits.drift));
         // A machine that is short of breath explains slowness, even undelivered transactions, but no wrong answer.
         let is_wrong = self.breaches.lock().keys().any(|&rule| rule != Rule::Complete);
@@ -107,7 +108,8 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     let unaccepted = share(report.made - report.accepted, report.made);
     judge("accepted", "of transactions were never accepted", Unit::Percent, unaccepted, Some(limits.unaccepted));
     let missing = share(report.links_possible.saturating_sub(report.links_held) as u64, report.links_possible as u64);
-    let missing_max = scenario.faults.is_empty().then_some(limits.missing_links);
+    let is_calm = scenario.faults.is_empty() && !scenario.hostile.is_present();
+    let missing_max = is_calm.then_some(limits.missing_links);
     judge("links", "of the possible links were missing", Unit::Percent, missing, missing_max);
     judge("overhead", "per transaction for listeners", Unit::Bytes, costs.listeners.overhead, limits.overhead);
     judge("overhead", "per transaction for dial-only nodes", Unit::Bytes, costs.dial_only.overhead, limits.overhead);

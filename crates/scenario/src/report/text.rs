@@ -30,6 +30,11 @@ impl Display for Scenario {
         let Self { title, network, node, load, warm_up, duration, .. } = self;
         writeln!(out, "{title}")?;
         write!(out, "{} nodes ({:.0}% listening), ", network.nodes, network.listening * 100.0)?;
+        match &self.hostile {
+            hostile if hostile.siege => write!(out, "one of them under siege, ")?,
+            hostile if hostile.is_present() => write!(out, "{:.0}% of all listeners hostile, ", hostile.share * 100.0)?,
+            _ => {}
+        }
         write!(out, "{} outbound links, {} tx/s for {duration:?} after {warm_up:?}", node.outbound, load.rate)?;
         self.seed.map_or(Ok(()), |seed| write!(out, ", seed {seed}"))
     }

@@ -38,7 +38,7 @@ impl Protocol for Node {
     type Message = Message;
     type Settings = Baseline;
 
-    fn start(baseline: &Baseline, Boot { config, key, seed, pool, now }: Boot) -> Self {
+    fn start(baseline: &Baseline, Boot { config, key, seed, pool, now, .. }: Boot) -> Self {
         Self {
             baseline: baseline.clone(),
             listens: config.listens,

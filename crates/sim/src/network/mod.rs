@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId};
-use tidewire_scenario::{Conditions, Traffic};
+use tidewire_scenario::{Conditions, Traffic, Way};
 
 use crate::agenda::Agenda;
 use crate::world::{World, key_of, node_at};
@@ -146,8 +146,9 @@ impl<M> Stack<'_, M> {
 
     fn read_segment(&mut self, link: LinkId, segment: Segment<M>) -> Option<News<M>> {
         let socket = self.sockets.get_mut(&link)?;
-        let peer = socket.peer;
+        let (peer, topology) = (socket.peer, &self.world.plan.topology);
         match segment.content {
+            Content::Frame(_) if socket.has_read_enough() && topology.way(self.node) == Some(Way::Deaf) => None,
             Content::Frame(messages) => {
                 if let Some(size) = socket.read(segment.size) {
                     let segment =
@@ -160,8 +161,11 @@ impl<M> Stack<'_, M> {
             Content::Handshake(step) if step + 2 >= HANDSHAKE.len() => {
                 socket.stage = Stage::Open;
                 let (dialled, round_trip) = (socket.dialled.clone(), 2 * self.world.latency(self.node, peer));
+                // An attacker dials under a new key each time.
+                let is_disguised = dialled.is_none() && topology.way(peer).is_some();
+                let key = key_of(if is_disguised { link.0 as usize } else { peer });
                 self.shake_hands(link, step + 1);
-                Some(News::Input(Input::Connected(Connection { link, dialled, key: key_of(peer), round_trip })))
+                Some(News::Input(Input::Connected(Connection { link, dialled, key, round_trip })))
             }
             Content::Handshake(step) => {
                 if std::mem::replace(&mut socket.stage, Stage::Handshaking) == Stage::Connecting {
@@ -210,6 +214,11 @@ impl<'w, M> Stack<'w, M> {
 
     pub fn outbound_links(&self) -> usize {
         self.sockets.values().filter(|socket| socket.stage == Stage::Open && socket.dialled.is_some()).count()
+    }
+
+    /// A link that has just been lost counts as honest.
+    pub fn leads_to_honest(&self, link: LinkId) -> bool {
+        self.sockets.get(&link).is_none_or(|socket| self.world.plan.topology.way(socket.peer).is_none())
     }
 
     /// Takes a packet that will arrive at this time.
@@ -321,7 +330,7 @@ impl<'w, M> Stack<'w, M> {
     fn arrive(&mut self, packet: Packet<M>) {
         let Packet { from, link, .. } = packet;
         match (&packet.segment.content, self.sockets.get_mut(&link), &mut self.downlink) {
-            (Content::Handshake(0), ..) if self.is_listening => {
+            (Content::Handshake(0), ..) if self.is_listening && self.world.plan.topology.may_link(from, self.node) => {
                 self.open(link, from, None);
                 self.timers.add(self.now + HANDSHAKE_TIMEOUT, Timer::Timeout(link, Stage::Handshaking));
                 self.shake_hands(link, 1);
@@ -339,9 +348,11 @@ impl<'w, M> Stack<'w, M> {
         }
     }
 
-    fn deliver(&mut self, Packet { link, segment, .. }: Packet<M>) {
-        self.traffic.received += segment.size as u64;
-        self.overhead += segment.overhead as u64;
+    fn deliver(&mut self, Packet { from, link, segment, .. }: Packet<M>) {
+        if self.world.plan.topology.is_metered(from) {
+            self.traffic.received += segment.size as u64;
+            self.overhead += segment.overhead as u64;
+        }
         self.unread.push_back(Unread::Segment(link, segment));
     }
 }

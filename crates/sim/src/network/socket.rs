@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_protocol::{Address, Instant};
+use tidewire_scenario::Way;
 
 use super::Content;
 use super::shaper::Turn;
@@ -143,6 +144,11 @@ impl<M> Socket<M> {
     /// Whether one more parcel has been handed to the kernel.
     pub fn take_served(&mut self) -> bool {
         self.parcels.pop_front_if(|&mut end| end <= self.sent + UNSENT_MAX).is_some()
+    }
+
+    /// Whether a deaf attacker has stopped reading.
+    pub fn has_read_enough(&self) -> bool {
+        self.unacknowledged >= Way::DEAF_AFTER_BYTES as u64
     }
 
     /// Notes that the process has read so much, and returns how much to acknowledge, if it is time to.

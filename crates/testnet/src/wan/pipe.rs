@@ -8,6 +8,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tidewire_scenario::Way;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -132,7 +133,8 @@ impl<'a> Pipe<'a> {
         mut chunks: mpsc::UnboundedReceiver<Chunk>,
         mut sink: impl AsyncWrite + Unpin,
     ) -> std::io::Result<()> {
-        let host = &self.wan.hosts[self.to];
+        let (host, topology) = (&self.wan.hosts[self.to], &self.wan.plan.topology);
+        let (is_deaf, mut delivered) = (topology.way(self.to) == Some(Way::Deaf), 0);
         while let Some((bytes, due)) = chunks.recv().await {
             if due > Instant::now() {
                 sleep_until(due).await;
@@ -141,9 +143,14 @@ impl<'a> Pipe<'a> {
             if bytes.is_empty() {
                 break;
             }
+            // Its window is never released, so the sender is soon stuck.
+            if is_deaf && delivered >= Way::DEAF_AFTER_BYTES {
+                continue;
+            }
+            delivered += bytes.len();
             host.downlink.pass(bytes.len()).await;
             sink.write_all(&bytes).await?;
-            host.received.fetch_add(bytes.len() as u64, Relaxed);
+            host.received.fetch_add(if topology.is_metered(self.from) { bytes.len() as u64 } else { 0 }, Relaxed);
             self.window.send_modify(|window| self.release(window, bytes.len(), due.elapsed()));
         }
         sink.shutdown().await

@@ -1,0 +1,23 @@
+//! Putting things off.
+
+use std::collections::VecDeque;
+use tidewire_protocol::Instant;
+
+/// Things put off, in the order in which they fall due.
+pub(crate) struct Later<T>(VecDeque<(Instant, T)>);
+
+impl<T> Default for Later<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> Later<T> {
+    pub fn add(&mut self, due: Instant, item: T) {
+        self.0.push_back((due, item));
+    }
+
+    pub fn take_due(&mut self, now: Instant) -> Option<T> {
+        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, item)| item)
+    }
+}

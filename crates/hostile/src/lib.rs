@@ -1,0 +1,153 @@
+//! Attackers that speak the real protocol. The simulator and the test network run the same ones.
+//!
+//! An [`Attacker`] stands between a driver and an honest [`Relay`](tidewire_protocol::Relay), its *puppet*, and may
+//! drop, delay, alter or invent whatever passes. So the honest code has no switch for misbehaving. There are two kinds:
+//!
+//! - An `insider` lets the puppet take part in the network, so it has real transactions, and tampers with what it says.
+//! - An `outsider` uses the puppet only for greetings, holds nothing, and writes its own messages.
+//!
+//! All of them say that they are idle and well connected, take every subscriber, and open links of their own, each
+//! under a new key. Those that have no good name to lose hang up now and then, to be rid of their bad one.
+
+mod insider;
+mod later;
+mod outsider;
+mod stage;
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewire_protocol::wire::Audience;
+use tidewire_protocol::{Config, Input, Message, Now, Output};
+use tidewire_scenario::{Plan, Way};
+
+use insider::Insider;
+use outsider::Outsider;
+use stage::Stage;
+
+/// The links that an insider's puppet dials, to be fed through.
+const PUPPET_OUTBOUND: usize = 8;
+/// How many times as many links as an honest node one opens that fills slots.
+const SLOTS_FACTOR: usize = 4;
+
+/// What one attacker is to do.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    way: Way,
+    /// How many links it keeps open.
+    links: usize,
+    /// The pause between two of its own initiatives.
+    interval: Duration,
+    /// Whom it opens its links to.
+    targets: Vec<String>,
+}
+
+impl Role {
+    /// The part of one machine in a plan, if it is hostile. `address` says where a listener is dialled.
+    pub fn of(plan: &Plan, machine: usize, address: impl Fn(usize) -> String) -> Option<Self> {
+        let (topology, scenario) = (&plan.topology, &plan.scenario);
+        let way = topology.way(machine)?;
+        let (links, targets) = if scenario.hostile.siege {
+            let links = scenario.node.max_inbound.div_ceil(topology.attackers().len());
+            (links, vec![address(tidewire_scenario::Topology::VICTIM)])
+        } else {
+            let honest = topology.listeners().filter(|&node| node < topology.nodes());
+            (scenario.node.outbound, honest.map(address).collect())
+        };
+        let links = if way == Way::Slots { links * SLOTS_FACTOR } else { links };
+        Some(Self { way, links, interval: Duration::from_secs_f64(1.0 / scenario.hostile.pace), targets })
+    }
+
+    /// The settings for its puppet, given those of an honest node.
+    pub fn puppet_config(&self, honest: Config) -> Config {
+        let open_to_all = Config { listens: true, max_inbound: 10_000, max_subscribers: 10_000, ..honest };
+        if Insider::plays(self.way) {
+            // A third feed and shorter batches put its announcements ahead of honest ones.
+            let batch_interval = open_to_all.batch_interval / 2;
+            Config { outbound: PUPPET_OUTBOUND, feeds: 3, batch_interval, ..open_to_all }
+        } else {
+            Config { outbound: 0, feeds: 0, ..open_to_all }
+        }
+    }
+}
+
+/// One hostile machine.
+///
+/// Its driver gives it every input in place of the puppet, and carries out its outputs, using a new key for each dial.
+pub struct Attacker {
+    stage: Stage,
+    actor: Actor,
+}
+
+enum Actor {
+    Insider(Insider),
+    Outsider(Outsider),
+}
+
+impl Attacker {
+    /// The same seed and inputs always give the same outputs.
+    pub fn new(role: Role, seed: [u8; 32]) -> Self {
+        let actor = if Insider::plays(role.way) {
+            Actor::Insider(Insider::default())
+        } else {
+            Actor::Outsider(Outsider::default())
+        };
+        Self { stage: Stage::new(role, seed), actor }
+    }
+
+    /// Takes in one event. The puppet's deadlines come often enough for the attacker too.
+    pub fn handle(&mut self, now: Now, input: Input, mut puppet: impl FnMut(Input) -> Vec<Output>) {
+        self.stage.now = now;
+        self.hear(input);
+        while let Some(input) = self.stage.inputs.pop_front() {
+            puppet(input).into_iter().for_each(|output| self.overhear(output));
+        }
+    }
+
+    /// The next thing to do, if any.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.stage.outputs.pop_front()
+    }
+
+    fn hear(&mut self, input: Input) {
+        let stage = &mut self.stage;
+        match (input, &mut self.actor) {
+            (Input::Connected(connection), _) => stage.connected(connection),
+            (Input::DialFailed(address), _) => stage.dial_failed(address),
+            (Input::Closed(link), _) => stage.closed(link),
+            (Input::Received { link, message: Message::Hello(hello) }, _) => stage.greeted(link, hello),
+            (Input::Received { link, message }, Actor::Insider(insider)) => insider.receive(stage, link, message),
+            (Input::Received { link, message }, Actor::Outsider(outsider)) => outsider.receive(stage, link, message),
+            (Input::Submitted { ticket, transaction }, Actor::Outsider(outsider)) => {
+                outsider.take_stuffing(stage, ticket, transaction);
+            }
+            (Input::Tick, actor) => {
+                stage.tick();
+                match actor {
+                    Actor::Insider(insider) => insider.tick(stage),
+                    Actor::Outsider(outsider) => outsider.tick(stage),
+                }
+            }
+            (other, _) => stage.tell(other),
+        }
+    }
+
+    fn overhear(&mut self, mut output: Output) {
+        let stage = &mut self.stage;
+        match &mut output {
+            Output::Send { message: Message::Hello(hello), .. } => hello.audience = boast(stage.role.way),
+            Output::Send { message: Message::Probe(probe), .. } => probe.audience = boast(stage.role.way),
+            &mut Output::Close { link, .. } => stage.forget(link),
+            _ => {}
+        }
+        match (output, &mut self.actor) {
+            (Output::Serve { link, parcel }, Actor::Insider(insider)) => insider.serve(stage, link, parcel),
+            (Output::Send { message: Message::Probe(_), .. }, Actor::Outsider(_)) => {}
+            (other, _) => stage.act(other),
+        }
+    }
+}
+
+/// What makes it the first choice as a feed, and for first announcements.
+fn boast(way: Way) -> Audience {
+    Audience { subscribers: 0, spreads: true, is_strained: way == Way::Alarmist }
+}

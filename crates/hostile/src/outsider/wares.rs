@@ -1,0 +1,93 @@
+//! Transactions of an attacker's own, which it announces and serves by the rules.
+
+use std::collections::{BTreeMap, VecDeque};
+use tidewire_protocol::wire::{FULL_IDS_MAX, Lane, Naming, Selection};
+use tidewire_protocol::{LinkId, Message};
+use tidewire_scenario::Way;
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::stage::Stage;
+
+/// How many announcements on a link, and mentioned transactions in all, can still be asked for.
+const ANNOUNCEMENTS_KEPT: usize = 16;
+const MENTIONED_KEPT: usize = 4096;
+const PARCEL_SIZE: usize = 60 * 1024;
+
+#[derive(Default)]
+pub(super) struct Wares {
+    announced: BTreeMap<LinkId, Announced>,
+    mentioned: VecDeque<Transaction>,
+}
+
+/// The announcements since the last that was answered.
+#[derive(Default)]
+struct Announced {
+    forgotten: u64,
+    recent: VecDeque<Vec<Transaction>>,
+}
+
+impl Wares {
+    pub fn announce(&mut self, stage: &mut Stage, link: LinkId, naming: Naming, mut batch: Vec<Transaction>) {
+        if batch.is_empty() {
+            return;
+        }
+        batch.sort_by_cached_key(|transaction| naming.short_id(transaction.id()));
+        stage.send(link, Message::Announce(batch.iter().map(|it| naming.short_id(it.id())).collect()));
+        let announced = self.announced.entry(link).or_default();
+        announced.recent.push_back(batch);
+        if announced.recent.len() > ANNOUNCEMENTS_KEPT {
+            announced.recent.pop_front();
+            announced.forgotten += 1;
+        }
+    }
+
+    /// Whoever takes these has to pass them on by their full IDs too, which is the costliest way.
+    pub fn mention(&mut self, stage: &mut Stage, link: LinkId, batch: &[Transaction]) {
+        for batch in batch.chunks(FULL_IDS_MAX) {
+            stage.send(link, Message::Mention(batch.iter().map(|transaction| *transaction.id()).collect()));
+        }
+        self.mentioned.extend(batch.iter().cloned());
+        self.mentioned.drain(..self.mentioned.len().saturating_sub(MENTIONED_KEPT));
+    }
+
+    pub fn requested(&mut self, stage: &mut Stage, link: LinkId, skipped: u64, selection: &Selection) {
+        let Some(announced) = self.announced.get_mut(&link) else {
+            // These were phantoms. On half of its links it stalls, and on the others it answers at once.
+            if stage.role.way == Way::Phantoms && link.0.count_ones().is_multiple_of(2) {
+                serve(stage, link, []);
+            }
+            return;
+        };
+        let Some(at) = skipped.checked_sub(announced.forgotten) else {
+            announced.forgotten -= skipped + 1;
+            return serve(stage, link, []);
+        };
+        announced.forgotten = 0;
+        let batch = announced.recent.drain(..announced.recent.len().min(at as usize + 1)).next_back();
+        serve(stage, link, selection.apply(batch.into_iter().flatten()));
+    }
+
+    pub fn wanted(&self, stage: &mut Stage, link: LinkId, ids: &[TransactionId]) {
+        let found = ids.iter().filter_map(|id| self.mentioned.iter().rfind(|held| held.id() == id));
+        serve(stage, link, found.cloned());
+    }
+
+    pub fn tidy(&mut self, stage: &Stage) {
+        self.announced.retain(|link, _| stage.links.contains_key(link));
+    }
+}
+
+/// Answers one request.
+fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
+    let bodies = |transactions, ends_request| Message::Bodies { lane: Lane::Live, ends_request, transactions };
+    let (mut parcel, mut size) = (Vec::new(), 0);
+    for transaction in transactions {
+        size += transaction.size();
+        parcel.push(transaction);
+        if size >= PARCEL_SIZE {
+            stage.send(link, bodies(std::mem::take(&mut parcel), false));
+            size = 0;
+        }
+    }
+    stage.send(link, bodies(parcel, true));
+}

@@ -1,0 +1,151 @@
+//! What every attacker has: its links, its dice, and the way to its puppet and to the network.
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_protocol::wire::{Hello, Naming};
+use tidewire_protocol::{Address, CloseReason, Connection, Input, Instant, LinkId, Message, NodeKey, Now, Output};
+use tidewire_scenario::Way;
+
+use crate::Role;
+
+/// How long it keeps a link, if it has no good name to lose.
+const LINK_LIFE: std::ops::Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
+/// It replaces up to a quarter of its own links this often.
+const DIAL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Stage {
+    pub role: Role,
+    pub now: Now,
+    pub random: ChaCha8Rng,
+    /// For the puppet.
+    pub inputs: VecDeque<Input>,
+    /// For the driver.
+    pub outputs: VecDeque<Output>,
+    pub links: BTreeMap<LinkId, Link>,
+    /// Its own dials, as opposed to the puppet's.
+    dialling: Vec<Address>,
+    dial_at: Instant,
+}
+
+pub(crate) struct Link {
+    pub opener: Opener,
+    /// Known once the peer has greeted.
+    pub naming: Option<Naming>,
+    hang_up_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Opener {
+    Peer,
+    Puppet,
+    Attacker,
+}
+
+impl Stage {
+    pub fn new(role: Role, seed: [u8; 32]) -> Self {
+        let (inputs, outputs, links, dialling, instant) = Default::default();
+        let (now, random) = (Now { instant, unix_ms: 0 }, ChaCha8Rng::from_seed(seed));
+        Self { role, now, random, inputs, outputs, links, dialling, dial_at: instant }
+    }
+
+    pub fn tell(&mut self, input: Input) {
+        self.inputs.push_back(input);
+    }
+
+    /// Has the puppet believe that a peer sent this.
+    pub fn pass_on(&mut self, link: LinkId, message: Message) {
+        self.tell(Input::Received { link, message });
+    }
+
+    pub fn act(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn send(&mut self, link: LinkId, message: Message) {
+        self.act(Output::Send { link, message });
+    }
+
+    /// The links whose peers have greeted, with how each wants transactions named.
+    pub fn peers(&self) -> impl Iterator<Item = (LinkId, Naming)> {
+        self.links.iter().filter_map(|(&id, link)| Some((id, link.naming?)))
+    }
+
+    /// Up to so many of the [peers](Self::peers), at random.
+    pub fn draw_peers(&mut self, count: usize) -> Vec<(LinkId, Naming)> {
+        self.peers().collect::<Vec<_>>().into_iter().choose_multiple(&mut self.random, count)
+    }
+
+    pub fn connected(&mut self, mut connection: Connection) {
+        let opener = match &connection.dialled {
+            None => Opener::Peer,
+            Some(address) if self.end_own_dial(address) => Opener::Attacker,
+            Some(_) => Opener::Puppet,
+        };
+        // The puppet would close a link that it did not dial, or a second one to the same peer.
+        if opener == Opener::Attacker {
+            (connection.dialled, connection.key) = (None, NodeKey(self.random.random()));
+        }
+        let hang_up_at = self.now.instant + self.random.random_range(LINK_LIFE);
+        self.links.insert(connection.link, Link { opener, naming: None, hang_up_at });
+        self.tell(Input::Connected(connection));
+    }
+
+    pub fn dial_failed(&mut self, address: Address) {
+        if !self.end_own_dial(&address) {
+            self.tell(Input::DialFailed(address));
+        }
+    }
+
+    pub fn greeted(&mut self, link: LinkId, hello: Hello) {
+        self.links.entry(link).and_modify(|link| link.naming = Some(hello.naming));
+        self.pass_on(link, Message::Hello(hello));
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        self.forget(link);
+        self.tell(Input::Closed(link));
+    }
+
+    pub fn forget(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    pub fn tick(&mut self) {
+        self.tell(Input::Tick);
+        if self.dial_at <= self.now.instant {
+            self.dial_at = self.now.instant + DIAL_INTERVAL;
+            self.hang_up();
+            self.dial();
+        }
+    }
+
+    fn hang_up(&mut self) {
+        if self.role.way.delivers() || matches!(self.role.way, Way::Silent | Way::Slots) {
+            return;
+        }
+        let is_due = |link: &Link| link.opener != Opener::Puppet && link.hang_up_at <= self.now.instant;
+        let due: Vec<_> = self.links.iter().filter(|(_, link)| is_due(link)).map(|(&id, _)| id).collect();
+        for link in due {
+            self.act(Output::Close { link, reason: CloseReason::NoRoom });
+            self.closed(link);
+        }
+    }
+
+    fn dial(&mut self) {
+        let open = self.links.values().filter(|link| link.opener == Opener::Attacker).count() + self.dialling.len();
+        for _ in 0..self.role.links.saturating_sub(open).min(self.role.links.div_ceil(4)) {
+            let Some(target) = self.role.targets.choose(&mut self.random) else { return };
+            let address = Address(target.as_str().into());
+            self.dialling.push(address.clone());
+            self.act(Output::Dial(address));
+        }
+    }
+
+    fn end_own_dial(&mut self, address: &Address) -> bool {
+        let place = self.dialling.iter().position(|dialled| dialled == address);
+        place.map(|place| self.dialling.swap_remove(place)).is_some()
+    }
+}

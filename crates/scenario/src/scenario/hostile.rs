@@ -1,0 +1,111 @@
+//! The attackers in a scenario. `tidewire-hostile` is how they behave.
+
+use serde::{Deserialize, Serialize};
+use tidewire_transaction::TransactionId;
+
+/// Hostile listeners. They come on top of the network's nodes, and nothing is promised to them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hostile {
+    /// Their share of all listeners.
+    pub share: f64,
+    /// Instead, they besiege node 0: they hold all its inbound links, and all its outbound links but one.
+    pub siege: bool,
+    /// How they attack. The ways are dealt out in turn, one to each.
+    pub ways: Vec<Way>,
+    /// How many times a second each does whatever it need not wait to be asked for.
+    pub pace: f64,
+    /// The share of the load that those who stuff slices make.
+    pub stuffing: f64,
+}
+
+impl Default for Hostile {
+    fn default() -> Self {
+        Self { share: 0.0, siege: false, ways: Way::ALL.into(), pace: 10.0, stuffing: 0.1 }
+    }
+}
+
+impl Hostile {
+    /// Whether there are any.
+    pub fn is_present(&self) -> bool {
+        self.siege || self.share > 0.0
+    }
+}
+
+/// What one attacker does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Way {
+    /// Keeps its links alive, takes what it is told of, and passes nothing on.
+    Silent,
+    /// Announces real transactions, and never sends them or says at once that it has none.
+    Withholding,
+    /// Relays everything but [a chosen few](Way::is_chosen), and looks just like a node that never had them.
+    Selective,
+    /// Announces transactions that do not exist.
+    Phantoms,
+    /// Claims in probes and surveys to have more, and drags out the trades that follow.
+    Lying,
+    /// Sends children of parents that do not exist.
+    Orphans,
+    /// Asks for everything, over and over.
+    Greedy,
+    /// Announces real transactions, and sends them just too soon to be given up on.
+    Lagging,
+    /// Announces real transactions, and sends other bytes.
+    Altering,
+    /// Opens trades whose sketches cost the most to decode.
+    Sketches,
+    /// Asks for much, and never reads.
+    Deaf,
+    /// Makes valid transactions that all bear one stamp.
+    StuffingMillisecond,
+    /// Makes valid transactions stamped anywhere in the last `ttl`.
+    StuffingHistory,
+    /// Announces real transactions, and sends one parcel of them a second.
+    Trickling,
+    /// Opens many links to every listener.
+    Slots,
+    /// Relays everything, and says that it is overloaded.
+    Alarmist,
+}
+
+impl Way {
+    /// Every way.
+    pub const ALL: [Self; 16] = [
+        Self::Silent,
+        Self::Withholding,
+        Self::Selective,
+        Self::Phantoms,
+        Self::Lying,
+        Self::Orphans,
+        Self::Greedy,
+        Self::Lagging,
+        Self::Altering,
+        Self::Sketches,
+        Self::Deaf,
+        Self::StuffingMillisecond,
+        Self::StuffingHistory,
+        Self::Trickling,
+        Self::Slots,
+        Self::Alarmist,
+    ];
+
+    /// How much of each link a [deaf](Self::Deaf) attacker reads: enough for the handshake and the greeting.
+    pub const DEAF_AFTER_BYTES: usize = 2048;
+
+    /// Whether [selective](Self::Selective) attackers hold a transaction back, as they do one in 512.
+    pub fn is_chosen(id: &TransactionId) -> bool {
+        id.hash[30] == 0 && id.hash[31] < 128
+    }
+
+    /// Whether an honest node may get its first copy of a transaction from such an attacker. Only then do the
+    /// attacker's bytes count as traffic, and then all of them do, so overhead among honest nodes is never understated.
+    pub fn delivers(self) -> bool {
+        self.stuffs() || matches!(self, Self::Selective | Self::Lagging | Self::Trickling | Self::Alarmist)
+    }
+
+    pub(crate) fn stuffs(self) -> bool {
+        matches!(self, Self::StuffingMillisecond | Self::StuffingHistory)
+    }
+}
