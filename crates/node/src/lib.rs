@@ -25,6 +25,6 @@ pub use api::{ApiToken, WeakToken};
 pub use clock::{SystemClock, WallClock};
 pub use config::{Config, MalformedAddress, parse_address};
 pub use driver::GoBetween;
-pub use node::{Node, StartError};
+pub use node::{Node, StartError, verify};
 pub use tidewire_protocol::{Address, Config as RelayConfig};
-pub use tidewire_store::{Directory, Disk, DiskError, File, OpenError};
+pub use tidewire_store::{Directory, Disk, DiskError, File, Flaw, OpenError, Verification};

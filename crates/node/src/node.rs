@@ -2,10 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use tidewire_store::{Directory, Disk, DiskError, OpenError, Store};
+use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -17,6 +17,8 @@ use crate::identity::Identity;
 use crate::link::{self, Network};
 use crate::{Config, RelayConfig, SystemClock, WallClock, socket};
 
+/// The pool's folder, within the node's.
+const POOL: &str = "pool";
 /// Reads from the disk that links may have under way at once, and as many again for the API.
 const READERS_MAX: usize = 4;
 /// Requests that may wait for the driver. The rest wait in the API, which accounts for their memory.
@@ -55,7 +57,7 @@ pub enum StartError {
 impl Node {
     /// Recovers the pool, and returns once the ports are open.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let disk = Directory::lock(&config.data_dir.join("pool"));
+        let disk = Directory::lock(&config.data_dir.join(POOL));
         let disk = disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
         Self::start_on(config, Box::new(disk), Arc::new(SystemClock))
     }
@@ -166,6 +168,16 @@ impl Threads {
         info!("stopped");
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
+}
+
+/// Reads the whole pool in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
+pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
+    let pool = data_dir.join(POOL);
+    // Locking would make the folder.
+    if !pool.try_exists()? {
+        return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());
+    }
+    tidewire_store::verify(&Directory::lock(&pool)?, progress)
 }
 
 fn runtime(blocking_threads: usize) -> io::Result<Runtime> {

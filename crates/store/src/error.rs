@@ -9,7 +9,7 @@ use crate::folder::VERSION;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum OpenError {
-    #[error("another node is using the folder")]
+    #[error("a running node is using the folder")]
     Locked,
     #[error("the pool is in format {0}, and this build only knows format {VERSION}; run a newer Tidewire")]
     UnknownFormat(u32),

@@ -121,10 +121,7 @@ impl Folder {
     }
 
     pub fn watermark(&self) -> Option<Watermark> {
-        let mut bytes = [0; 16];
-        self.watermark.read(0, &mut bytes).ok()?;
-        let mut fields = self.checksum(0).verify(0, &bytes)?;
-        Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
+        read_watermark(&*self.watermark, self.identity)
     }
 
     pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
@@ -136,6 +133,39 @@ impl Folder {
         self.watermark.write(0, &bytes).map_err(DiskError::stalled)?;
         self.watermark.sync().map_err(DiskError::failed)
     }
+}
+
+/// What can be learnt of a pool without writing to it.
+pub(crate) struct Inspection {
+    /// Their names and checksums, oldest first.
+    pub segments: Vec<(String, Checksum)>,
+    watermark: Option<Watermark>,
+}
+
+impl Inspection {
+    pub fn open(disk: &dyn Disk) -> Result<Self, OpenError> {
+        let mut names = disk.list()?;
+        names.sort_unstable();
+        if !names.iter().any(|name| name == FORMAT) {
+            return Err(OpenError::DamagedFormat);
+        }
+        let identity = read_format(&*disk.open(FORMAT)?)?;
+        let segment = |name: String| segment_number(&name).map(|number| (name, Checksum::new(identity.secret, number)));
+        let watermark = disk.open(WATERMARK).ok().and_then(|file| read_watermark(&*file, identity));
+        Ok(Self { segments: names.into_iter().filter_map(segment).collect(), watermark })
+    }
+
+    /// How much of the newest segment is known to be synced.
+    pub fn synced(&self, segment: u64) -> u32 {
+        self.watermark.filter(|watermark| watermark.segment == segment).map_or(0, |watermark| watermark.offset)
+    }
+}
+
+fn read_watermark(file: &dyn File, identity: Identity) -> Option<Watermark> {
+    let mut bytes = [0; 16];
+    file.read(0, &mut bytes).ok()?;
+    let mut fields = Checksum::new(identity.secret, 0).verify(0, &bytes)?;
+    Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
 }
 
 fn segment_name(number: u64) -> String {

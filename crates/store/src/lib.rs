@@ -30,6 +30,7 @@ mod store;
 mod table;
 mod tail;
 mod unreadable;
+mod verify;
 mod writer;
 
 pub use admissions::{Admission, Admissions, Cursor, MalformedCursor, Progress};
@@ -38,3 +39,4 @@ pub use error::{DiskError, OpenError};
 pub use limits::{Config, Room, Shortage};
 pub use reader::{Reader, Stats};
 pub use store::Store;
+pub use verify::{Flaw, Verification, verify};

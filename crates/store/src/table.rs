@@ -28,6 +28,9 @@ pub(crate) struct Key(pub TransactionId);
 type Fence = (Slice, u64);
 
 impl Key {
+    pub const ALL: RangeInclusive<Self> = Self(TransactionId { created_ms: u64::MIN, hash: [u8::MIN; 32] })
+        ..=Self(TransactionId { created_ms: u64::MAX, hash: [u8::MAX; 32] });
+
     pub fn all_of(slice: Slice) -> RangeInclusive<Self> {
         let key = |fill| Self(TransactionId { created_ms: slice.start_ms(), hash: [fill; 32] });
         key(u8::MIN)..=key(u8::MAX)
@@ -171,6 +174,10 @@ impl Table {
         let fences = (0..trailer.blocks()).map(|_| (Slice(fields.get_u64()), fields.get_u64())).collect();
         let listings = (0..listings).map(|_| decode_listing(&mut fields)).collect();
         Some((Self { fences, trailer }, listings))
+    }
+
+    pub fn count(&self) -> u32 {
+        self.trailer.rows
     }
 
     pub fn records_end(&self) -> u32 {

@@ -8,16 +8,21 @@ use tidewire_client::Client;
 #[derive(Args)]
 #[group(id = "connect")]
 pub struct Flags {
+    #[command(flatten)]
+    source: crate::settings::Source,
     /// The node's HTTP API. For submit, get and watch, name several to fail over between them
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401", env = "TIDEWIRE_API")]
-    #[arg(value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
     api: Vec<String>,
     /// A file that holds the API's bearer token, if the node asks for one
-    #[arg(long, value_name = "FILE", env = "TIDEWIRE_API_TOKEN_FILE")]
+    #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
 }
 
 impl Flags {
+    pub fn addresses(&self) -> &[String] {
+        &self.api
+    }
+
     /// A client for each node, in the order named. There is at least one.
     pub fn clients(&self) -> Result<Vec<Client>> {
         let read = |path: &PathBuf| {

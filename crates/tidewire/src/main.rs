@@ -7,8 +7,10 @@ mod node;
 mod pipes;
 mod settings;
 mod sim;
+mod status;
 #[cfg(unix)]
 mod testnet;
+mod verify;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -27,6 +29,15 @@ struct Arguments {
 enum Command {
     /// Run one node in the foreground, until SIGTERM or SIGINT
     Node(Box<node::Flags>),
+    /// Show how a running node is doing
+    #[command(
+        after_help = "The exit status is 0 if it is ready, 1 if it could not be asked, and 3 if it is not ready."
+    )]
+    Status(status::Flags),
+    /// List a running node's links
+    Peers(status::Flags),
+    /// Read all of a stopped node's folder, and report any damage. It changes nothing
+    Verify(verify::Flags),
     /// Check a node's settings and print them, documented, as a TOML file. With none given, these are the defaults
     Config(Box<node::Flags>),
     /// Submit payloads, and print their IDs once a node has them on its disk
@@ -71,6 +82,9 @@ fn run() -> Result<ExitCode> {
     }
     match command {
         Command::Node(flags) => node::run(*flags, |config| Ok(tidewire_node::Node::start(config)?)),
+        Command::Status(flags) => status::status(flags),
+        Command::Peers(flags) => status::peers(flags),
+        Command::Verify(flags) => verify::run(flags),
         Command::Config(flags) => flags.into_config().and_then(|_| print(listing.to_string())),
         Command::Submit(flags) => pipes::submit::run(flags),
         Command::Get(flags) => Ok(pipes::get::run(flags)),

@@ -18,9 +18,8 @@ use crate::{logs, settings};
 pub struct Flags {
     #[command(flatten)]
     source: settings::Source,
-    /// Where the node keeps everything [default: "tidewire" in the user's data folder]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    data_dir: DataDir,
     /// Where to serve the HTTP API
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     api: SocketAddr,
@@ -38,6 +37,13 @@ pub struct Flags {
     network: NetworkFlags,
     #[command(flatten)]
     tuning: TuningFlags,
+}
+
+#[derive(Args)]
+pub struct DataDir {
+    /// Where the node keeps everything [default: "tidewire" in the user's data folder]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -129,7 +135,6 @@ impl Flags {
     pub fn into_config(self) -> Result<Config> {
         let Self { links, network, tuning, .. } = self;
         ensure!(links.advertise.is_none() || links.listen.is_some(), "`advertise` is of no use without `listen`");
-        let data_dir = self.data_dir.or_else(|| Some(dirs::data_local_dir()?.join("tidewire")));
         let mut seeds = links.seed;
         if let Some(path) = &links.seeds_file {
             seeds.extend(read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?);
@@ -149,7 +154,7 @@ impl Flags {
             short_id_bits: tuning.short_id_bits,
         };
         Ok(Config {
-            data_dir: data_dir.context("this user has no data folder; name one with --data-dir")?,
+            data_dir: self.data_dir.path()?,
             max_pool_size: self.max_pool_size.as_u64(),
             api: self.api,
             api_token: self.api_token_file.as_deref().map(read_token).transpose()?,
@@ -159,6 +164,13 @@ impl Flags {
             proxy: links.proxy,
             relay,
         })
+    }
+}
+
+impl DataDir {
+    pub fn path(self) -> Result<PathBuf> {
+        let path = self.data_dir.or_else(|| Some(dirs::data_local_dir()?.join("tidewire")));
+        path.context("this user has no data folder; name one with --data-dir")
     }
 }
 

@@ -1,8 +1,8 @@
 //! Settings come from a flag, or else the environment, or else a TOML file, or else the default.
 //!
 //! Only the flag is written by hand. `--max-pool-size` brings with it the variable `TIDEWIRE_MAX_POOL_SIZE`, the key
-//! `max-pool-size` and its paragraph in `tidewire config`, and all of them go through the flag's parser. This holds for
-//! every subcommand that has a [`Source`] among its flags.
+//! `max-pool-size` and its paragraph in `tidewire config`, and all of them go through the flag's parser. Any other
+//! subcommand with a [`Source`] among its flags reads the same file and variables, for those flags that it shares.
 //!
 //! The file's values are given to clap as defaults. So its `requires` and `conflicts_with` do not see them, and a rule
 //! that spans two settings must be checked after parsing.
@@ -17,30 +17,32 @@ use std::path::PathBuf;
 use file::File;
 pub use listing::Listing;
 
-/// The subcommand whose flags are all the keys that a file may have. Others take from it the few that they share.
+/// The subcommand whose flags are the settings.
 const FULL_SET: &str = "node";
 
 /// The flag that names the file.
 #[derive(Args)]
 pub struct Source {
-    /// A TOML file of settings, which flags and the environment override. `tidewire config` prints one
+    /// The node's TOML file of settings, which flags and the environment override. `tidewire config` prints one
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 }
 
 /// Reads the command line, the environment and the file. Like clap, it exits on `--help` and on a bad flag.
 pub fn parse<A: Parser>() -> Result<(A, Listing)> {
-    let mut command = A::command().mut_subcommands(with_environment);
+    let declared = A::command();
+    let full_set = find(&declared, FULL_SET);
+    let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
     let mut matches = command.clone().get_matches();
     let (name, chosen) = subcommand(&matches);
     let name = name.to_owned();
     let mut file = File::default();
     if let Ok(Some(path)) = chosen.try_get_one::<PathBuf>("config") {
-        file = File::read(path, find(&command, FULL_SET))?;
+        file = File::read(path, full_set)?;
         command = command.mut_subcommand(&name, |subcommand| file.apply(subcommand));
         matches = command.clone().get_matches();
     }
-    let listing = Listing::new(find(&A::command(), &name), subcommand(&matches).1, &file);
+    let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), listing))
 }
 
@@ -52,12 +54,13 @@ fn find<'a>(command: &'a Command, name: &str) -> &'a Command {
     command.find_subcommand(name).expect("the subcommand exists")
 }
 
-fn with_environment(command: Command) -> Command {
+fn with_environment(command: Command, full_set: &Command) -> Command {
     if !command.get_arguments().any(|flag| flag.get_id() == "config") {
         return command;
     }
     command.mut_args(|flag| {
-        let Some(key) = flag.get_long() else { return flag };
+        let is_setting = |key: &&str| full_set.get_arguments().any(|known| known.get_long() == Some(key));
+        let Some(key) = flag.get_long().filter(is_setting) else { return flag };
         let (variable, delimiter) = (variable(key), is_list(&flag).then_some(','));
         flag.env(variable).hide_env_values(true).value_delimiter(delimiter)
     })

@@ -9,10 +9,10 @@ use crate::support::*;
 
 const SIZE: usize = 200;
 /// With its header.
-const RECORD_SIZE: usize = 218;
+pub const RECORD_SIZE: usize = 218;
 
 /// A closed pool whose first segment holds 100 transactions.
-fn closed_pool(sealed: bool) -> (SimulatedDisk, String, Vec<Transaction>) {
+pub fn closed_pool(sealed: bool) -> (SimulatedDisk, String, Vec<Transaction>) {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);
     let transactions = fill(&mut store, START_MS, 100, SIZE);

@@ -8,3 +8,4 @@ mod real;
 mod room;
 mod simulated;
 mod support;
+mod verify;

@@ -1,0 +1,46 @@
+//! Checking a pool that is not open.
+
+use tidewire_store::{Flaw, OpenError, verify};
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::SimulatedDisk;
+
+/// The intact transactions and the flaws, having made sure that finding them changed nothing.
+fn findings(disk: &SimulatedDisk) -> (u64, Vec<Flaw>) {
+    let disk = SimulatedDisk::holding(disk.image()).recording();
+    let (before, mut last_report) = (disk.moment(), None);
+    let found = verify(&disk, |done, total| last_report = Some((done, total))).unwrap();
+    assert_eq!((disk.moment(), last_report), (before, Some((found.bytes, found.bytes))));
+    (found.transactions, found.flaws.into_iter().map(|(_, flaw)| flaw).collect())
+}
+
+#[test]
+fn every_flipped_bit_is_found_and_called_what_it_is() {
+    for (sealed, lost) in [(false, Flaw::LostBytes(RECORD_SIZE as u64)), (true, Flaw::LostTransactions(1))] {
+        let (pristine, name, _) = closed_pool(sealed);
+        assert_eq!(findings(&pristine), (100, vec![]));
+        let size = pristine.bytes(&name).len();
+        for at in (0..size).step_by(61).chain(size - 20..size) {
+            let disk = SimulatedDisk::holding(pristine.image());
+            disk.tamper(&name, |bytes| bytes[at] ^= 1 << (at % 8));
+            let expected = if at < 100 * RECORD_SIZE { (99, vec![lost]) } else { (100, vec![Flaw::Index]) };
+            assert_eq!(findings(&disk), expected, "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn an_unfinished_write_is_told_from_a_file_that_was_cut_short() {
+    let (disk, name, _) = closed_pool(false);
+    disk.tamper(&name, |bytes| bytes.extend([7; 50]));
+    assert_eq!(findings(&disk), (100, vec![Flaw::TornEnd(50)]));
+    disk.tamper(&name, |bytes| bytes.truncate(98 * RECORD_SIZE));
+    assert_eq!(findings(&disk), (98, vec![Flaw::LostBytes(2 * RECORD_SIZE as u64)]));
+}
+
+#[test]
+fn a_newer_format_is_not_judged() {
+    let (disk, ..) = closed_pool(true);
+    disk.tamper("format", |bytes| *bytes = b"tidewire pool, format 2\n".into());
+    assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::UnknownFormat(2))));
+}

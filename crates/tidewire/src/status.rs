@@ -1,0 +1,75 @@
+//! `tidewire status` and `tidewire peers`: two views of `GET /v1/status`.
+
+mod peers;
+mod summary;
+mod units;
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use serde_json::Value;
+use std::process::ExitCode;
+use std::time::Duration;
+use tidewire_client::{Client, Error};
+use tidewire_node::status::Report;
+
+use crate::{connect, print};
+
+const UNREACHABLE: u8 = 1;
+const NOT_READY: u8 = 3;
+/// The kernel accepts connections even for a process that is paused.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct Flags {
+    /// Print JSON instead, a line for each node
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    nodes: connect::Flags,
+}
+
+pub fn status(flags: Flags) -> Result<ExitCode> {
+    show_each(&flags, |address, document| {
+        let report: Report = serde_json::from_value(document.clone())?;
+        let text = if flags.json { format!("{document}\n") } else { summary::describe(address, &report) };
+        Ok((text, if report.not_ready.is_some() { NOT_READY } else { 0 }))
+    })
+}
+
+pub fn peers(flags: Flags) -> Result<ExitCode> {
+    show_each(&flags, |address, document| match flags.json {
+        true => Ok((format!("{}\n", document["links"]), 0)),
+        false => Ok((peers::describe(address, serde_json::from_value(document)?), 0)),
+    })
+}
+
+/// Goes on past a node that fails, and ends with the exit status of the first that was not well.
+fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(String, u8)>) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (mut exit_status, mut gap) = (0, "");
+    for (address, client) in flags.nodes.addresses().iter().zip(flags.nodes.clients()?) {
+        let shown = runtime.block_on(fetch(&client)).and_then(|document| {
+            view(address, document).context("its answer is not that of a release that this one can read")
+        });
+        let status = match shown {
+            Ok((text, status)) => print(format!("{gap}{text}")).map(|_| status)?,
+            Err(error) => {
+                eprintln!("{gap}error: {address}: {error:#}");
+                UNREACHABLE
+            }
+        };
+        (exit_status, gap) = (if exit_status == 0 { status } else { exit_status }, if flags.json { "" } else { "\n" });
+    }
+    Ok(exit_status.into())
+}
+
+async fn fetch(client: &Client) -> Result<Value> {
+    let answer = tokio::time::timeout(PATIENCE, client.status_json()).await;
+    answer.map_err(|_| anyhow!("there was no answer within {PATIENCE:?}"))?.map_err(|error| match error {
+        Error::Refused { status: 401, detail } => anyhow!("{detail}; name its file with --api-token-file"),
+        Error::Connection(_) => {
+            anyhow!("{}; is a node running, with its API there?", anyhow::Error::from(error).root_cause())
+        }
+        other => other.into(),
+    })
+}

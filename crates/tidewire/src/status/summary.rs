@@ -1,0 +1,133 @@
+//! A node on one screen, with the verdict first.
+
+use console::style;
+use tidewire_node::status::{CLOCK_TOLERANCE_MS, CatchUp, Recent, Report};
+
+use super::peers::name;
+use super::units::{Count, Size, bandwidth, percent, time};
+
+/// With fewer, the overhead would only show what an idle link costs.
+const TRANSACTIONS_MIN: u64 = 100;
+
+pub fn describe(api: &str, report: &Report) -> String {
+    let verdict = match (&report.busy, &report.not_ready) {
+        (Some(reason), _) => style(format!("BUSY: {reason}")).red(),
+        (None, Some(reason)) => style(format!("NOT READY: {reason}")).yellow(),
+        (None, None) => style("READY".to_owned()).green(),
+    };
+    let Report { version, transactions, disk_bytes, max_disk_bytes, recent, .. } = report;
+    let listening = report.address.as_ref().map_or("only dials".into(), |address| format!("listens as {address}"));
+    let (used, limit, share) = (Size(*disk_bytes), Size(*max_disk_bytes), percent(*disk_bytes, *max_disk_bytes));
+    let rows = [
+        ("Node", Some(format!("{:.8}, version {version}, up {}, {listening}", report.key, time(report.uptime_ms)))),
+        ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
+        ("Catching up", report.catch_up.as_ref().map(catch_up)),
+        ("Links", Some(links(report))),
+        ("Fed by", feeds(report)),
+        ("Traffic", Some(traffic(recent))),
+        ("Overhead", Some(overhead(recent))),
+        ("Clock", report.clock_ahead_ms.and_then(wrong_clock)),
+        ("Damage", (report.damage_found > 0).then(|| warning("found on the disk since the start; see the log"))),
+    ];
+    let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("  {:<13}{}\n", style(label).dim(), text?)));
+    format!("{api} is {}\n{}", verdict.bold(), rows.collect::<String>())
+}
+
+fn catch_up(&CatchUp { duration_ms, fetched, lacking }: &CatchUp) -> String {
+    let whole = fetched.saturating_add(lacking);
+    let left = lacking.saturating_mul(duration_ms).checked_div(fetched).map(|left_ms| left_ms.max(1000));
+    let left = left.map_or_else(String::new, |left_ms| format!(", about {} left", time(left_ms)));
+    format!(
+        "{}, {} of {} fetched in {}{left}",
+        percent(fetched, whole),
+        Count(fetched),
+        Count(whole),
+        time(duration_ms)
+    )
+}
+
+fn links(Report { peers, .. }: &Report) -> String {
+    let outbound = format!("{} of {} outbound", peers.outbound, peers.outbound_wanted);
+    match peers.inbound_max {
+        0 => outbound,
+        most => format!("{outbound}, {} of {most} inbound", peers.inbound),
+    }
+}
+
+fn feeds(Report { links, peers, .. }: &Report) -> Option<String> {
+    let feeds = links.iter().filter(|link| link.feed).map(|link| format!("{} ({} ms)", name(link), link.round_trip_ms));
+    let feeds = Some(feeds.collect::<Vec<_>>().join(", ")).filter(|feeds| !feeds.is_empty());
+    let feeds = feeds.unwrap_or_else(|| "nobody".into());
+    (!links.is_empty()).then(|| format!("{feeds}; it feeds {}", peers.subscribers))
+}
+
+fn traffic(&Recent { duration_ms, transactions, received_bytes, sent_bytes, .. }: &Recent) -> String {
+    let rate = match transactions as f64 * 1000.0 / duration_ms.max(1) as f64 {
+        rate @ ..10.0 => format!("{rate:.1}"),
+        rate => Count(rate.round() as u64).to_string(),
+    };
+    let (received, sent) = (bandwidth(received_bytes, duration_ms), bandwidth(sent_bytes, duration_ms));
+    format!("{rate} transactions/s, {received} in, {sent} out, over the last {}", time(duration_ms))
+}
+
+fn overhead(&Recent { duration_ms, transactions, overhead_bytes, .. }: &Recent) -> String {
+    let rate = bandwidth(overhead_bytes, duration_ms);
+    match transactions {
+        ..TRANSACTIONS_MIN => rate,
+        _ => format!("{:.1} B per transaction, {rate}", overhead_bytes as f64 / transactions as f64),
+    }
+}
+
+fn wrong_clock(ahead_ms: i64) -> Option<String> {
+    let (gap_ms, side) = (ahead_ms.unsigned_abs(), if ahead_ms > 0 { "ahead of" } else { "behind" });
+    (gap_ms > CLOCK_TOLERANCE_MS).then(|| warning(&format!("{} {side} most of its peers'", time(gap_ms))))
+}
+
+fn warning(text: &str) -> String {
+    style(text).red().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewire_node::status::{Link, PeerCounts};
+
+    #[test]
+    fn a_node_in_trouble_fits_on_one_screen() {
+        let feed = Link { dialled: Some("a.example:7400".into()), round_trip_ms: 12, feed: true, ..Link::default() };
+        let report = Report {
+            version: "1.2.3".into(),
+            key: "0123456789abcdef".into(),
+            uptime_ms: 7_505_000,
+            clock_ahead_ms: Some(-200_000),
+            transactions: 1_234_567,
+            disk_bytes: 8 << 30,
+            max_disk_bytes: 32 << 30,
+            peers: PeerCounts { outbound: 2, outbound_wanted: 32, ..PeerCounts::default() },
+            links: vec![feed, Link::default()],
+            recent: Recent {
+                duration_ms: 30_000,
+                transactions: 210_000,
+                received_bytes: 85_575_000,
+                overhead_bytes: 1_575_000,
+                sent_bytes: 150_000,
+            },
+            catch_up: Some(CatchUp { duration_ms: 30_000, fetched: 100_000, lacking: 300_000 }),
+            not_ready: Some("the node is catching up".into()),
+            ..Report::default()
+        };
+        assert_eq!(
+            console::strip_ansi_codes(&describe("127.0.0.1:7401", &report)),
+            "127.0.0.1:7401 is NOT READY: the node is catching up
+  Node         01234567, version 1.2.3, up 2h 5m, only dials
+  Pool         1,234,567 transactions, 8.0 GiB of 32.0 GiB (25%)
+  Catching up  25%, 100,000 of 400,000 fetched in 30s, about 1m 30s left
+  Links        2 of 32 outbound
+  Fed by       a.example:7400 (12 ms); it feeds 0
+  Traffic      7,000 transactions/s, 22.8 Mbit/s in, 40.0 kbit/s out, over the last 30s
+  Overhead     7.5 B per transaction, 420.0 kbit/s
+  Clock        3m 20s behind most of its peers'
+"
+        );
+    }
+}
