@@ -115,6 +115,7 @@ impl Attacker {
             (Input::DialFailed(address), _) => stage.dial_failed(address),
             (Input::Closed(link), _) => stage.closed(link),
             (Input::Received { link, message: Message::Hello(hello) }, _) => stage.greeted(link, hello),
+            (input @ Input::Received { message: Message::Addresses(_), .. }, _) => stage.tell(input),
             (Input::Received { link, message }, Actor::Insider(insider)) => insider.receive(stage, link, message),
             (Input::Received { link, message }, Actor::Outsider(outsider)) => outsider.receive(stage, link, message),
             (Input::Submitted { ticket, transaction }, Actor::Outsider(outsider)) => {

@@ -84,9 +84,9 @@ impl Stage {
             Some(address) if self.end_own_dial(address) => Opener::Attacker,
             Some(_) => Opener::Puppet,
         };
-        // The puppet would close a link that it did not dial, or a second one to the same peer.
+        // The puppet must take it neither for a dial of its own, nor for a second link to the same peer.
         if opener == Opener::Attacker {
-            (connection.dialled, connection.key) = (None, NodeKey(self.random.random()));
+            (connection.dialled, connection.key) = ("nowhere:1".parse().ok(), NodeKey(self.random.random()));
         }
         let hang_up_at = self.now.instant + self.random.random_range(LINK_LIFE);
         self.links.insert(connection.link, Link { opener, naming: None, hang_up_at });
@@ -138,7 +138,7 @@ impl Stage {
         let open = self.links.values().filter(|link| link.opener == Opener::Attacker).count() + self.dialling.len();
         for _ in 0..self.role.links.saturating_sub(open).min(self.role.links.div_ceil(4)) {
             let Some(target) = self.role.targets.choose(&mut self.random) else { return };
-            let address = Address(target.as_str().into());
+            let Ok(address) = target.parse::<Address>() else { continue };
             self.dialling.push(address.clone());
             self.act(Output::Dial(address));
         }

@@ -11,6 +11,7 @@
 //! Everything that relays shares one thread, so a message from a peer costs one wake-up. The API has another, so that
 //! no client can delay relay. Reads that may wait for the disk go to a few more, which exist only while they are used.
 
+mod address_file;
 mod api;
 mod clock;
 mod config;
@@ -23,8 +24,8 @@ pub mod status;
 
 pub use api::{ApiToken, WeakToken};
 pub use clock::{SystemClock, WallClock};
-pub use config::{Config, MalformedAddress, parse_address};
+pub use config::Config;
 pub use driver::GoBetween;
 pub use node::{Node, StartError, verify};
-pub use tidewire_protocol::{Address, Config as RelayConfig};
+pub use tidewire_protocol::{Address, Config as RelayConfig, NetworkName};
 pub use tidewire_store::{Directory, Disk, DiskError, File, Flaw, OpenError, Verification};

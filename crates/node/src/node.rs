@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
+use crate::address_file::AddressFile;
 use crate::api::Api;
 use crate::driver::{self, Driver, GoBetween};
 use crate::identity::Identity;
@@ -89,11 +90,12 @@ impl Node {
         let version = env!("CARGO_PKG_VERSION");
         info!(version, api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
 
+        let advertised = config.advertised(listen_address);
         let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
         let network =
             Network { identity, proxy: config.proxy, bodies: store.reader(), meter: Arc::default(), inbox: news };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
-        let relay = RelayConfig { listens: config.listen.is_some(), ..config.relay };
+        let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay };
         let api = Api {
             driver: to_driver,
             pool: store.reader(),
@@ -101,10 +103,7 @@ impl Node {
             relay: relay.clone(),
             max_pool_size: config.max_pool_size,
             key: network.identity.key,
-            advertised: config
-                .advertise
-                .map(|address| address.0.to_string())
-                .or(listen_address.map(|at| at.to_string())),
+            advertised: relay.advertised.as_ref().map(ToString::to_string),
             meter: network.meter.clone(),
             submissions: Default::default(),
         };
@@ -119,7 +118,7 @@ impl Node {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.serve(api_listener, config.api_token));
-        let mut driver = Driver::new(relay, store, network, clock, stands_alone);
+        let mut driver = Driver::new(relay, store, network, AddressFile::new(&config.data_dir), clock, stands_alone);
         driver.go_between = go_between;
 
         let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));

@@ -3,13 +3,21 @@
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
+use crate::{Address, NetworkName};
+
 /// The settings of one node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Config {
+    /// Which network it belongs to. Peers of another are turned away.
+    pub network: NetworkName,
     /// How long transactions live. Peers that differ in this are turned away.
     pub lifetime: Lifetime,
     /// Whether other nodes can dial this one.
     pub listens: bool,
+    /// Where it tells them to. With 0.0.0.0 or `::`, they take the IP address that they see it come from.
+    pub advertised: Option<Address>,
+    /// Whether it learns addresses from peers and passes them on. If not, it dials its seeds alone.
+    pub discovers: bool,
     /// The links that it dials and keeps.
     pub outbound: usize,
     /// The most links that it accepts.
@@ -29,8 +37,11 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            network: NetworkName::default(),
             lifetime: Lifetime::default(),
             listens: false,
+            advertised: None,
+            discovers: true,
             outbound: 32,
             max_inbound: 120,
             feeds: 2,

@@ -1,10 +1,11 @@
 //! Everything that goes into a [`Relay`](crate::Relay), and everything that comes out.
 
-use std::sync::Arc;
+use std::net::IpAddr;
 use std::time::Duration;
-use tidewire_transaction::{Entry, Invalid, Slice, Transaction, TransactionId};
+use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, TransactionId};
 
-use crate::wire::{Lane, Message};
+use crate::wire::{Lane, Message, VERSION};
+use crate::{Address, NetworkName, Remembered};
 
 /// Something that happened.
 #[derive(Debug, Clone)]
@@ -12,8 +13,10 @@ use crate::wire::{Lane, Message};
 pub enum Input {
     /// A client sent a transaction. Exactly one [`Output::Answer`] follows, at once or within seconds.
     Submitted { ticket: Ticket, transaction: Transaction },
-    /// A listener's address became known.
+    /// The operator named a listener.
     Seed(Address),
+    /// An earlier run [remembered](crate::Relay::remembered) this. It comes after the seeds, and before the first tick.
+    Recalled(Remembered),
     /// A link finished its handshake.
     Connected(Connection),
     /// An [`Output::Dial`] came to nothing.
@@ -64,10 +67,6 @@ impl LinkId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
-/// Where a listener can be dialled, as `HOST:PORT`. Only the driver looks inside.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Address(pub Arc<str>);
-
 /// The public key that a node proves in its handshakes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeKey(pub [u8; 32]);
@@ -77,10 +76,13 @@ pub struct NodeKey(pub [u8; 32]);
 pub struct Connection {
     /// The new link.
     pub link: LinkId,
-    /// The address from [`Output::Dial`], or `None` if the peer dialled.
+    /// The address from [`Output::Dial`], or `None` if the peer dialled. With an address that the protocol did not ask
+    /// for, it greets as a dialler does, and from then on counts the link as inbound.
     pub dialled: Option<Address>,
     /// Who is at the other end. It may be this very node.
     pub key: NodeKey,
+    /// The other end's IP address, unless a proxy hides it.
+    pub ip: Option<IpAddr>,
     /// How long one message of the handshake took to be answered.
     pub round_trip: Duration,
 }
@@ -131,6 +133,22 @@ pub enum Busy {
     Behind,
 }
 
+/// What a peer has that differs from this node's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Mismatch {
+    #[error("the peer speaks version {0} of the protocol, and this node version {VERSION}")]
+    Version(u64),
+    #[error("the peer belongs to another network, \"{0}\"")]
+    Network(NetworkName),
+    #[error(
+        "the peer has another ttl or max-clock-error: {:?} and {:?}",
+        Duration::from_millis(.0.ttl_ms),
+        Duration::from_millis(.0.max_clock_error_ms)
+    )]
+    Lifetime(Lifetime),
+}
+
 /// Why the protocol ended a link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
@@ -139,8 +157,12 @@ pub enum CloseReason {
     SelfDial,
     #[error("there is already a link to that peer")]
     Duplicate,
-    #[error("the peer has another {0}")]
-    Incompatible(&'static str),
+    #[error("there is already a link into that range of addresses")]
+    SameRange,
+    #[error("it was only for passing on addresses")]
+    Visited,
+    #[error(transparent)]
+    Incompatible(Mismatch),
     #[error("there is no room for it")]
     NoRoom,
     #[error("the peer fell silent")]

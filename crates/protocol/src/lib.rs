@@ -8,7 +8,7 @@
 //!
 //! | Module      | Decides                                                                       |
 //! |-------------|-------------------------------------------------------------------------------|
-//! | `links`     | whom to dial, whom to let in, and when a link is dead                         |
+//! | `links`     | which listeners to know of and dial, whom to let in, and when a link is dead  |
 //! | `flood`     | which peers feed this node, and what it announces to whom                     |
 //! | `repair`    | where its pool differs from a peer's, and which differences to pay for        |
 //! | `downloads` | which one peer each transaction is coming from                                |
@@ -22,6 +22,7 @@
 
 #![warn(clippy::iter_over_hash_type)]
 
+mod address;
 mod allowance;
 mod clock;
 mod config;
@@ -33,6 +34,7 @@ mod intake;
 mod io;
 mod links;
 mod memory_pool;
+mod network_name;
 mod node;
 mod parents;
 mod parking;
@@ -47,11 +49,14 @@ mod time;
 mod uploads;
 pub mod wire;
 
+pub use address::{Address, MalformedAddress, is_local};
 pub use config::Config;
 pub use io::{
-    Address, Busy, CloseReason, Connection, DIAL_TIMEOUT, Input, LinkId, NodeKey, Output, Parcel, Ticket, Verdict,
+    Busy, CloseReason, Connection, DIAL_TIMEOUT, Input, LinkId, Mismatch, NodeKey, Output, Parcel, Ticket, Verdict,
 };
+pub use links::{MalformedEntry, Remembered};
 pub use memory_pool::MemoryPool;
+pub use network_name::{MalformedNetworkName, NetworkName};
 pub use pool::{Pool, Room};
 pub use relay::Relay;
 pub use short_id::{Salt, ShortId};

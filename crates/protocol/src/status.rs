@@ -9,6 +9,8 @@ use crate::{Address, Busy, LinkId};
 pub struct Status {
     /// Every link whose greetings are done.
     pub peers: Vec<PeerStatus>,
+    /// The listeners in its address book.
+    pub known_addresses: usize,
     /// About how many settled transactions the node lacks, going by its peers' probes. `None` before the first probe.
     pub backlog: Option<u64>,
     /// Whether it has heard from a peer, and lacks no more than the usual stragglers.
@@ -63,11 +65,13 @@ pub enum Traffic {
     Offers,
     /// Greetings and subscriptions.
     Control,
+    /// Where listeners are.
+    Addresses,
 }
 
 impl Traffic {
     /// Every kind, in the order that reports show them.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Transactions,
         Self::Duplicates,
         Self::Framing,
@@ -78,6 +82,7 @@ impl Traffic {
         Self::Sketches,
         Self::Offers,
         Self::Control,
+        Self::Addresses,
     ];
 
     /// Its label in metrics and reports.
@@ -93,6 +98,7 @@ impl Traffic {
             Self::Sketches => "sketches",
             Self::Offers => "offers",
             Self::Control => "control",
+            Self::Addresses => "addresses",
         }
     }
 }
@@ -116,11 +122,12 @@ pub enum Event {
     DecodeFailed,
     ListFallback,
     Collision,
+    PeerIncompatible,
 }
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -136,6 +143,7 @@ impl Event {
         Self::DecodeFailed,
         Self::ListFallback,
         Self::Collision,
+        Self::PeerIncompatible,
     ];
 
     /// The name of its metric, and what that counts.
@@ -156,6 +164,7 @@ impl Event {
             Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
             Self::ListFallback => ("list_fallbacks", "Trades in which a list was cheaper than a sketch"),
             Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with one already held"),
+            Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),
         }
     }
 }

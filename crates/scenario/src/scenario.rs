@@ -93,6 +93,8 @@ pub struct Network {
     pub nodes: usize,
     /// The share that accept inbound links.
     pub listening: f64,
+    /// How many listeners the nodes are told of: the first ones. They find the rest. Left out, there is no need to.
+    pub seeds: Option<usize>,
     /// The round trips between them.
     pub latency: Latency,
     /// A cap on each listener, in Mbit/s each way.
@@ -111,6 +113,7 @@ impl Default for Network {
         Self {
             nodes: 120,
             listening: 0.4,
+            seeds: None,
             latency: Latency::Worldwide,
             listener_mbit: None,
             dial_only_mbit: None,

@@ -89,6 +89,11 @@ impl Topology {
         (0..self.machines()).filter(|&node| self.listens(node))
     }
 
+    /// The listeners that nodes may be told of at the start.
+    pub fn seeds(&self) -> impl Iterator<Item = usize> + '_ {
+        self.listeners().take(self.network.seeds.unwrap_or(usize::MAX))
+    }
+
     /// The region of a node, from 0 to 4.
     pub fn region(&self, node: usize) -> usize {
         self.regions[node].into()

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_hostile::Role;
-use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Room, Ticket, Verdict};
+use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Verdict};
 use tidewire_scenario::{Answer, FaultKind};
 use tidewire_transaction::Transaction;
 
@@ -18,7 +18,7 @@ use crate::world::{World, address_of, key_of, scenario_time};
 
 /// Nodes start at random within this time, so that their timers are out of step.
 const START_SPREAD: Duration = Duration::from_secs(1);
-/// A node is given this many of the listeners as seeds, or four for each outbound link if that is more.
+/// Unless the scenario says otherwise, a node is given this many of the listeners as seeds, or four for each outbound link if that is more.
 const SEEDS_MIN: usize = 128;
 /// What no client waits for reaches the disk this often.
 const WRITE_BACK_EVERY: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub(crate) struct Host<'w, P: Protocol> {
     process: Option<Process<P>>,
     /// The pool, while there is no process to hold it.
     folder: Option<LeanPool>,
+    /// Its address book, likewise.
+    remembered: Vec<Remembered>,
     /// What clients have been told, and the run has yet to collect.
     pub answers: Vec<(Instant, Ticket, Answer)>,
     /// The host's own counts, and those of its dead processes.
@@ -91,6 +93,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             events: Agenda::new(),
             process: None,
             folder: None,
+            remembered: Vec::new(),
             answers: Vec::new(),
             tally: Tally::default(),
         };
@@ -193,9 +196,10 @@ impl<'w, P: Protocol> Host<'w, P> {
             checker.restarted(scenario_time(self.now), self.node, fault, entries.iter().map(|entry| entry.id));
         }
         let (config, key, now) = (self.config(), key_of(self.node), self.read_clocks());
-        let seeds = SEEDS_MIN.max(4 * config.outbound);
+        let seeds = plan.scenario.network.seeds.unwrap_or(SEEDS_MIN.max(4 * config.outbound));
+        let listeners = &listeners[..plan.topology.seeds().count()];
         self.stack.is_listening = config.listens;
-        let role = Role::of(plan, self.node, |node| address_of(node).0.to_string());
+        let role = Role::of(plan, self.node, |node| address_of(node).to_string());
         self.process = Some(Process {
             protocol: P::start(self.settings, Boot { config, role, key, seed: self.random.random(), pool, now }),
             tick_at: self.now,
@@ -208,13 +212,18 @@ impl<'w, P: Protocol> Host<'w, P> {
         for address in listeners.choose_multiple(&mut self.world.random(self.node), seeds) {
             self.handle(Input::Seed(address.clone()));
         }
+        for entry in std::mem::take(&mut self.remembered).into_iter().filter(|_| after != Some(FaultKind::Wipe)) {
+            self.handle(Input::Recalled(entry));
+        }
     }
 
     fn config(&self) -> Config {
         let (settings, default) = (&self.world.plan.scenario.node, Config::default());
+        let listens = self.world.plan.topology.listens(self.node);
         Config {
             lifetime: settings.lifetime(),
-            listens: self.world.plan.topology.listens(self.node),
+            listens,
+            advertised: listens.then(|| address_of(self.node)),
             outbound: settings.outbound,
             max_inbound: settings.max_inbound,
             feeds: settings.feeds.unwrap_or(default.feeds),
@@ -222,6 +231,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             first_announcements: settings.first_announcements.unwrap_or(default.first_announcements),
             batch_interval: settings.batch_interval.unwrap_or(default.batch_interval),
             short_id_bits: settings.short_id_bits.unwrap_or(default.short_id_bits),
+            ..default
         }
     }
 
@@ -229,6 +239,7 @@ impl<'w, P: Protocol> Host<'w, P> {
         let Some(Process { protocol, unanswered, .. }) = self.process.take() else { return };
         self.answers.extend(unanswered.into_iter().map(|ticket| (self.now, ticket, Answer::None)));
         protocol.count(&mut self.tally);
+        self.remembered = protocol.remembered();
         self.folder.insert(protocol.into_pool()).crash();
         self.stack.close_all();
     }
@@ -298,6 +309,7 @@ impl<'w, P: Protocol> Host<'w, P> {
                 let how = format!("closed a link to an honest peer: {reason}");
                 self.world.checker.failed(scenario_time(self.now), self.node, how);
             }
+            CloseReason::Visited => {}
             _ => self.tally.events.add("links_closed_as_surplus", 1),
         }
     }

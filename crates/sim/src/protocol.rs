@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use tidewire_hostile::Role;
-use tidewire_protocol::{Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Traffic};
+use tidewire_protocol::{
+    Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Remembered, Traffic,
+};
 
 use crate::pool::LeanPool;
 
@@ -20,6 +22,10 @@ pub(crate) trait Protocol: Send {
     fn deadline(&self) -> Instant;
     fn pool(&mut self) -> &mut LeanPool;
     fn into_pool(self) -> LeanPool;
+    /// What it keeps of its address book.
+    fn remembered(&self) -> Vec<Remembered> {
+        Vec::new()
+    }
     /// Adds its totals since it started.
     fn count(&self, tally: &mut Tally);
 }
@@ -117,6 +123,10 @@ impl Protocol for Tidewire {
 
     fn into_pool(self) -> LeanPool {
         Relay::into_pool(self)
+    }
+
+    fn remembered(&self) -> Vec<Remembered> {
+        Relay::remembered(self)
     }
 
     fn count(&self, tally: &mut Tally) {

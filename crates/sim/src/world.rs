@@ -2,6 +2,7 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::{Address, Instant, NodeKey};
@@ -16,6 +17,10 @@ const LEAD_IN: Duration = Duration::from_secs(6);
 const EPOCH_MS: u64 = 1_893_456_000_000;
 /// The plan draws from the seed's first few streams of chance, and each host from one beyond these.
 const FIRST_HOST_STREAM: u64 = 1 << 32;
+/// The /16s from 11.0 to 99.255, none of which is private.
+const FIRST_RANGE: u16 = 11 << 8;
+const RANGES: usize = 89 << 8;
+const PORT: u16 = 7400;
 
 pub(crate) struct World {
     pub plan: Arc<Plan>,
@@ -72,12 +77,22 @@ pub(crate) fn scenario_time(now: Instant) -> Duration {
     now.since_start().saturating_sub(LEAD_IN)
 }
 
-pub(crate) fn address_of(node: usize) -> Address {
-    Address(node.to_string().into())
+/// A public address, so that the rules about ranges apply. Nodes share one only in networks larger than [`RANGES`].
+pub(crate) fn ip_of(node: usize) -> IpAddr {
+    let [high, low] = (FIRST_RANGE + (node % RANGES) as u16).to_be_bytes();
+    [high, low, (node / RANGES) as u8, 1].into()
 }
 
-pub(crate) fn node_at(address: &Address) -> usize {
-    address.0.parse().expect("nodes dial only the seeds that they were given")
+pub(crate) fn address_of(node: usize) -> Address {
+    SocketAddr::new(ip_of(node), PORT).into()
+}
+
+/// The reverse of [`address_of`]. An address that was made up leads to nobody.
+pub(crate) fn node_at(address: &Address) -> Option<usize> {
+    let IpAddr::V4(ip) = address.socket()?.ip() else { return None };
+    let [high, low, round, _] = ip.octets();
+    let node = usize::from(round) * RANGES + usize::from(u16::from_be_bytes([high, low]).checked_sub(FIRST_RANGE)?);
+    (address_of(node) == *address).then_some(node)
 }
 
 pub(crate) fn key_of(node: usize) -> NodeKey {

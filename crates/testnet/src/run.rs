@@ -75,7 +75,7 @@ fn lay_out(
 ) -> Result<(Arc<Wan>, Vec<Arc<Node>>)> {
     let listeners =
         plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<HashMap<_, _>>>()?;
-    let seeds: String = plan.topology.listeners().map(|node| format!("{}\n", listeners[&node])).collect();
+    let seeds: String = plan.topology.seeds().map(|node| format!("{}\n", listeners[&node])).collect();
     std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
     let wan = Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect());
     let node = |index| {

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_node::{Address, ApiToken, Config, Node, RelayConfig, parse_address};
+use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, RelayConfig};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -53,14 +53,17 @@ struct LinkFlags {
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The address at which others reach this node [default: as --listen]
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
     /// A listener to start from. May be repeated
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    #[arg(long, value_name = "HOST:PORT")]
     seed: Vec<Address>,
     /// Listeners to start from, one a line. A # starts a comment
     #[arg(long, value_name = "FILE")]
     seeds_file: Option<PathBuf>,
+    /// Dial the seeds alone, and neither learn nor pass on other addresses
+    #[arg(long)]
+    no_discovery: bool,
     /// How many links to dial and keep
     #[arg(long, value_name = "N", default_value_t = RelayConfig::default().outbound)]
     outbound: usize,
@@ -75,6 +78,9 @@ struct LinkFlags {
 #[derive(Args)]
 #[command(next_help_heading = "The same on every node of a network")]
 struct NetworkFlags {
+    /// The network's name. Peers of another are turned away
+    #[arg(long, value_name = "NAME", default_value_t)]
+    network: NetworkName,
     /// How long a transaction is kept, written like 90s, 5m or 2h
     #[arg(long, value_name = "TIME", default_value = "2h", value_parser = parse_time)]
     ttl: Duration,
@@ -140,11 +146,14 @@ impl Flags {
             seeds.extend(read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?);
         }
         let relay = RelayConfig {
+            network: network.network,
             lifetime: Lifetime {
                 ttl_ms: network.ttl.as_millis() as u64,
                 max_clock_error_ms: network.max_clock_error.as_millis() as u64,
             },
             listens: links.listen.is_some(),
+            advertised: None,
+            discovers: !links.no_discovery,
             outbound: links.outbound,
             max_inbound: links.max_inbound,
             feeds: tuning.feeds,
@@ -185,7 +194,7 @@ fn read_seeds(path: &Path) -> Result<Vec<Address>> {
     (1..)
         .zip(lines)
         .filter(|(_, line)| !line.is_empty())
-        .map(|(number, line)| parse_address(line).map_err(|error| anyhow!("line {number}, {line:?}: {error}")))
+        .map(|(number, line)| line.parse().map_err(|error| anyhow!("line {number}, {line:?}: {error}")))
         .collect()
 }
 

@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::{debug, warn};
 
+use crate::address_file::AddressFile;
 use crate::api::Loan;
 use crate::identity::Identity;
 use crate::link::{Channel, Facts, Network, News, Outbox, Outgoing};
@@ -48,6 +49,7 @@ pub(crate) struct Driver {
     relay: Relay<DiskPool>,
     pub go_between: Option<Box<dyn GoBetween>>,
     network: Network,
+    addresses: AddressFile,
     links: BTreeMap<LinkId, Link>,
     next_link: u64,
     batches: Batches,
@@ -66,6 +68,7 @@ impl Driver {
         config: RelayConfig,
         store: Store,
         network: Network,
+        addresses: AddressFile,
         wall: Arc<dyn WallClock>,
         stands_alone: bool,
     ) -> Self {
@@ -74,6 +77,7 @@ impl Driver {
             relay: Relay::new(config, network.identity.key, rand::random(), DiskPool::new(store), clocks.now()),
             go_between: None,
             network,
+            addresses,
             links: BTreeMap::new(),
             next_link: 0,
             batches: Batches::default(),
@@ -92,6 +96,7 @@ impl Driver {
         // All of them first, or the protocol would dial the first few rather than choose.
         let now = self.clocks.now();
         seeds.into_iter().for_each(|seed| self.relay.handle(now, Input::Seed(seed)));
+        self.addresses.load().into_iter().for_each(|entry| self.relay.handle(now, Input::Recalled(entry)));
         self.handle(now, Input::Tick);
 
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
@@ -105,7 +110,7 @@ impl Driver {
                 _ = inbox.recv_many(&mut arrivals, INBOX_SIZE) => arrivals.drain(..).for_each(|news| self.hear(news)),
                 request = requests.recv() => match request {
                     Some(request) => self.serve(request),
-                    None => return self.relay.into_pool().store.close(),
+                    None => break,
                 },
                 () = &mut alarm => self.tick()?,
             }
@@ -114,13 +119,15 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+        self.addresses.close(self.relay.remembered()).await;
+        self.relay.into_pool().store.close()
     }
 
     fn hear(&mut self, news: News) {
         let input = match news {
             News::Connected { channel, dialled } => Input::Connected(self.open(*channel, dialled)),
             News::DialFailed(address, reason) => {
-                self.vitals.last_failure = Some(format!("it could not dial {}: {reason}", address.0));
+                self.vitals.last_failure = Some(format!("it could not dial {address}: {reason}"));
                 Input::DialFailed(address)
             }
             News::OnLink(link, _) if !self.links.contains_key(&link) => return,
@@ -160,6 +167,7 @@ impl Driver {
         damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
         self.handle(now, Input::Tick);
         self.check_vitals();
+        self.addresses.save_if_due(|| self.relay.remembered());
         Ok(())
     }
 
@@ -194,11 +202,12 @@ impl Driver {
 
     fn open(&mut self, channel: Channel, dialled: Option<Address>) -> Connection {
         let (link, key, round_trip) = (LinkId(self.next_link), channel.session.peer, channel.session.round_trip);
+        let ip = channel.ip;
         self.next_link += 1;
-        debug!(link = link.0, dialled = dialled.as_ref().map(|address| &*address.0), ?round_trip, "linked");
+        debug!(link = link.0, dialled = dialled.as_ref().map(tracing::field::display), ?round_trip, "linked");
         let (outbox, facts) = self.network.open(link, channel);
         self.links.insert(link, Link { outbox, facts, dialled: dialled.clone() });
-        Connection { link, dialled, key, round_trip }
+        Connection { link, dialled, key, ip, round_trip }
     }
 
     fn send(&mut self, now: Now, link: LinkId, item: Outgoing) {
@@ -215,8 +224,8 @@ impl Driver {
         if let Some(Link { dialled: Some(address), .. }) = self.links.remove(&link)
             && matches!(reason, CloseReason::Incompatible(_) | CloseReason::Violation(_))
         {
-            warn!(address = &*address.0, %reason, "gave up a link");
-            self.vitals.last_failure = Some(format!("it gave up {}: {reason}", address.0));
+            warn!(%address, %reason, "gave up a link");
+            self.vitals.last_failure = Some(format!("it gave up {address}: {reason}"));
         }
     }
 }

@@ -61,7 +61,7 @@ impl Driver {
         Some(status::Link {
             id: peer.link.0,
             key: HEXLOWER.encode(&facts.key.0),
-            dialled: peer.dialled.as_ref().map(|address| address.0.to_string()),
+            dialled: peer.dialled.as_ref().map(ToString::to_string),
             remote: facts.remote.map(|address| address.to_string()),
             age_ms: facts.opened_at.elapsed().as_millis() as u64,
             round_trip_ms: peer.round_trip.as_millis() as u64,

@@ -21,33 +21,33 @@ impl Network {
     /// Dials a listener, and reports [`News::Connected`] or [`News::DialFailed`].
     pub async fn dial(self, address: Address) {
         let attempt = async {
-            let stream = tokio::time::timeout(DIAL_TIMEOUT, connect(&address.0, self.proxy)).await??;
+            let stream = tokio::time::timeout(DIAL_TIMEOUT, connect(&address, self.proxy)).await??;
             socket::tune(&stream)?;
             self.shake_hands(stream, Role::Dialler).await
         };
         match attempt.await {
             Ok(channel) => self.report(News::Connected { channel, dialled: Some(address) }).await,
             Err(error) => {
-                debug!(address = &*address.0, %error, "cannot dial");
+                debug!(%address, %error, "cannot dial");
                 self.report(News::DialFailed(address, error.to_string())).await;
             }
         }
     }
 }
 
-async fn connect(address: &str, proxy: Option<SocketAddr>) -> Result<TcpStream, LinkError> {
+async fn connect(address: &Address, proxy: Option<SocketAddr>) -> Result<TcpStream, LinkError> {
     Ok(match proxy {
         // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
-        Some(proxy) => Socks5Stream::connect(proxy, address).await?.into_inner(),
+        Some(proxy) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
         None => TcpStream::connect(&resolve(address).await?[..]).await?,
     })
 }
 
-async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(literal) = address.parse() {
+async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
+    if let Some(literal) = address.socket() {
         return Ok(vec![literal]);
     }
-    let (address, permit) = (address.to_owned(), LOOKUPS.acquire().await);
+    let (address, permit) = (address.to_string(), LOOKUPS.acquire().await);
     let look_up = move || {
         let _permit = permit;
         address.to_socket_addrs()

@@ -12,7 +12,7 @@ mod incoming;
 mod outgoing;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -54,6 +54,8 @@ pub(crate) enum News {
 /// A connection whose handshake is done.
 pub(crate) struct Channel {
     pub session: Session,
+    /// The other end's, unless that is a proxy.
+    pub ip: Option<IpAddr>,
     stream: TcpStream,
 }
 
@@ -98,7 +100,7 @@ impl Network {
     pub fn open(&self, link: LinkId, channel: Channel) -> (Outbox, Arc<Facts>) {
         let (keep_open, dropped) = oneshot::channel();
         let (outbox, queue) = outgoing::queue(keep_open);
-        let (network, Channel { session, mut stream }) = (self.clone(), channel);
+        let (network, Channel { session, mut stream, .. }) = (self.clone(), channel);
         let (remote, (received, sent)) = (stream.peer_addr().ok(), Default::default());
         let facts = Arc::new(Facts { key: session.peer, remote, opened_at: Instant::now(), received, sent });
         let handles = (outbox, facts.clone());
@@ -124,8 +126,10 @@ impl Network {
     }
 
     async fn shake_hands(&self, mut stream: TcpStream, role: Role) -> Result<Box<Channel>, LinkError> {
+        let is_direct = role == Role::Listener || self.proxy.is_none();
+        let ip = Some(stream.peer_addr()?.ip().to_canonical()).filter(|_| is_direct);
         let session = handshake::perform(&mut stream, role, &self.identity, &self.meter).await?;
-        Ok(Box::new(Channel { session, stream }))
+        Ok(Box::new(Channel { session, ip, stream }))
     }
 
     async fn report(&self, news: News) {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
-use tidewire_node::{Config, Directory, Disk, File, Node, RelayConfig, SystemClock, WallClock, parse_address};
+use tidewire_node::{Config, Directory, Disk, File, Node, RelayConfig, SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
 /// Only ends a test that would otherwise hang.
@@ -41,7 +41,7 @@ impl TestNode {
 
     /// A node that dials this one by the name `localhost`.
     pub fn start_dialler(&self, proxy: Option<SocketAddr>) -> Self {
-        let seed = parse_address(&format!("localhost:{}", self.node.listen_address().unwrap().port())).unwrap();
+        let seed = format!("localhost:{}", self.node.listen_address().unwrap().port()).parse().unwrap();
         Self::start(|config| (config.seeds, config.listen, config.proxy) = (vec![seed], None, proxy))
     }
 

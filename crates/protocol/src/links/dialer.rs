@@ -1,17 +1,19 @@
 //! Whom to dial, and when.
+//!
+//! Each outbound link fills a numbered slot. A lost peer keeps a claim on its slot and on no other, or an attacker could
+//! leave on purpose, have his stand-in drawn again and again, and come back at the expense of honest links.
 
-use rand::seq::SliceRandom;
-use std::collections::{BTreeMap, BTreeSet};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::book::{Book, Finding};
+use super::remembered::Remembered;
+use super::visits::Visits;
+use crate::address::Range;
 use crate::context::Context;
-use crate::{Address, Instant, Output};
+use crate::{Address, DIAL_TIMEOUT, Instant, NodeKey, Output};
 
-/// Addresses remembered. Beyond this, new ones are ignored.
-const ADDRESSES_MAX: usize = 4096;
-/// The pause after a first failure, which doubles up to the cap.
-const PAUSE_MIN: Duration = Duration::from_millis(250);
-const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A lost peer is dialled almost without pause at first, since a heal is noticed no sooner than a dial succeeds.
 const LOST_PAUSE: Duration = Duration::from_millis(300);
 const LOST_EAGERLY_FOR: Duration = Duration::from_secs(5 * 60);
@@ -21,26 +23,37 @@ const LOST_FOR_GOOD: Duration = Duration::from_secs(24 * 60 * 60);
 /// A node that starts during a partition has lost nobody, and would fill up from its own side for good. So a few
 /// addresses that do not answer count as lost too.
 const HOPED_FOR_MAX: usize = 2;
+/// With fewer promising addresses than this, a node asks the listeners that it dials for more.
+const PROMISING_MIN: usize = 64;
+const ALIASES_MAX: usize = 256;
+/// The links that are kept across a restart: a quarter, up to this many. An attacker who can force one gets no new draw
+/// for them.
+const ANCHORS_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Dialer {
-    /// Every address that is neither in use nor lost.
-    idle: BTreeMap<Address, Idle>,
-    /// Addresses that fill a slot: linked, or being dialled. With the failures that they have had in a row.
-    busy: BTreeMap<Address, u32>,
+    pub book: Book,
+    pub visits: Visits,
+    /// Addresses that fill a slot: linked, or being dialled.
+    busy: BTreeMap<Address, Place>,
     /// Peers that went away without being told to. Dialling them fills no slot.
     lost: BTreeMap<Address, Lost>,
-    /// Addresses that lead back to this node.
-    own: BTreeSet<Address>,
+    /// Addresses that are of no use while there is a link to this key, or if it is the node's own.
+    aliases: VecDeque<(Address, NodeKey)>,
+    /// Those of the last run.
+    anchors: Vec<Address>,
+    first_dial_at: Option<Instant>,
 }
 
-#[derive(Default)]
-struct Idle {
-    failures: u32,
-    not_before: Instant,
+struct Place {
+    slot: usize,
+    range: Range,
+    /// Once it is linked, the date that decides who makes way.
+    seniority: Option<Instant>,
 }
 
 struct Lost {
+    slot: usize,
     since: Instant,
     seniority: Instant,
     /// `None` while a dial is under way.
@@ -52,18 +65,37 @@ pub(super) enum Ending {
     Unanswered,
     /// One end did not want the link.
     Unwelcome,
-    Itself,
+    Misbehaved,
+    Foreign,
+    /// It led to this node, to a peer that it has already, or into such a peer's range.
+    AliasOf(NodeKey),
+    /// A visit did what it was for.
+    Visited,
     Lost {
         seniority: Instant,
     },
 }
 
 impl Dialer {
-    pub fn learn(&mut self, address: Address) {
-        let is_known = self.busy.contains_key(&address) || self.lost.contains_key(&address);
-        if !is_known && !self.own.contains(&address) && self.idle.len() < ADDRESSES_MAX {
-            self.idle.entry(address).or_default();
+    pub fn recall(&mut self, remembered: Remembered) {
+        if remembered.is_anchor && self.anchors.len() < ANCHORS_MAX {
+            self.anchors.push(remembered.address.clone());
         }
+        self.book.recall(remembered);
+    }
+
+    pub fn remembered(&self, slots: usize) -> Vec<Remembered> {
+        let mut linked: Vec<_> = self.busy.iter().filter_map(|(address, it)| Some((it.seniority?, address))).collect();
+        linked.sort_unstable();
+        // A node that has no links just now keeps the anchors that it had.
+        let anchors = linked.into_iter().map(|(_, address)| address).chain(&self.anchors);
+        let anchors: Vec<_> = anchors.take(slots.div_ceil(4).min(ANCHORS_MAX)).collect();
+        self.book.remembered().map(|it| Remembered { is_anchor: anchors.contains(&&it.address), ..it }).collect()
+    }
+
+    /// Whether a link to this address can be one that it has asked for.
+    pub fn expects(&self, address: &Address) -> bool {
+        self.busy.contains_key(address) || self.lost.contains_key(address)
     }
 
     /// When a lost peer was first linked.
@@ -71,34 +103,56 @@ impl Dialer {
         self.lost.get(address).map(|lost| lost.seniority)
     }
 
-    pub fn linked(&mut self, address: &Address) {
-        self.lost.remove(address);
-        self.busy.insert(address.clone(), 0);
+    /// Whether to ask this listener for addresses. One that keeps turning the node away is not asked every time.
+    pub fn wants_addresses(&self, address: &Address) -> bool {
+        let is_first_try = !self.lost.contains_key(address) && !self.book.has_failed(address);
+        (is_first_try || self.linked_addresses().next().is_none()) && self.book.promising() < PROMISING_MIN
+    }
+
+    /// Gives a link its slot. If there are now too many, returns the one that has to make way.
+    pub fn linked(&mut self, address: &Address, range: Range, seniority: Instant, slots: usize) -> Option<Address> {
+        let lost = self.lost.remove(address).map(|lost| lost.slot);
+        let slot = lost.or_else(|| Some(self.busy.get(address)?.slot)).unwrap_or(0);
+        self.busy.insert(address.clone(), Place { slot, range, seniority: Some(seniority) });
+        self.book.reached(address);
+        self.book.note(address, Finding::Sound);
+        let linked = || self.busy.iter().filter(|(_, place)| place.seniority.is_some());
+        if linked().count() <= slots {
+            return None;
+        }
+        let rivals = linked().filter(|(_, place)| linked().filter(|(_, other)| other.slot == place.slot).count() > 1);
+        rivals.max_by_key(|(_, place)| place.seniority).map(|(address, _)| address.clone())
     }
 
     pub fn ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
-        let failures = self.busy.remove(address).unwrap_or(0);
-        let lost = self.lost.remove(address);
-        match (ending, lost) {
-            (Ending::Itself, _) => drop(self.own.insert(address.clone())),
-            (Ending::Lost { seniority }, _) => {
-                let dial_at = Some(context.after_about(LOST_PAUSE));
-                self.lost.insert(address.clone(), Lost { since: context.now, seniority, dial_at });
-                self.forget_surplus_lost(context.config.outbound);
-            }
-            (Ending::Unanswered, Some(lost)) if context.now - lost.since < LOST_FOR_GOOD => {
-                let pause = if context.now - lost.since < LOST_EAGERLY_FOR { LOST_PAUSE } else { LONG_LOST_PAUSE };
-                self.lost.insert(address.clone(), Lost { dial_at: Some(context.after_about(pause)), ..lost });
-            }
+        let slot = self.busy.remove(address).map_or(0, |place| place.slot);
+        let (lost, now) = (self.lost.remove(address), context.now);
+        let (lost, pause) = match (&ending, lost) {
+            (&Ending::Lost { seniority }, _) => (Lost { slot, since: now, seniority, dial_at: None }, LOST_PAUSE),
+            (Ending::Unanswered, Some(lost)) if now - lost.since < LOST_EAGERLY_FOR => (lost, LOST_PAUSE),
+            (Ending::Unanswered, Some(lost)) if now - lost.since < LOST_FOR_GOOD => (lost, LONG_LOST_PAUSE),
             (Ending::Unanswered, None) if self.lost.len() < HOPED_FOR_MAX => {
-                let dial_at = Some(context.after_about(LOST_PAUSE));
-                self.lost.insert(address.clone(), Lost { since: context.now, seniority: context.now, dial_at });
+                (Lost { slot, since: now, seniority: now, dial_at: None }, LOST_PAUSE)
             }
-            (Ending::Unanswered | Ending::Unwelcome, _) => {
-                let not_before = context.after_about((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX));
-                self.idle.insert(address.clone(), Idle { failures: failures.saturating_add(1), not_before });
-            }
+            _ => return self.give_back(context, address, ending),
+        };
+        self.book.note(address, Finding::Unreachable);
+        self.lost.insert(address.clone(), Lost { dial_at: Some(context.after_about(pause)), ..lost });
+        self.forget_surplus_lost(context);
+    }
+
+    pub fn visit_ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
+        if !self.expects(address) {
+            self.give_back(context, address, ending);
         }
+    }
+
+    /// The outbound link to this key is gone, so its other addresses are worth dialling again.
+    pub fn free_aliases(&mut self, context: &mut Context, key: NodeKey) {
+        for (address, _) in self.aliases.iter().filter(|(_, of)| *of == key) {
+            self.book.give_back(context, address, Finding::Sound);
+        }
+        self.aliases.retain(|(_, of)| *of != key);
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -108,28 +162,82 @@ impl Dialer {
                 context.output(Output::Dial(address.clone()));
             }
         }
-        let vacancies = context.config.outbound.saturating_sub(self.busy.len());
-        if vacancies == 0 {
-            return;
+        if self.first_dial_at.is_none() {
+            let anchors = self.anchors.iter().take(context.config.outbound);
+            let anchors = anchors.filter_map(|anchor| self.book.take(anchor)).collect();
+            self.dial(context, anchors);
         }
-        let ready = self.idle.iter().filter(|(_, idle)| idle.not_before <= now);
-        let mut ready: Vec<_> = ready.map(|(address, idle)| (idle.failures, address.clone())).collect();
-        ready.shuffle(&mut context.random);
-        ready.sort_by_key(|&(failures, _)| failures);
-        for (failures, address) in ready.into_iter().take(vacancies) {
-            self.idle.remove(&address);
-            self.busy.insert(address.clone(), failures);
+        let vacancies = context.config.outbound.saturating_sub(self.busy.len());
+        if vacancies > 0 {
+            let taken: Vec<_> = self.busy.values().map(|place| place.range).collect();
+            let drawn = self.book.draw(context, vacancies, &taken, self.awaits_seeds(now));
+            self.dial(context, drawn);
+        }
+        if !self.busy.is_empty() {
+            self.first_dial_at.get_or_insert(now);
+        }
+        let is_short = self.busy.len() < context.config.outbound;
+        if context.config.discovers && self.visits.is_due(context, is_short) {
+            self.visit(context, is_short);
+        }
+    }
+
+    /// Otherwise the seed that answers first would choose all of a new node's links.
+    fn awaits_seeds(&self, now: Instant) -> bool {
+        self.first_dial_at.is_some_and(|at| now - at < DIAL_TIMEOUT)
+            && self.busy.iter().any(|(address, place)| place.seniority.is_none() && self.book.is_seed(address))
+    }
+
+    fn dial(&mut self, context: &mut Context, addresses: Vec<Address>) {
+        for address in addresses {
+            let is_free = |slot: &usize| self.busy.values().all(|place| place.slot != *slot);
+            let slot = (0..context.config.outbound).find(is_free).unwrap_or(0);
+            self.busy.insert(address.clone(), Place { slot, range: address.range(), seniority: None });
             context.output(Output::Dial(address));
         }
     }
 
+    /// A node that has run out of addresses asks a peer, which is sure to answer. Any other tests one.
+    fn visit(&mut self, context: &mut Context, is_short: bool) {
+        let host = match is_short {
+            true => self.linked_addresses().choose(&mut context.random).cloned(),
+            false => self.book.draw_to_test(context),
+        };
+        if let Some(address) = host {
+            self.visits.begin(context, address);
+        }
+    }
+
+    fn linked_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.busy.iter().filter(|(_, place)| place.seniority.is_some()).map(|(address, _)| address)
+    }
+
+    fn give_back(&mut self, context: &mut Context, address: &Address, ending: Ending) {
+        let finding = match ending {
+            Ending::AliasOf(key) => {
+                self.aliases.push_front((address.clone(), key));
+                for (oldest, _) in self.aliases.drain(self.aliases.len().min(ALIASES_MAX)..) {
+                    self.book.give_back(context, &oldest, Finding::Foreign);
+                }
+                return;
+            }
+            Ending::Visited => Finding::Sound,
+            Ending::Unwelcome => Finding::Unwelcoming,
+            Ending::Misbehaved => Finding::Misbehaving,
+            Ending::Foreign => Finding::Foreign,
+            Ending::Unanswered if self.linked_addresses().next().is_some() => Finding::Silent,
+            Ending::Unanswered | Ending::Lost { .. } => Finding::Unreachable,
+        };
+        self.book.give_back(context, address, finding);
+    }
+
     /// No more peers can come back than there are slots, so only the most recently lost are worth dialling.
-    fn forget_surplus_lost(&mut self, slots: usize) {
+    fn forget_surplus_lost(&mut self, context: &mut Context) {
         let resting = self.lost.iter().filter(|(_, lost)| lost.dial_at.is_some());
         let longest_lost = resting.min_by_key(|(_, lost)| lost.since).map(|(address, _)| address.clone());
-        if let Some(address) = longest_lost.filter(|_| self.lost.len() > slots) {
+        if let Some(address) = longest_lost.filter(|_| self.lost.len() > context.config.outbound) {
             self.lost.remove(&address);
-            self.idle.insert(address, Idle { failures: 1, ..Idle::default() });
+            self.book.give_back(context, &address, Finding::Unreachable);
         }
     }
 }

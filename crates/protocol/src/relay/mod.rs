@@ -10,13 +10,14 @@ use crate::downloads::Purpose;
 use crate::flood::{Announcer, Feeds, Requester, Settling};
 use crate::holdings::Source;
 use crate::intake::{Admission, Intake};
+use crate::links::Terms;
 use crate::node::Node;
 use crate::pressure::Pressure;
 use crate::repair::{Bounds, Probes, Responder, Seeker};
 use crate::wire::{Audience, Probe};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Status,
-    parents,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
+    Status, parents,
 };
 
 /// How often timers are looked at. Only announcements keep finer time.
@@ -78,12 +79,11 @@ impl<P: Pool> Relay<P> {
                     self.pressure.took();
                 }
             }
-            Input::Seed(address) => self.node.links.learn(address),
+            Input::Seed(address) => self.node.links.add_seed(address),
+            Input::Recalled(remembered) => self.node.links.recall(&self.node.context, remembered),
             Input::Connected(connection) => {
-                let audience = self.audience();
-                let displaced =
-                    self.node.links.connected(&mut self.node.context, connection, self.node.holdings.naming, audience);
-                if let Some((link, reason)) = displaced {
+                let terms = self.terms();
+                if let Some((link, reason)) = self.node.links.connected(&mut self.node.context, connection, terms) {
                     self.close(link, Some(reason));
                 }
             }
@@ -134,6 +134,7 @@ impl<P: Pool> Relay<P> {
         });
         Status {
             peers: peers.collect(),
+            known_addresses: self.node.links.known_addresses(),
             backlog: self.probes.backlog(),
             caught_up: self.probes.is_caught_up(),
             busy: self.busy(),
@@ -142,6 +143,11 @@ impl<P: Pool> Relay<P> {
             settling_delay: self.settling.delay(),
             clock_ahead_ms: self.node.clock.ahead_ms(),
         }
+    }
+
+    /// Its address book, to be kept for the next run's [`Input::Recalled`].
+    pub fn remembered(&self) -> Vec<Remembered> {
+        self.node.links.remembered(&self.node.context)
     }
 
     /// Totals since the start.
@@ -270,6 +276,10 @@ impl<P: Pool> Relay<P> {
 
     fn busy(&self) -> Option<Busy> {
         self.node.lack_of_room().or(self.pressure.busy(self.node.context.now))
+    }
+
+    fn terms(&self) -> Terms {
+        Terms { naming: self.node.holdings.naming, audience: self.audience() }
     }
 
     fn audience(&self) -> Audience {

@@ -20,7 +20,8 @@ impl<P: Pool> Relay<P> {
         let Some(peer) = node.links.heard(link, node.context.now) else { return self.receive_greeting(link, message) };
         let asker = Asker { link, naming: peer.hello.naming, fingerprint_salt: peer.hello.fingerprint_salt };
         match message {
-            Message::Hello(_) => return Err(Violation("a second greeting")),
+            Message::Hello(_) | Message::OtherVersion(_) => return Err(Violation("a second greeting")),
+            Message::Addresses(_) => return Err(Violation("addresses after the greeting")),
             Message::Probe(probe) => self.receive_probe(link, probe),
             Message::Subscribe { insists } => self.announcer.subscribe(&mut node.context, link, insists),
             Message::Unsubscribe => self.announcer.unsubscribe(link),
@@ -60,9 +61,8 @@ impl<P: Pool> Relay<P> {
     }
 
     fn receive_greeting(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
-        // If the link has just been closed, this is ignored along with the message.
-        let Message::Hello(hello) = message else { return Err(Violation("a message before the greeting")) };
-        if let Some((unwanted, reason)) = self.node.links.greeted(&self.node.context, link, hello) {
+        let terms = self.terms();
+        if let Some((unwanted, reason)) = self.node.links.greeted(&mut self.node.context, link, message, terms)? {
             self.close(unwanted, Some(reason));
         }
         if self.node.links.get(link).is_some() {
@@ -123,6 +123,9 @@ impl<P: Pool> Relay<P> {
             parked.extend((receipt == Receipt::Parked && lane == Lane::Live).then_some(*transaction.id()));
         }
         node.context.counters.count(event, new);
+        if new > 0 {
+            node.links.supplied(link, node.context.now);
+        }
         if ends_request {
             node.downloads.end_request(&mut node.context, &node.links, link, lane);
         }

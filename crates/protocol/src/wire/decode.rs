@@ -4,14 +4,15 @@
 //! checked here.
 
 use bytes::{Buf, Bytes, BytesMut};
+use std::net::{IpAddr, SocketAddr};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use super::bits::{BitReader, LENGTH_BITS, gap_bits};
 use super::{
-    Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX, Message, Naming,
-    Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, tag,
+    ADDRESSES_MAX, Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX,
+    Message, Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, form, tag,
 };
-use crate::{Salt, ShortId, Stretch};
+use crate::{Address, Salt, ShortId, Stretch};
 
 type Result<T> = std::result::Result<T, WireError>;
 
@@ -63,7 +64,8 @@ struct Reader(Bytes);
 impl Reader {
     fn message(&mut self) -> Result<Message> {
         Ok(match self.byte()? {
-            tag::HELLO => Message::Hello(self.hello()?),
+            tag::HELLO => self.greeting()?,
+            tag::ADDRESSES => Message::Addresses(self.addresses()?),
             tag::PROBE => Message::Probe(self.probe()?),
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
@@ -86,19 +88,66 @@ impl Reader {
         })
     }
 
-    fn hello(&mut self) -> Result<Hello> {
-        let version = self.number()?;
-        if version != VERSION {
-            return Err(WireError::Version(version));
-        }
-        let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
-        let [flags, bits] = self.array()?;
-        require(Naming::BITS.contains(&bits), "width of short IDs")?;
-        let (naming, fingerprint_salt) = (Naming { salt: Salt(self.array()?), bits }, Salt(self.array()?));
-        let hello = Hello { lifetime, listens: flags & 1 == 1, naming, fingerprint_salt, audience: self.audience()? };
+    fn greeting(&mut self) -> Result<Message> {
+        let message = match self.number()? {
+            VERSION => Message::Hello(self.hello()?),
+            version => Message::OtherVersion(version),
+        };
         // Room for later releases to add fields without a new version.
         self.0.clear();
-        Ok(hello)
+        Ok(message)
+    }
+
+    fn hello(&mut self) -> Result<Hello> {
+        let length = self.byte()?;
+        let network = self.text(length, "network name", |name| name.parse().ok())?;
+        let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
+        let [flags, bits] = self.array()?;
+        let [listens, wants_addresses, is_visit, advertises] = [1, 2, 4, 8].map(|flag| flags & flag != 0);
+        require(Naming::BITS.contains(&bits), "width of short IDs")?;
+        let (naming, fingerprint_salt) = (Naming { salt: Salt(self.array()?), bits }, Salt(self.array()?));
+        let (audience, advertised) = (self.audience()?, advertises.then(|| self.address()).transpose()?);
+        Ok(Hello {
+            network,
+            lifetime,
+            listens,
+            naming,
+            fingerprint_salt,
+            audience,
+            wants_addresses,
+            is_visit,
+            advertised,
+        })
+    }
+
+    fn addresses(&mut self) -> Result<Vec<Address>> {
+        let next = || (!self.0.is_empty()).then(|| self.address());
+        let addresses = std::iter::from_fn(next).take(ADDRESSES_MAX).collect::<Result<_>>()?;
+        require(self.0.is_empty(), "number of addresses")?;
+        Ok(addresses)
+    }
+
+    fn address(&mut self) -> Result<Address> {
+        let ip = match self.byte()? {
+            form::IPV4 => IpAddr::from(self.array::<4>()?),
+            form::IPV6 => IpAddr::from(self.array::<16>()?),
+            length => {
+                let host = self.text(length, "host name", |host| Some(host.to_owned()))?;
+                return Address::with_host(&host, self.port()?).map_err(|_| WireError::OutOfRange("host name"));
+            }
+        };
+        Ok(SocketAddr::new(ip, self.port()?).into())
+    }
+
+    fn port(&mut self) -> Result<u16> {
+        Some(u16::from_le_bytes(self.array()?)).filter(|&port| port > 0).ok_or(WireError::OutOfRange("port"))
+    }
+
+    fn text<T>(&mut self, length: u8, field: &'static str, parse: impl FnOnce(&str) -> Option<T>) -> Result<T> {
+        let bytes = self.0.get(..length.into()).ok_or(WireError::Truncated)?;
+        let parsed = str::from_utf8(bytes).ok().and_then(parse).ok_or(WireError::OutOfRange(field))?;
+        self.0.advance(length.into());
+        Ok(parsed)
     }
 
     fn probe(&mut self) -> Result<Probe> {

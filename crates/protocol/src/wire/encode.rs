@@ -1,10 +1,12 @@
 //! From messages to bytes.
 
+use std::net::IpAddr;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use super::bits::{BitWriter, LENGTH_BITS, gap_bits};
-use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERSION, tag};
-use crate::{ShortId, Stretch};
+use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERSION, form, tag};
+use crate::address::Form;
+use crate::{Address, ShortId, Stretch};
 
 impl Message {
     /// Appends the message, behind its length, to a stream.
@@ -50,6 +52,14 @@ trait Writer {
     fn message(&mut self, message: &Message) {
         match message {
             Message::Hello(hello) => self.hello(hello),
+            Message::OtherVersion(version) => {
+                self.byte(tag::HELLO);
+                self.number(*version);
+            }
+            Message::Addresses(addresses) => {
+                self.byte(tag::ADDRESSES);
+                addresses.iter().for_each(|address| self.address(address));
+            }
             Message::Probe(probe) => self.probe(probe),
             Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
@@ -89,12 +99,30 @@ trait Writer {
     fn hello(&mut self, hello: &Hello) {
         self.byte(tag::HELLO);
         self.number(VERSION);
+        self.text(hello.network.as_str());
         self.number(hello.lifetime.ttl_ms);
         self.number(hello.lifetime.max_clock_error_ms);
-        self.bytes(&[hello.listens.into(), hello.naming.bits]);
+        let flags = [hello.listens, hello.wants_addresses, hello.is_visit, hello.advertised.is_some()];
+        self.bytes(&[flags.into_iter().rfold(0, |byte, flag| byte << 1 | u8::from(flag)), hello.naming.bits]);
         self.bytes(&hello.naming.salt.0);
         self.bytes(&hello.fingerprint_salt.0);
         self.audience(hello.audience);
+        hello.advertised.iter().for_each(|address| self.address(address));
+    }
+
+    fn address(&mut self, Address(form): &Address) {
+        match form {
+            Form::Ip(IpAddr::V4(ip), _) => self.bytes(&[&[form::IPV4], &ip.octets()[..]].concat()),
+            Form::Ip(IpAddr::V6(ip), _) => self.bytes(&[&[form::IPV6], &ip.octets()[..]].concat()),
+            Form::Name(name, _) => self.text(name),
+        }
+        let (Form::Ip(_, port) | Form::Name(_, port)) = form;
+        self.bytes(&port.to_le_bytes());
+    }
+
+    fn text(&mut self, text: &str) {
+        self.byte(text.len() as u8);
+        self.bytes(text.as_bytes());
     }
 
     fn probe(&mut self, probe: &Probe) {

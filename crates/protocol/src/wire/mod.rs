@@ -10,7 +10,7 @@ mod tests;
 use tidewire_transaction::{Invalid, Lifetime, Transaction, TransactionId};
 
 pub use crate::short_id::Naming;
-use crate::{Salt, ShortId, Stretch, Traffic};
+use crate::{Address, NetworkName, Salt, ShortId, Stretch, Traffic};
 pub use selection::Selection;
 
 /// The version of the protocol that this crate speaks.
@@ -21,6 +21,8 @@ pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 pub const SHORT_IDS_MAX: usize = 12_288;
 /// The most full IDs in one message.
 pub const FULL_IDS_MAX: usize = 1024;
+/// The most addresses in one message.
+pub const ADDRESSES_MAX: usize = 32;
 /// The number of counts in a [`Description`].
 pub const TALLIES: usize = 32;
 
@@ -30,8 +32,12 @@ const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs mu
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Message {
-    /// The first message in each direction.
+    /// The dialler's first message, and the listener's sign that it has room.
     Hello(Hello),
+    /// The greeting of another version of the protocol, of which no more can be read.
+    OtherVersion(u64),
+    /// Other listeners. Only a listener sends it: once, before its greeting or in place of one.
+    Addresses(Vec<Address>),
     /// What the sender holds, in brief. Also its sign of life.
     Probe(Probe),
     /// Announce everything to me. Sent again, it asks a silent feed whether it is still there. A node that has been
@@ -67,6 +73,8 @@ pub enum Message {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Hello {
     /// Must equal the receiver's.
+    pub network: NetworkName,
+    /// Must equal the receiver's.
     pub lifetime: Lifetime,
     /// Whether the sender accepts inbound links.
     pub listens: bool,
@@ -76,6 +84,12 @@ pub struct Hello {
     pub fingerprint_salt: Salt,
     /// The sender's load so far.
     pub audience: Audience,
+    /// The dialler would like to hear of other listeners.
+    pub wants_addresses: bool,
+    /// The dialler wants no link.
+    pub is_visit: bool,
+    /// Where the dialler listens. 0.0.0.0 or `::` stands for the IP address that it has dialled from.
+    pub advertised: Option<Address>,
 }
 
 /// How many peers a node feeds.
@@ -189,8 +203,6 @@ pub struct SyndromeRequest {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum WireError {
-    #[error("the peer speaks version {0} of the protocol, and this node version {VERSION}")]
-    Version(u64),
     #[error("a message of {0} bytes is over the limit of {MESSAGE_SIZE_MAX}")]
     TooLarge(u64),
     #[error("there is no message of type {0}")]
@@ -230,15 +242,22 @@ mod tag {
     pub const NEED_SYNDROMES: u8 = 25;
     pub const OFFER: u8 = 26;
     pub const REFUSAL: u8 = 27;
+    pub const ADDRESSES: u8 = 28;
+}
+
+/// The first byte of an address. Any other is the length of a name.
+mod form {
+    pub const IPV4: u8 = 254;
+    pub const IPV6: u8 = 255;
 }
 
 impl Message {
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::Decline => {
-                Traffic::Control
-            }
+            Self::Hello(_) | Self::OtherVersion(_) => Traffic::Control,
+            Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::Decline => Traffic::Control,
+            Self::Addresses(_) => Traffic::Addresses,
             Self::Probe(_) => Traffic::Probes,
             Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
             Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,

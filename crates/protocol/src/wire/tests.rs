@@ -15,7 +15,18 @@ fn examples() -> Vec<(Message, String)> {
     let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
     let audience = Audience { subscribers: 3, spreads: true, is_strained: false };
     let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
-    let hello = Hello { lifetime, listens: true, naming: Naming { salt, bits: 20 }, fingerprint_salt: salt, audience };
+    let addresses = ["192.0.2.1:7400", "[2001:db8::1]:2", "a.b:3"].map(|text| text.parse::<Address>().unwrap());
+    let hello = Hello {
+        network: "abc".parse().unwrap(),
+        lifetime,
+        listens: true,
+        naming: Naming { salt, bits: 20 },
+        fingerprint_salt: salt,
+        audience,
+        wants_addresses: true,
+        is_visit: false,
+        advertised: Some(addresses[0].clone()),
+    };
     let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
     let transaction = Transaction::new(2, &[], b"\xee").unwrap();
     let bodies = Message::Bodies { lane: Lane::Bulk, ends_request: true, transactions: vec![transaction] };
@@ -26,7 +37,8 @@ fn examples() -> Vec<(Message, String)> {
     let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
     let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
     vec![
-        (Message::Hello(hello), format!("00 01 e807 64 01 14 {salt_hex} {salt_hex} 83")),
+        (Message::Hello(hello), format!("00 01 03616263 e807 64 0b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
+        (Message::OtherVersion(2), "00 02".into()),
         (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
         (Message::Subscribe { insists: true }, "02 01".into()),
         (Message::Unsubscribe, "03".into()),
@@ -47,6 +59,7 @@ fn examples() -> Vec<(Message, String)> {
         (reply(Answer::NeedSyndromes(vec![request])), "19 0201 05 04 09".into()),
         (reply(Answer::Offer { claim, short_ids }), format!("1a 0201 05 09000000 {groups}")),
         (reply(Answer::Refusal), "1b 0201".into()),
+        (Message::Addresses(addresses.into()), format!("1c fe c0000201 e81c ff 20010db8{:024} 0200 03 612e62 0300", 1)),
     ]
 }
 
@@ -83,7 +96,10 @@ fn a_stream_may_be_cut_anywhere() {
 fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
-    assert_eq!(decode(&framed("00 02")), Err(WireError::Version(2)));
+    assert_eq!(decode(&framed("00 01 01 0a")), Err(WireError::OutOfRange("network name")));
+    assert_eq!(decode(&framed("1c 01 20 0100")), Err(WireError::OutOfRange("host name")));
+    let too_many = [&[0x85, 0x01, 0x1c][..], &[1, b'a', 1, 0].repeat(ADDRESSES_MAX + 1)].concat();
+    assert_eq!(decode(&too_many), Err(WireError::OutOfRange("number of addresses")));
     assert_eq!(decode(&framed("14")), Err(WireError::UnknownType(20)));
     assert_eq!(decode(&framed("03 00")), Err(WireError::TrailingBytes));
     assert_eq!(decode(&framed("05 20 01 02 01000000")), Err(WireError::Truncated));

@@ -48,7 +48,7 @@ impl Trial {
         let (unread, dials, unanswered, made) = Default::default();
         let naming = Naming { salt: Salt([0; 16]), bits: short_id_bits };
         let mut trial = Self { relay, lifetime, now, random, serial: 0, unread, dials, unanswered, made, naming };
-        (0..4).for_each(|seed| trial.handle(Input::Seed(Address(seed.to_string().into()))));
+        (0..4).for_each(|seed| trial.handle(Input::Seed(format!("10.0.0.{seed}:1").parse().unwrap())));
         trial
     }
 
@@ -125,7 +125,11 @@ impl Trial {
         let (link, key) = (LinkId(self.serial), NodeKey([self.random.random_range(0..12); 32]));
         let (dialled, round_trip) = (self.dials.pop(), Duration::from_millis(self.pick([0, 100, 10_000])));
         self.unread.insert(link, VecDeque::new());
-        self.handle(Input::Connected(Connection { link, dialled, key, round_trip }));
+        self.handle(Input::Connected(Connection { link, dialled, key, ip: None, round_trip }));
+        if self.random.random_ratio(1, 10) {
+            let addresses = (0..self.pick([0, 1, 32])).map(|_| self.address()).collect();
+            self.receive(link, Message::Addresses(addresses));
+        }
         if self.random.random_ratio(19, 20) {
             let hello = self.hello();
             self.receive(link, hello);
@@ -235,7 +239,22 @@ impl Trial {
     fn hello(&mut self) -> Message {
         let naming = Naming { salt: Salt(self.random.random()), bits: self.pick([8, 20, 28]) };
         let (listens, fingerprint_salt, audience) = (self.random.random(), Salt(self.random.random()), self.audience());
-        Message::Hello(Hello { lifetime: self.lifetime, listens, naming, fingerprint_salt, audience })
+        Message::Hello(Hello {
+            network: NetworkName::default(),
+            lifetime: self.lifetime,
+            listens,
+            naming,
+            fingerprint_salt,
+            audience,
+            wants_addresses: self.random.random(),
+            is_visit: self.random.random_ratio(1, 20),
+            advertised: listens.then(|| self.address()),
+        })
+    }
+
+    fn address(&mut self) -> Address {
+        let host = self.pick(["10.0.0.1", "0.0.0.0", "8.8.8.8", "8.8.4.4", "[2001:db8::1]", "a.example.org"]);
+        format!("{host}:{}", self.random.random_range(1..50)).parse().unwrap()
     }
 
     fn probe(&mut self) -> Probe {

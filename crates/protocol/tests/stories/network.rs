@@ -4,6 +4,7 @@ use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 use tidewire_protocol::*;
 use tidewire_transaction::{Transaction, TransactionId};
@@ -42,14 +43,15 @@ struct Node {
 }
 
 impl Network {
-    /// Nodes that each dial the nodes listed for them. It has run long enough for links and feeds to settle.
+    /// Nodes that each dial the nodes listed for them, and no others unless told to discover.
+    /// It has run long enough for links and feeds to settle.
     pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
         let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(1);
         let mut network =
             Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, random };
         for (node, seeds) in seeds.iter().enumerate() {
-            let mut config = Config { listens: true, ..Config::default() };
+            let mut config = Config { listens: true, discovers: false, ..Config::default() };
             configure(node, &mut config);
             network.join(config, seeds);
         }
@@ -81,7 +83,7 @@ impl Network {
 
     /// Tells a node of a listener.
     pub fn introduce(&mut self, node: usize, listener: usize) {
-        self.handle(node, Input::Seed(Address(listener.to_string().into())));
+        self.handle(node, Input::Seed(address_of(listener)));
     }
 
     /// Kills a node and starts it again at once, with the same pool and new salts.
@@ -288,14 +290,15 @@ impl Network {
     }
 
     fn dial(&mut self, node: usize, address: Address) {
-        let listener: usize = address.0.parse().unwrap();
-        if self.is_cut(node, listener) {
+        let listener = (0..self.nodes.len()).find(|&it| Some(ip_of(it)) == address.socket().map(|at| at.ip()));
+        let Some(listener) = listener.filter(|&listener| !self.is_cut(node, listener)) else {
             return self.schedule(DIAL_TIMEOUT, node, Input::DialFailed(address));
-        }
+        };
         let link = LinkId(self.links.len() as u64);
         self.links.push([node, listener]);
         for (end, other, dialled) in [(node, listener, Some(address)), (listener, node, None)] {
-            let connection = Connection { link, dialled, key: NodeKey([other as u8; 32]), round_trip: 2 * ONE_WAY };
+            let (key, ip) = (NodeKey([other as u8; 32]), Some(ip_of(other)));
+            let connection = Connection { link, dialled, key, ip, round_trip: 2 * ONE_WAY };
             self.schedule(4 * ONE_WAY, end, Input::Connected(connection));
         }
     }
@@ -333,6 +336,16 @@ impl Network {
     fn other_end(&self, link: LinkId, node: usize) -> usize {
         self.links[link.0 as usize].iter().sum::<usize>() - node
     }
+}
+
+/// Each node is in a public range of its own.
+pub fn ip_of(node: usize) -> IpAddr {
+    [11, node as u8, 0, 1].into()
+}
+
+/// A node answers on any port, and this is the usual one.
+pub fn address_of(node: usize) -> Address {
+    SocketAddr::new(ip_of(node), 7400).into()
 }
 
 /// A meddler that empties every announcement, which leaves delivery to the repair.

@@ -17,7 +17,7 @@ use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkI
 use tidewire_scenario::{Conditions, Traffic, Way};
 
 use crate::agenda::Agenda;
-use crate::world::{World, key_of, node_at};
+use crate::world::{World, ip_of, key_of, node_at};
 use shaper::{Shaper, Turn};
 use socket::{Segment, Socket, Stage};
 
@@ -36,6 +36,8 @@ pub(crate) struct Stack<'w, M> {
     pub is_listening: bool,
     sockets: HashMap<LinkId, Socket<M>>,
     dials: u64,
+    /// How many processes have died here.
+    life: u32,
     timers: Agenda<Instant, Timer<M>>,
     uplink: Option<Shaper<Packet<M>>>,
     downlink: Option<Shaper<Packet<M>>>,
@@ -69,6 +71,8 @@ enum Content<M> {
 enum Timer<M> {
     Arrival(Packet<M>),
     Retry(LinkId),
+    /// A dial, in this life, to an address at which there is no machine gives up.
+    Nobody(Address, u32),
     /// Give the link up if it is still at this stage.
     Timeout(LinkId, Stage),
 }
@@ -93,9 +97,12 @@ fn other_end(link: LinkId) -> LinkId {
 /// What the process does.
 impl<M> Stack<'_, M> {
     pub fn dial(&mut self, address: Address) {
+        let Some(peer) = node_at(&address).filter(|&peer| peer < self.world.plan.topology.machines()) else {
+            return self.timers.add(self.now + DIAL_TIMEOUT, Timer::Nobody(address, self.life));
+        };
         self.dials += 1;
         let link = LinkId((self.dials << 24 | self.node as u64) << 1);
-        self.open(link, node_at(&address), Some(address));
+        self.open(link, peer, Some(address));
         self.timers.add(self.now + DIAL_TIMEOUT, Timer::Timeout(link, Stage::Connecting));
         self.shake_hands(link, 0);
     }
@@ -128,6 +135,7 @@ impl<M> Stack<'_, M> {
         links.sort_unstable();
         links.into_iter().for_each(|link| self.close(link));
         self.unread.clear();
+        self.life += 1;
         self.is_listening = false;
     }
 
@@ -165,7 +173,8 @@ impl<M> Stack<'_, M> {
                 let is_disguised = dialled.is_none() && topology.way(peer).is_some();
                 let key = key_of(if is_disguised { link.0 as usize } else { peer });
                 self.shake_hands(link, step + 1);
-                Some(News::Input(Input::Connected(Connection { link, dialled, key, round_trip })))
+                let ip = Some(ip_of(peer));
+                Some(News::Input(Input::Connected(Connection { link, dialled, key, ip, round_trip })))
             }
             Content::Handshake(step) => {
                 if std::mem::replace(&mut socket.stage, Stage::Handshaking) == Stage::Connecting {
@@ -195,6 +204,7 @@ impl<'w, M> Stack<'w, M> {
             is_listening: false,
             sockets: HashMap::default(),
             dials: 0,
+            life: 0,
             timers: Agenda::new(),
             uplink: bandwidth.map(Shaper::new),
             downlink: bandwidth.map(Shaper::new),
@@ -237,6 +247,8 @@ impl<'w, M> Stack<'w, M> {
         while self.timers.first_key().is_some_and(|at| at <= now) {
             match self.timers.pop().expect("it has a first key").1 {
                 Timer::Arrival(packet) => self.arrive(packet),
+                Timer::Nobody(_, life) if life != self.life => {}
+                Timer::Nobody(address, _) => self.unread.push_back(Unread::Input(Input::DialFailed(address).into())),
                 Timer::Retry(link) => self.retry(link),
                 Timer::Timeout(link, stage) => self.time_out(link, stage),
             }

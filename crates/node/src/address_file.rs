@@ -1,0 +1,95 @@
+//! The address book between runs: a text file with one entry a line.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tidewire_protocol::Remembered;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tracing::warn;
+
+/// A new node learns most in its first moments, so the pause between saves begins short, and doubles.
+const PAUSE_MIN: Duration = Duration::from_secs(5);
+const PAUSE_MAX: Duration = Duration::from_secs(10 * 60);
+/// More than a full book of the longest names.
+const SIZE_MAX: u64 = 8 << 20;
+
+/// It only saves time and keeps anchors, so no trouble with it stops the node.
+pub(crate) struct AddressFile {
+    path: PathBuf,
+    pause: Duration,
+    saved_at: Instant,
+    saving: Option<JoinHandle<()>>,
+}
+
+impl AddressFile {
+    pub fn new(data_dir: &Path) -> Self {
+        Self { path: data_dir.join("addresses.txt"), pause: PAUSE_MIN, saved_at: Instant::now(), saving: None }
+    }
+
+    /// The entries that can be read.
+    pub fn load(&self) -> Vec<Remembered> {
+        let read = |file: File| BufReader::new(file.take(SIZE_MAX)).split(b'\n').collect::<io::Result<Vec<_>>>();
+        let lines = File::open(&self.path).and_then(read).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                warn!(path = %self.path.display(), %error, "cannot read the address book; starting from the seeds");
+            }
+            Vec::new()
+        });
+        let entries: Vec<_> = lines.iter().filter_map(|line| str::from_utf8(line).ok()?.parse().ok()).collect();
+        if entries.len() < lines.len() {
+            warn!(path = %self.path.display(), lines = lines.len() - entries.len(), "skipped damage in the address book");
+        }
+        entries
+    }
+
+    /// Saves in the background, if it is time.
+    pub fn save_if_due(&mut self, entries: impl FnOnce() -> Vec<Remembered>) {
+        if self.saved_at.elapsed() >= self.pause && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
+            (self.saved_at, self.pause) = (Instant::now(), (2 * self.pause).min(PAUSE_MAX));
+            let (path, entries) = (self.path.clone(), entries());
+            self.saving = Some(tokio::task::spawn_blocking(move || save(&path, &entries)));
+        }
+    }
+
+    /// Saves for the last time.
+    pub async fn close(self, entries: Vec<Remembered>) {
+        if let Some(saving) = self.saving {
+            let _ = saving.await;
+        }
+        save(&self.path, &entries);
+    }
+}
+
+/// A crash leaves the old file or the new.
+fn save(path: &Path, entries: &[Remembered]) {
+    let write = || {
+        let draft = path.with_extension("new");
+        let mut file = BufWriter::new(File::create(&draft)?);
+        entries.iter().try_for_each(|entry| writeln!(file, "{entry}"))?;
+        file.into_inner()?.sync_all()?;
+        fs::rename(draft, path)
+    };
+    if let Err(error) = write() {
+        warn!(path = %path.display(), %error, "cannot save the address book");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn what_is_saved_is_loaded_and_damage_costs_only_its_line() {
+        let folder = tempfile::tempdir().unwrap();
+        let lines = ["192.0.2.1:1 anchor 00000001", "[2001:db8::1]:2 heard ffffffff", "a.org:3 introduced 0000000a"];
+        let entries: Vec<Remembered> = lines.iter().map(|line| line.parse().unwrap()).collect();
+        let file = AddressFile::new(folder.path());
+        assert_eq!(file.load(), []);
+        AddressFile::new(folder.path()).close(entries.clone()).await;
+        assert_eq!(file.load(), entries);
+        fs::write(&file.path, [&b"\xff"[..], &fs::read(&file.path).unwrap()].concat()).unwrap();
+        assert_eq!(file.load(), entries[1..]);
+    }
+}

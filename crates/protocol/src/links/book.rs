@@ -1,0 +1,297 @@
+//! The listeners that a node knows of.
+//!
+//! Addresses cost nothing to invent and little to rent, but ranges are dear. So nothing here counts addresses:
+//!
+//! - A source is a range too, and has a small quota of untried entries. Beyond it, it displaces only its own.
+//! - A draw gives each range one chance, however many entries it has and however often they were repeated.
+//! - Anyone can dial in and introduce himself. Such entries are dialled only when there is nothing else.
+//! - Hearsay is never passed on, so an invented address travels no further than its inventor can send it.
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use std::time::Duration;
+
+use super::remembered::{Remembered, Trust};
+use crate::address::Range;
+use crate::context::Context;
+use crate::wire::ADDRESSES_MAX;
+use crate::{Address, Instant};
+
+/// Room for nearly all of Kestrel's listeners, in 0.8 MB. Once a book has them all, repeating some gains nothing.
+const ENTRIES_MAX: usize = 16_384;
+/// The untried entries that one source may have: two answers of a listener's, or a few introductions.
+const HEARD_PER_SOURCE_MAX: usize = 2 * ADDRESSES_MAX;
+const INTRODUCED_PER_SOURCE_MAX: usize = 4;
+/// Further addresses that answer in a range stay on their source's quota.
+const REACHED_PER_RANGE_MAX: usize = 4;
+/// Until it has reached this many, a node has little but introductions to pass on. From then on they are one in eight.
+const REACHED_WHEN_MATURE: usize = 256;
+const INTRODUCED_ONE_IN: usize = 8;
+/// The pause after a first failure, which doubles up to the cap.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// After a breach of the protocol: about a minute at the least.
+const PAUSE_IN_DISGRACE: Duration = Duration::from_secs(120);
+/// The failures in a row after which an address that does not answer is forgotten.
+const UNTRIED_FAILURES_MAX: u8 = 3;
+const REACHED_FAILURES_MAX: u8 = 64;
+
+#[derive(Default)]
+pub(super) struct Book {
+    /// In order of range, and then of address.
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    address: Address,
+    range: Range,
+    source: Range,
+    trust: Trust,
+    /// The operator named it. It is never forgotten, and may share its range.
+    is_seed: bool,
+    /// The dialer has it, and will give it back.
+    is_out: bool,
+    /// The last dial found no sound listener.
+    is_silent: bool,
+    /// Dials in a row that gave no link.
+    failures: u8,
+    not_before: Instant,
+}
+
+const _: () = assert!(size_of::<Entry>() == 48);
+
+/// What a dial showed of an address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Finding {
+    Sound,
+    /// It gave no link, though it may another time.
+    Unwelcoming,
+    Silent,
+    /// It is silent, but so is everyone: the fault may be this node's.
+    Unreachable,
+    Misbehaving,
+    /// It belongs to another network.
+    Foreign,
+}
+
+impl Book {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// How many addresses are free to be dialled, with no reason to doubt them.
+    pub fn promising(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.is_promising()).count()
+    }
+
+    pub fn is_seed(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|entry| entry.is_seed)
+    }
+
+    pub fn has_failed(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|entry| entry.failures > 0)
+    }
+
+    pub fn add_seed(&mut self, address: Address) {
+        let at = self.find(&address).or_else(|at| {
+            let has_room = self.len() < ENTRIES_MAX / 2;
+            has_room.then(|| self.insert(at, address.range(), Trust::Heard, address)).ok_or(())
+        });
+        if let Ok(at) = at {
+            self.entries[at].is_seed = true;
+        }
+    }
+
+    /// Takes what a source says. Returns whether any of it was news.
+    pub fn add(
+        &mut self,
+        random: &mut impl Rng,
+        source: Range,
+        trust: Trust,
+        addresses: impl IntoIterator<Item = Address>,
+    ) -> bool {
+        let is_alike = |entry: &Entry| entry.source == source && entry.trust == trust && !entry.is_seed;
+        let quota = if trust == Trust::Introduced { INTRODUCED_PER_SOURCE_MAX } else { HEARD_PER_SOURCE_MAX };
+        let (mut used, mut has_news) = (self.entries.iter().filter(|entry| is_alike(entry)).count(), false);
+        for address in addresses {
+            let known = self.get(&address);
+            if known.is_some_and(|entry| entry.trust >= trust) {
+                continue;
+            }
+            if used >= quota {
+                let own = (0..self.len()).filter(|&at| is_alike(&self.entries[at]) && !self.entries[at].is_out);
+                let Some(at) = own.choose(random) else { break };
+                self.entries.remove(at);
+            } else if known.is_some() || self.make_room(random) {
+                used += 1;
+            } else {
+                break;
+            }
+            match self.find(&address) {
+                Ok(at) => (self.entries[at].source, self.entries[at].trust) = (source, trust),
+                Err(at) => _ = self.insert(at, source, trust, address),
+            }
+            has_news = true;
+        }
+        has_news
+    }
+
+    /// Takes an entry from before a restart.
+    pub fn recall(&mut self, Remembered { address, trust, source, .. }: Remembered) {
+        match self.find(&address) {
+            Ok(at) => self.entries[at].trust = trust.max(self.entries[at].trust),
+            Err(at) if self.len() < ENTRIES_MAX => _ = self.insert(at, source, trust, address),
+            Err(_) => {}
+        }
+    }
+
+    pub fn remembered(&self) -> impl Iterator<Item = Remembered> {
+        // A seed that was never reached is the operator's to take back.
+        let learned = self.entries.iter().filter(|entry| !entry.is_seed || entry.trust == Trust::Reached);
+        learned.map(|it| Remembered {
+            address: it.address.clone(),
+            trust: it.trust,
+            source: it.source,
+            is_anchor: false,
+        })
+    }
+
+    /// Hands out addresses to link to, from ranges that are free. With `seeds_only`, no others.
+    pub fn draw(&mut self, context: &mut Context, count: usize, taken: &[Range], seeds_only: bool) -> Vec<Address> {
+        let (mut candidates, mut start) = (Vec::new(), 0);
+        for range in self.entries.chunk_by(|one, next| one.range == next.range) {
+            let ready = (start..).zip(range).filter(|(_, entry)| entry.is_ready(context.now));
+            let mut lot = |(at, entry): (usize, &Entry)| (entry.lot(&mut context.random), at);
+            candidates.extend(ready.clone().filter(|(_, entry)| entry.is_seed).map(&mut lot));
+            if !seeds_only && !taken.contains(&range[0].range) {
+                // The winner within the range draws again, or a range would gain by having many entries.
+                let winner = ready.filter(|(_, entry)| !entry.is_seed).map(&mut lot).min();
+                candidates.extend(winner.map(|(_, at)| lot((at, &self.entries[at]))));
+            }
+            start += range.len();
+        }
+        candidates.sort_unstable();
+        candidates.into_iter().take(count).map(|(_, at)| self.hand_out(at)).collect()
+    }
+
+    /// Hands out an address that it would be good to know more of.
+    pub fn draw_to_test(&mut self, Context { random, now, .. }: &mut Context) -> Option<Address> {
+        let wanted = match random.random_range(0..INTRODUCED_ONE_IN) {
+            0 => Trust::Introduced,
+            1 => Trust::Reached,
+            _ => Trust::Heard,
+        };
+        let free = (0..self.len()).filter(|&at| self.entries[at].is_ready(*now));
+        let at = free.filter(|&at| self.entries[at].trust == wanted).choose(random)?;
+        Some(self.hand_out(at))
+    }
+
+    /// Hands out this address, if it is here.
+    pub fn take(&mut self, address: &Address) -> Option<Address> {
+        self.find(address).ok().filter(|&at| !self.entries[at].is_out).map(|at| self.hand_out(at))
+    }
+
+    /// Notes that a listener of this network has answered at an address.
+    pub fn reached(&mut self, address: &Address) {
+        let Ok(at) = self.find(address) else { return };
+        let range = self.entries[at].range;
+        let neighbours = self.entries[self.entries.partition_point(|entry| entry.range < range)..].iter();
+        let reached = neighbours.take_while(|entry| entry.range == range).filter(|entry| entry.is_vouched_for());
+        if reached.count() < REACHED_PER_RANGE_MAX {
+            self.entries[at].trust = Trust::Reached;
+        }
+        self.entries[at].is_silent = false;
+    }
+
+    /// Notes how a dial went, and leaves the address with the dialer.
+    pub fn note(&mut self, address: &Address, finding: Finding) {
+        let Ok(at) = self.find(address) else { return };
+        let entry = &mut self.entries[at];
+        entry.failures = if finding == Finding::Sound { 0 } else { entry.failures.saturating_add(1) };
+        entry.is_silent = !matches!(finding, Finding::Sound | Finding::Unwelcoming);
+    }
+
+    /// Takes back an address that was handed out.
+    pub fn give_back(&mut self, context: &mut Context, address: &Address, finding: Finding) {
+        self.note(address, finding);
+        let Ok(at) = self.find(address) else { return };
+        let entry = &mut self.entries[at];
+        let pause = match finding {
+            Finding::Misbehaving => PAUSE_IN_DISGRACE,
+            _ => (PAUSE_MIN * (1 << entry.failures.saturating_sub(1).min(8))).min(PAUSE_MAX),
+        };
+        (entry.is_out, entry.not_before) = (false, context.after_about(pause));
+        let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
+        let is_hopeless = finding == Finding::Foreign || (finding == Finding::Silent && entry.failures >= failures_max);
+        if is_hopeless && !entry.is_seed {
+            self.entries.remove(at);
+        }
+    }
+
+    /// Addresses to pass on. Local ones are only for a peer that is local too.
+    pub fn sample(&self, random: &mut impl Rng, with_local: bool) -> Vec<Address> {
+        let first_hand = self.entries.iter().filter(|entry| entry.trust != Trust::Heard && !entry.is_silent);
+        let fit = first_hand.filter(|entry| with_local || !entry.address.is_local());
+        let (mut reached, mut introduced): (Vec<_>, Vec<_>) = fit.partition(|entry| entry.trust == Trust::Reached);
+        if reached.len() < REACHED_WHEN_MATURE {
+            reached.append(&mut introduced);
+        }
+        let mut sample: Vec<_> = introduced.choose_multiple(random, ADDRESSES_MAX / INTRODUCED_ONE_IN).collect();
+        sample.extend(reached.choose_multiple(random, ADDRESSES_MAX - sample.len()));
+        sample.into_iter().map(|entry| entry.address.clone()).collect()
+    }
+
+    /// A full book gives up the worst of a few entries drawn at random.
+    fn make_room(&mut self, random: &mut impl Rng) -> bool {
+        if self.len() < ENTRIES_MAX {
+            return true;
+        }
+        let drawn = (0..16).map(|_| random.random_range(0..self.len())).map(|at| (at, &self.entries[at]));
+        let spare = drawn.filter(|(_, entry)| !entry.is_out && !entry.is_seed);
+        let worst = spare.min_by_key(|(_, entry)| (!entry.is_silent, entry.trust)).map(|(at, _)| at);
+        worst.map(|at| self.entries.remove(at)).is_some()
+    }
+
+    fn insert(&mut self, at: usize, source: Range, trust: Trust, address: Address) -> usize {
+        // Doubling would waste a third of it, and a simulation has 60,000 books.
+        if self.len() == self.entries.capacity() {
+            self.entries.reserve_exact(ADDRESSES_MAX.max(self.len() / 8));
+        }
+        let (range, (is_seed, is_out, is_silent, failures, not_before)) = (address.range(), Default::default());
+        self.entries
+            .insert(at, Entry { address, range, source, trust, is_seed, is_out, is_silent, failures, not_before });
+        at
+    }
+
+    fn hand_out(&mut self, at: usize) -> Address {
+        self.entries[at].is_out = true;
+        self.entries[at].address.clone()
+    }
+
+    fn get(&self, address: &Address) -> Option<&Entry> {
+        self.find(address).ok().map(|at| &self.entries[at])
+    }
+
+    fn find(&self, address: &Address) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&(address.range(), address), |entry| (entry.range, &entry.address))
+    }
+}
+
+impl Entry {
+    fn is_ready(&self, now: Instant) -> bool {
+        !self.is_out && self.not_before <= now
+    }
+
+    fn is_promising(&self) -> bool {
+        !self.is_out && self.failures == 0 && self.trust != Trust::Introduced
+    }
+
+    fn is_vouched_for(&self) -> bool {
+        self.trust == Trust::Reached && !self.is_silent
+    }
+
+    /// The lowest lots are dialled. Failures count for little, since an attacker's addresses need never fail.
+    fn lot(&self, random: &mut impl Rng) -> (bool, u64) {
+        (self.trust == Trust::Introduced, u64::from(random.random::<u32>()) * (1 + u64::from(self.failures.min(3))))
+    }
+}

@@ -1,0 +1,217 @@
+//! From a finished handshake to a peer, or to a parting.
+//!
+//! The dialler greets first. The listener then sends addresses if it is asked, and greets in turn only if it has room. So
+//! a full listener still points the way, and nobody is displaced for a visitor or for a node of another network.
+
+use std::cmp::Reverse;
+use std::net::SocketAddr;
+
+use super::dialer::Ending;
+use super::eviction::crowds;
+use super::remembered::Trust;
+use super::{Link, Links, Peer};
+use crate::address::{Range, is_local};
+use crate::context::{Context, Violation};
+use crate::wire::{Audience, Hello, Naming};
+use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, Output};
+
+/// Inbound links whose greeting has yet to come. It follows the handshake at once, so honest ones hardly ever wait here.
+const UNGREETED_MAX: usize = 64;
+
+/// A link that has to close, which may be the one that is being greeted.
+pub(crate) type Unwanted = Option<(LinkId, CloseReason)>;
+
+/// What a greeting says that other machines decide.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub naming: Naming,
+    pub audience: Audience,
+}
+
+impl Links {
+    pub fn connected(&mut self, context: &mut Context, connection: Connection, terms: Terms) -> Unwanted {
+        let Connection { link: id, dialled, key, ip, round_trip } = connection;
+        // A name is judged by where it led.
+        let is_local = ip.map_or_else(|| dialled.as_ref().is_some_and(Address::is_local), is_local);
+        let range = match (ip, &dialled) {
+            (Some(ip), _) if !is_local => Range::around(ip),
+            (None, Some(address)) => address.range(),
+            _ => Range::of(&key.0),
+        };
+        let is_visit = dialled.as_ref().is_some_and(|address| self.dialer.visits.take(address));
+        let greets_first = dialled.is_some();
+        let dialled = dialled.filter(|address| is_visit || self.dialer.expects(address));
+        let seniority = dialled.as_ref().and_then(|address| self.dialer.seniority(address)).unwrap_or(context.now);
+        let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
+        let (is_suspect, has_answered, supplied_at) = Default::default();
+        #[rustfmt::skip]
+        let link = Link {
+            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, has_answered,
+            is_suspect, seniority, supplied_at,
+        };
+        if let Some((original, reason)) = self.find_original(&link) {
+            self.dial_ended(context, &link, Ending::AliasOf(original));
+            context.output(Output::Close { link: id, reason });
+            return None;
+        }
+        if greets_first {
+            let is_wanting = link.dialled.as_ref().is_some_and(|it| is_visit || self.dialer.wants_addresses(it));
+            let wants_addresses = context.config.discovers && is_wanting;
+            let advertised = context.config.advertised.clone();
+            context.send(id, Message::Hello(Hello { wants_addresses, advertised, ..hello(context, &link, terms) }));
+        }
+        self.greeting.insert(id, link);
+        self.surplus_ungreeted()
+    }
+
+    /// Takes a message from a peer that has not greeted yet.
+    pub fn greeted(
+        &mut self,
+        context: &mut Context,
+        id: LinkId,
+        message: Message,
+        terms: Terms,
+    ) -> Result<Unwanted, Violation> {
+        let Some(link) = self.greeting.get(&id) else { return Ok(None) };
+        let mismatch = match message {
+            Message::OtherVersion(version) => Mismatch::Version(version),
+            Message::Hello(hello) if hello.network != context.config.network => Mismatch::Network(hello.network),
+            Message::Hello(hello) if hello.lifetime != context.config.lifetime => Mismatch::Lifetime(hello.lifetime),
+            Message::Hello(_) if link.is_visit => return Ok(Some((id, CloseReason::Visited))),
+            Message::Hello(hello) if link.dialled.is_some() => return Ok(self.welcomed(context, id, hello)),
+            Message::Hello(hello) => return Ok(self.called_on(context, id, hello, terms)),
+            Message::Addresses(addresses) if link.dialled.is_some() && !link.has_answered => {
+                return Ok(self.told(context, id, addresses));
+            }
+            _ => return Err(Violation("a message before the greeting")),
+        };
+        // So that the dialler's operator can see why.
+        if !link.greets_first {
+            context.send(id, Message::Hello(hello(context, link, terms)));
+        }
+        Ok(Some((id, CloseReason::Incompatible(mismatch))))
+    }
+
+    /// The key of this node or of an outbound peer, if a new link would add nothing to it.
+    fn find_original(&self, link: &Link) -> Option<(crate::NodeKey, CloseReason)> {
+        if link.key == self.key {
+            return Some((self.key, CloseReason::SelfDial));
+        }
+        let address = link.dialled.as_ref().filter(|_| !link.is_visit)?;
+        let outbound = || self.all().map(|(_, other)| other).filter(|other| other.dialled.is_some() && !other.is_visit);
+        if outbound().any(|other| other.key == link.key) {
+            return Some((link.key, CloseReason::Duplicate));
+        }
+        let neighbour = outbound().find(|other| other.range == link.range);
+        neighbour.filter(|_| !self.dialer.book.is_seed(address)).map(|other| (other.key, CloseReason::SameRange))
+    }
+
+    /// The range with the most links that have not greeted loses its oldest.
+    fn surplus_ungreeted(&self) -> Unwanted {
+        let waiting = || self.greeting.iter().filter(|(_, link)| link.dialled.is_none());
+        if waiting().count() <= UNGREETED_MAX {
+            return None;
+        }
+        let crowds = crowds(waiting().map(|(_, link)| link.range));
+        let oldest = waiting().max_by_key(|(_, link)| (crowds[&link.range], Reverse(link.heard_at)));
+        oldest.map(|(&id, _)| (id, CloseReason::NoRoom))
+    }
+
+    /// A listener has sent addresses.
+    fn told(&mut self, context: &mut Context, id: LinkId, addresses: Vec<Address>) -> Unwanted {
+        let link = self.greeting.get_mut(&id)?;
+        link.has_answered = true;
+        self.dialer.book.reached(link.dialled.as_ref()?);
+        let config = &context.config;
+        let credible = addresses.into_iter().filter(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
+        if config.discovers && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, credible) {
+            self.dialer.visits.heard_news(context.now);
+        }
+        link.is_visit.then_some((id, CloseReason::Visited))
+    }
+
+    /// A listener has greeted, and so has room. Only now may the link displace another.
+    fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
+        let link = self.greeting.remove(&id)?;
+        let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
+        self.peers.insert(id, Peer { link, audience: hello.audience, hello });
+        let surplus = surplus?;
+        self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
+    }
+
+    /// A dialler has greeted.
+    fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello, terms: Terms) -> Unwanted {
+        let mut link = self.greeting.remove(&id)?;
+        let room = if theirs.is_visit { Err(CloseReason::Visited) } else { self.find_room(context, &mut link) };
+        // Even an empty list tells a dialler that is turned away that the address is good.
+        if theirs.wants_addresses || room.is_err() {
+            let is_told = theirs.wants_addresses && context.config.discovers;
+            let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
+            context.send(id, Message::Addresses(addresses.unwrap_or_default()));
+        }
+        if let Some(address) = link.introduction(&theirs).filter(|_| context.config.discovers) {
+            self.dialer.book.add(&mut context.random, link.range, Trust::Introduced, [address]);
+        }
+        match room {
+            Ok(displaced) => {
+                if !link.greets_first {
+                    context.send(id, Message::Hello(hello(context, &link, terms)));
+                }
+                self.peers.insert(id, Peer { link, audience: theirs.audience, hello: theirs });
+                displaced
+            }
+            Err(reason) => {
+                context.output(Output::Close { link: id, reason });
+                None
+            }
+        }
+    }
+
+    fn find_room(&mut self, context: &mut Context, link: &mut Link) -> Result<Unwanted, CloseReason> {
+        let inbound = self.peers.iter().filter(|(_, peer)| !peer.is_outbound());
+        let inbound: Vec<_> = inbound.map(|(&id, peer)| (id, &peer.link)).collect();
+        let missed_since = self.eviction.welcome_back(link.key);
+        link.seniority = missed_since.unwrap_or(link.seniority);
+        // A peer that dials again knows better than we do that its old link is dead.
+        if let Some(&(old, _)) = inbound.iter().find(|(_, other)| other.key == link.key) {
+            return Ok(Some((old, CloseReason::Duplicate)));
+        }
+        if inbound.len() < context.config.max_inbound {
+            return Ok(None);
+        }
+        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some());
+        displaced.map(|id| Some((id, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
+    }
+}
+
+impl Link {
+    /// A peer on the open network must not steer the node into its own private one, where no rule about ranges holds.
+    fn may_name(&self, address: &Address) -> bool {
+        address.is_unicast() && (self.is_local || !address.is_local())
+    }
+
+    /// Where a dialler says that it listens. 0.0.0.0 stands for wherever it has dialled from.
+    fn introduction(&self, hello: &Hello) -> Option<Address> {
+        let advertised = hello.advertised.clone()?;
+        let address = match advertised.socket().filter(|socket| socket.ip().is_unspecified()) {
+            Some(socket) => SocketAddr::new(self.ip?, socket.port()).into(),
+            None => advertised,
+        };
+        self.may_name(&address).then_some(address)
+    }
+}
+
+fn hello(context: &Context, link: &Link, Terms { naming, audience }: Terms) -> Hello {
+    let config = &context.config;
+    Hello {
+        network: config.network,
+        lifetime: config.lifetime,
+        listens: config.listens,
+        naming,
+        fingerprint_salt: link.fingerprint_salt,
+        audience,
+        wants_addresses: false,
+        is_visit: link.is_visit,
+        advertised: None,
+    }
+}
