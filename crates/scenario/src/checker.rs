@@ -14,14 +14,17 @@ mod comeback;
 mod delivery;
 mod index;
 mod judge;
+mod merge;
 mod service;
 mod targets;
+mod testimony;
 #[cfg(test)]
 mod tests;
 mod traffic;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -33,7 +36,9 @@ use crate::{Answer, Episode, Plan, Submission};
 use bits::Bits;
 use comeback::Comeback;
 use index::Index;
+pub use merge::{MergeError, merge};
 use service::Service;
+pub use testimony::Finding;
 pub use traffic::{Footprint, Measurements, Traffic, Usage};
 use traffic::{Sample, Totals};
 
@@ -115,7 +120,7 @@ struct ClientRecord {
 }
 
 /// The rules of which a single breach fails a run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Rule {
     Complete,
     Order,
@@ -127,6 +132,7 @@ enum Rule {
     Alive,
 }
 
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct Breaches {
     count: u64,
     /// The one at the earliest time and lowest node, so that the order of threads does not choose it.

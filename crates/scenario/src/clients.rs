@@ -3,13 +3,17 @@
 mod restamps;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use std::collections::{BTreeMap, VecDeque};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use crate::Checker;
+use crate::fleet::Note;
 use crate::load::Generator;
 use crate::plan::Stream;
 use restamps::Restamps;
@@ -26,6 +30,8 @@ pub struct Submission {
     pub node: usize,
     /// What is sent.
     pub transaction: Transaction,
+    /// How many these clients had made before it. Its later attempts have the same.
+    pub(crate) number: usize,
     pub(crate) sent_at: Duration,
     first_sent_at: Duration,
     failures: u32,
@@ -34,7 +40,8 @@ pub struct Submission {
 }
 
 /// What came back.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are the API's codes")]
 pub enum Answer {
     Accepted,
@@ -59,6 +66,9 @@ pub struct Clients {
     failures: u64,
     unanswered: usize,
     restamps: Option<Restamps>,
+    submissions: usize,
+    /// The only nodes that they can reach, if not all.
+    reach: Option<Range<usize>>,
 }
 
 impl Clients {
@@ -76,12 +86,34 @@ impl Clients {
             failures: 0,
             unanswered: 0,
             restamps: Some(Restamps::default()),
+            submissions: 0,
+            reach: None,
         }
     }
 
     /// Makes them keep to their first stamps, for a driver that must know every transaction beforehand.
     pub fn without_restamping(self) -> Self {
         Self { restamps: None, ..self }
+    }
+
+    /// Leaves only the clients of these nodes, for one machine of a [fleet](crate::fleet). They keep to their stamps.
+    pub fn only_of(self, nodes: Range<usize>) -> Self {
+        Self { reach: Some(nodes), ..self.without_restamping() }
+    }
+
+    /// Passes over all that was due by `now`, and tells the checker of the OKs that these notes have for it.
+    pub fn resume(&mut self, now: Duration, notes: &[Note]) {
+        let accepted = notes.iter().filter_map(|note| match note {
+            Note::Attempt { attempt, .. } if attempt.answer == Answer::Accepted => Some((attempt.number, attempt)),
+            _ => None,
+        });
+        let accepted: HashMap<_, _> = accepted.collect();
+        while let Some(submission) = self.poll(now) {
+            self.unanswered -= 1;
+            if let Some(attempt) = accepted.get(&submission.number) {
+                self.checker.replay(attempt, submission);
+            }
+        }
     }
 
     /// When [`Self::poll`] next has something, unless an answer comes first.
@@ -97,16 +129,18 @@ impl Clients {
 
     /// The next submission that is due by `now`. Each must be [answered](Self::answered) once.
     pub fn poll(&mut self, now: Duration) -> Option<Submission> {
-        let due = self.next_due().filter(|&due| due <= now)?;
-        if self.ready.is_empty() {
+        loop {
+            let due = self.next_due().filter(|&due| due <= now)?;
+            if let Some(submission) = self.ready.pop_front() {
+                self.unanswered += 1;
+                return Some(submission);
+            }
             if self.retry_due() == Some(due) {
                 self.ready.extend(self.retries.pop_first().map(|(_, submission)| submission));
             } else {
                 self.make_payment(due);
             }
         }
-        self.unanswered += 1;
-        self.ready.pop_front()
     }
 
     /// Records an answer, and plans another attempt if it calls for one.
@@ -124,7 +158,11 @@ impl Clients {
             Answer::MissingParents => submission.node,
             Answer::Busy | Answer::Clock | Answer::None => {
                 let elsewhere = |node| node != submission.node && stays_near(node);
-                self.generator.submitters.draw(&mut self.random, elsewhere).unwrap_or(submission.node)
+                let drawn = match self.reach.clone() {
+                    Some(nodes) => nodes.filter(|&node| elsewhere(node)).choose(&mut self.random),
+                    None => self.generator.submitters.draw(&mut self.random, elsewhere),
+                };
+                drawn.unwrap_or(submission.node)
             }
         };
         let back_off = FIRST_BACK_OFF * (1 << submission.failures.min(DOUBLINGS_MAX));
@@ -157,13 +195,18 @@ impl Clients {
     fn make_payment(&mut self, now: Duration) {
         let payment = self.generator.next();
         self.generator.made.drain(..).for_each(|transaction| self.checker.made(now, &transaction));
-        self.ready.extend(payment.nodes.iter().map(|&node| Submission {
-            node,
-            transaction: payment.transaction.clone(),
-            sent_at: now,
-            first_sent_at: now,
-            failures: 0,
-            family_node: payment.family_node,
-        }));
+        let reaches = |node: &usize| self.reach.as_ref().is_none_or(|nodes| nodes.contains(node));
+        for node in payment.nodes.into_iter().filter(reaches) {
+            self.ready.push_back(Submission {
+                node,
+                transaction: payment.transaction.clone(),
+                number: self.submissions,
+                sent_at: now,
+                first_sent_at: now,
+                failures: 0,
+                family_node: Some(payment.family_node).filter(reaches).unwrap_or(node),
+            });
+            self.submissions += 1;
+        }
     }
 }

@@ -200,7 +200,7 @@ fn wrong(key: &str, problem: &str) -> ScenarioError {
     ScenarioError::Value { key: key.into(), line: None, problem: problem.into() }
 }
 
-fn require(key: &str, holds: bool, problem: &str) -> Result<(), ScenarioError> {
+pub(crate) fn require(key: &str, holds: bool, problem: &str) -> Result<(), ScenarioError> {
     if holds { Ok(()) } else { Err(wrong(key, problem)) }
 }
 

@@ -15,13 +15,14 @@ mod clients;
 mod conditions;
 mod faults;
 mod file;
+pub mod fleet;
 mod load;
 mod plan;
 pub mod report;
 mod scenario;
 mod topology;
 
-pub use checker::{Checker, Footprint, Measurements, Traffic, Usage};
+pub use checker::{Checker, Finding, Footprint, Measurements, MergeError, Traffic, Usage, merge};
 pub use clients::{ANSWER_TIMEOUT, Answer, Clients, Submission};
 pub use conditions::Conditions;
 pub use faults::{Episode, Step};

@@ -4,7 +4,7 @@
 
 mod text;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use crate::{Answer, FaultKind, Scenario};
@@ -62,6 +62,8 @@ pub enum Outcome {
     Pass,
     /// The machine could not keep up, so the run shows nothing about speed or cost.
     Overloaded,
+    /// A machine of several left no result, so the run shows nothing but the wrong answers of the rest.
+    Incomplete,
     /// A promise was broken.
     Fail,
 }
@@ -101,7 +103,7 @@ impl Verdict {
 }
 
 /// How many of each [`Answer`] clients got.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are the API's codes")]
 pub struct Answers {
     pub accepted: u64,
@@ -121,6 +123,16 @@ impl Answers {
             Answer::Clock | Answer::Invalid | Answer::Malformed => &mut self.refused,
             Answer::None => &mut self.none,
         } += 1;
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self {
+            accepted: self.accepted + other.accepted,
+            busy: self.busy + other.busy,
+            missing_parents: self.missing_parents + other.missing_parents,
+            refused: self.refused + other.refused,
+            none: self.none + other.none,
+        }
     }
 
     pub(crate) fn total(&self) -> u64 {
@@ -164,6 +176,9 @@ pub struct Costs {
     pub dial_only: Cost,
     /// The overhead of all nodes as they explain it. What they do not explain is `unattributed`.
     pub overhead_by_kind: BTreeMap<String, f64>,
+    /// The bytes of TCP/IP headers that come on top, per transaction, in a run that crossed a real network.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub headers: Option<f64>,
     /// The bytes of bodies received over those of first copies, by the nodes' own count.
     pub bodies_per_transaction: Option<f64>,
 }

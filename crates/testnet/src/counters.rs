@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_scenario::Measurements;
+use tidewire_scenario::{Measurements, Traffic};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -30,6 +30,13 @@ impl Counters {
             Some((words.join(" "), value.parse::<f64>().ok()? as u64))
         };
         self.by_process.insert(process, metrics.lines().filter_map(counter).collect());
+    }
+
+    /// The bytes that the node says it has exchanged with peers.
+    pub fn traffic(&self) -> Traffic {
+        let counters = self.by_process.values().flatten();
+        let sum = |prefix| counters.clone().filter(|(name, _)| name.starts_with(prefix)).map(|(_, bytes)| bytes).sum();
+        Traffic { received: sum(RECEIVED_BY_KIND), sent: sum("peer_sent_bytes") }
     }
 }
 

@@ -1,12 +1,16 @@
-//! Carrying out the faults that leave the nodes running. Stopping a node is up to its [`Watch`](crate::watch::Watch).
+//! Carrying out the faults. When to stop a node is up to its [`Watch`](crate::watch::Watch).
 
+use anyhow::Result;
+use rustix::process::Signal;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::AdmissionsQuery;
 use tidewire_scenario::{Episode, FaultKind};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::abuse::abuse;
+use crate::faulty::Order;
+use crate::node::Node;
 use crate::run::Run;
 
 /// A node whose clock has jumped is looked at this long before the clock is put right.
@@ -56,4 +60,32 @@ async fn attend(run: Arc<Run>, episode: Episode, node: usize) {
         }
         _ => {}
     }
+}
+
+/// Pauses or kills a node, and returns when the fault is over. A node that was killed is left for the caller to start.
+pub(crate) async fn hold_down(run: &Run, node: &Arc<Node>, episode: &Episode) -> Result<()> {
+    if episode.kind == FaultKind::Pause {
+        node.signal(Signal::STOP);
+        run.sleep_until(episode.until).await;
+        node.signal(Signal::CONT);
+        return Ok(());
+    }
+    // A node that has just died by itself must not hide behind the kill.
+    if let Some(how) = node.has_exited() {
+        run.checker.failed(run.now(), node.index, how);
+    }
+    let order = match episode.kind {
+        FaultKind::PowerLoss => Some(Order::CutPower),
+        FaultKind::FailedSync => Some(Order::FailSync),
+        _ => None,
+    };
+    let doomed = order.map(|order| node.doom(&order));
+    let (node, is_wiped) = (node.clone(), episode.kind == FaultKind::Wipe);
+    let killing = spawn_blocking(move || {
+        node.kill();
+        if is_wiped { node.wipe() } else { Ok(()) }
+    });
+    killing.await??;
+    run.sleep_until(episode.until).await;
+    Ok(spawn_blocking(|| drop(doomed)).await?)
 }

@@ -56,8 +56,12 @@ struct Exchange {
 
 /// Sends the whole load, and returns when the last client has had its last answer.
 pub(crate) async fn send(run: Arc<Run>) {
-    let mut clients = Clients::new(run.checker.clone());
-    let mut lanes: Vec<_> = (0..2 * run.plan.topology.machines()).map(|_| Lane::default()).collect();
+    send_for(&run, &mut Clients::new(run.checker.clone()), |_, _, _| {}).await;
+}
+
+/// The same for the clients of this machine's nodes. It also shows each answer to `overhear`.
+pub(crate) async fn send_for(run: &Arc<Run>, clients: &mut Clients, overhear: impl Fn(Duration, &Submission, Answer)) {
+    let mut lanes: Vec<_> = (0..2 * (run.nodes.len() + run.attackers.len())).map(|_| Lane::default()).collect();
     let mut requests = JoinSet::new();
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -66,14 +70,17 @@ pub(crate) async fn send(run: Arc<Run>) {
         while let Some(Ok(Exchange { lane, is_batch, ended_at, answers })) = requests.try_join_next() {
             let lane = &mut lanes[lane];
             *(if is_batch { &mut lane.batches } else { &mut lane.singles }) -= 1;
-            answers.into_iter().for_each(|(submission, answer)| clients.answered(ended_at, submission, answer));
+            for (submission, answer) in answers {
+                overhear(ended_at, &submission, answer);
+                clients.answered(ended_at, submission, answer);
+            }
         }
         let now = run.now();
         while let Some(submission) = clients.poll(now) {
             let has_parents = submission.transaction.parents().len() > 0;
-            lanes[2 * submission.node + usize::from(has_parents)].waiting.push_back(submission);
+            lanes[2 * (submission.node - run.nodes[0].index) + usize::from(has_parents)].waiting.push_back(submission);
         }
-        lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(&run, index, lane, &mut requests));
+        lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(run, index, lane, &mut requests));
     }
 }
 
@@ -90,7 +97,7 @@ fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSe
 }
 
 async fn exchange(run: Arc<Run>, lane: usize, is_batch: bool, submissions: Vec<Submission>) -> Exchange {
-    let request = request(&run.machine(lane / 2).client, is_batch, &submissions);
+    let request = request(&run.machine(submissions[0].node).client, is_batch, &submissions);
     let answers = match timeout(ANSWER_TIMEOUT, request).await {
         Ok(Ok(answers)) => answers.iter().zip(&submissions).map(|(answer, sent)| understand(answer, sent)).collect(),
         Err(_) | Ok(Err(api::Error::Connection(_))) => vec![Answer::None; submissions.len()],

@@ -24,14 +24,14 @@ const BUSY_PERCENT_MAX: f64 = 92.0;
 const BUSY_READINGS: usize = 5;
 const PULSE: Duration = Duration::from_millis(10);
 
-/// Refuses a run for which there is too little disk, or there are too few file descriptors.
-pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
+/// Refuses a run for which there is too little disk, or there are too few file descriptors, for this many of its nodes.
+pub(crate) fn check_room(plan: &Plan, nodes: usize, data_dir: &Path) -> Result<()> {
     let scenario = &plan.scenario;
     let share_alive =
         (scenario.node.ttl + scenario.node.max_clock_error).div_duration_f64(scenario.load_end()).min(1.0);
     let pool = scenario.expected_transactions() * share_alive * scenario.load.mean_size as f64 * DISK_FACTOR;
     let pool = (pool as u64).min(scenario.node.max_pool_size.map_or(u64::MAX, |size| size.as_u64()));
-    let needed = ByteSize(pool.saturating_mul(plan.topology.machines() as u64));
+    let needed = ByteSize(pool.saturating_mul(nodes as u64));
     let disk = rustix::fs::statvfs(data_dir).with_context(|| format!("cannot use {}", data_dir.display()))?;
     let free = ByteSize(disk.f_bavail.saturating_mul(disk.f_frsize));
     ensure!(
@@ -44,7 +44,8 @@ pub(crate) fn check_room(plan: &Plan, data_dir: &Path) -> Result<()> {
     let requests = (scenario.load.rate as usize).min(crate::load::REQUESTS_MAX);
     let abuses = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::AbusiveClients);
     let abusers = abuses.map(|episode| episode.nodes.len() * episode.degree as usize).max().unwrap_or(0);
-    let needed = (2 * plan.links_possible() + 8 * plan.topology.nodes() + requests + abusers) as u64;
+    let links = plan.links_possible() * nodes / plan.topology.nodes();
+    let needed = (2 * links + 8 * nodes + requests + abusers) as u64;
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(needed <= allowed, "this run needs {needed} open files, and `ulimit -n` allows {allowed}");
     Ok(())
@@ -143,7 +144,11 @@ impl Gauges {
         let usage = self.meters.iter().map(|meter| meter.usage).collect();
         let mut measurements = Measurements { usage, footprints: self.footprints, ..Measurements::default() };
         let Measurements { driver, overloads, strains, .. } = &mut measurements;
+        // A machine that came back after the deadline has measured nothing.
+        self.measured = self.measured.max(PULSE);
         driver.insert("cores used".into(), own.cpu.div_duration_f64(self.measured));
+        let nodes_cpu: Duration = self.meters.iter().map(|meter| meter.usage.cpu).sum();
+        driver.insert("cores used by nodes".into(), nodes_cpu.div_duration_f64(self.measured));
 
         // A heal takes all the cores that it can get, so finding them busy then is no fault in the run.
         for (percents, when, findings) in

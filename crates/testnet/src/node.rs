@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::counters::Counters;
 use crate::faulty::Order;
+use crate::fleet::bindable;
 use crate::machine::NODE_NICENESS;
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
@@ -141,10 +142,25 @@ impl Node {
 
     /// Reads a listing of its admissions to the end.
     pub async fn list(&self, query: &AdmissionsQuery, mut each: impl FnMut(Admission)) -> Result<()> {
+        let note = |admission| {
+            each(admission);
+            true
+        };
+        self.list_while(query, note).await
+    }
+
+    /// Reads a listing of its admissions for as long as `wants_more`.
+    pub async fn list_while(
+        &self,
+        query: &AdmissionsQuery,
+        mut wants_more: impl FnMut(Admission) -> bool,
+    ) -> Result<()> {
         let listing = async {
             let mut stream = timeout(LISTING_TIMEOUT, self.client.admissions(query)).await??;
             while let Some(admissions) = timeout(LISTING_TIMEOUT, stream.next()).await?? {
-                admissions.into_iter().for_each(&mut each);
+                if !admissions.into_iter().all(&mut wants_more) {
+                    break;
+                }
                 // A listing comes as fast as it is read, and must not hold up the streams whose times count.
                 tokio::task::yield_now().await;
             }
@@ -234,7 +250,8 @@ fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item =
     let time = |time: Duration| format!("{}us", time.as_micros());
     let flags = [
         ("api", Some(text(addresses.api))),
-        ("listen", addresses.listen.map(text)),
+        ("listen", addresses.listen.map(bindable).map(text)),
+        ("advertise", addresses.listen.filter(|&address| bindable(address) != address).map(text)),
         ("proxy", Some(text(addresses.proxy))),
         ("outbound", Some(text(settings.outbound))),
         ("max-inbound", Some(text(settings.max_inbound))),

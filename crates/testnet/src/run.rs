@@ -3,6 +3,8 @@
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -30,6 +32,7 @@ pub(crate) struct Run {
     pub plan: Arc<Plan>,
     pub checker: Arc<Checker>,
     pub wan: Arc<Wan>,
+    /// Those on this machine, in order.
     pub nodes: Vec<Arc<Node>>,
     /// Their numbers follow those of the nodes.
     pub attackers: Vec<Arc<Node>>,
@@ -41,15 +44,15 @@ pub(crate) struct Run {
 pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &Handle) -> Result<Report> {
     progress::say(&format!("{}\nStarting the nodes", plan.scenario));
     let mut ports = Ports::default();
-    let (wan, mut nodes) = lay_out(&plan, binary, folder, &mut ports, wires)?;
+    let listeners = plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<_>>()?;
+    let (wan, mut nodes) = lay_out(&plan, 0..plan.topology.machines(), &listeners, binary, folder, &mut ports, wires)?;
     start(&wan, &nodes).await?;
     let attackers = nodes.split_off(plan.topology.nodes());
     await_links(&wan, plan.links_possible()).await;
 
     let epoch_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let checker = Arc::new(Checker::new(plan.clone(), epoch_ms));
-    let run =
-        Arc::new(Run { plan, checker, wan, nodes, attackers, nodes_away: Mutex::default(), began_at: Instant::now() });
+    let run = Arc::new(Run { attackers, ..Run::new(plan, checker, wan, nodes, Instant::now()) });
     let mut tasks: JoinSet<_> = run.watches().map(Watch::keep).collect();
     tasks.spawn(faults::inject(run.clone()));
     let measurements = run.measure(wires).await?;
@@ -66,15 +69,16 @@ pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &H
     Ok(run.checker.report(ended_at, measurements))
 }
 
-fn lay_out(
+/// Prepares some nodes, of a network whose listeners are at these addresses.
+pub(crate) fn lay_out(
     plan: &Arc<Plan>,
+    nodes: Range<usize>,
+    listeners: &HashMap<usize, SocketAddr>,
     binary: &Path,
     folder: &Path,
     ports: &mut Ports,
     wires: &Handle,
 ) -> Result<(Arc<Wan>, Vec<Arc<Node>>)> {
-    let listeners =
-        plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<HashMap<_, _>>>()?;
     let seeds: String = plan.topology.seeds().map(|node| format!("{}\n", listeners[&node])).collect();
     std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
     let wan = Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect());
@@ -84,12 +88,12 @@ fn lay_out(
         let role = Role::of(plan, index, |node| listeners[&node].to_string());
         Node::new(index, binary, folder, &addresses, plan, role).map(Arc::new)
     };
-    let nodes = (0..plan.topology.machines()).map(node).collect::<Result<_>>()?;
+    let nodes = nodes.map(node).collect::<Result<_>>()?;
     Ok((wan, nodes))
 }
 
 /// Starts all nodes before any can be reached, or the first listeners would get more than their share of the links.
-async fn start(wan: &Wan, nodes: &[Arc<Node>]) -> Result<()> {
+pub(crate) async fn start(wan: &Wan, nodes: &[Arc<Node>]) -> Result<()> {
     nodes.iter().for_each(|node| wan.set_unplugged(node.index, true));
     let start = |node: Arc<Node>| async move { node.start().await.with_context(|| format!("node {}", node.index)) };
     nodes.iter().cloned().map(start).collect::<JoinSet<_>>().join_all().await.into_iter().collect::<Result<()>>()?;
@@ -109,6 +113,16 @@ async fn await_links(wan: &Wan, possible: usize) {
 }
 
 impl Run {
+    pub fn new(
+        plan: Arc<Plan>,
+        checker: Arc<Checker>,
+        wan: Arc<Wan>,
+        nodes: Vec<Arc<Node>>,
+        began_at: Instant,
+    ) -> Self {
+        Self { plan, checker, wan, nodes, attackers: Vec::new(), nodes_away: Mutex::default(), began_at }
+    }
+
     /// The time since the load began.
     pub fn now(&self) -> Duration {
         self.began_at.elapsed()
@@ -120,7 +134,8 @@ impl Run {
 
     /// A node or an attacker.
     pub fn machine(&self, index: usize) -> &Node {
-        self.nodes.get(index).unwrap_or_else(|| &self.attackers[index - self.nodes.len()])
+        let place = index - self.nodes[0].index;
+        self.nodes.get(place).unwrap_or_else(|| &self.attackers[place - self.nodes.len()])
     }
 
     fn watches(self: &Arc<Self>) -> impl Iterator<Item = Watch> {
@@ -156,14 +171,18 @@ impl Run {
         let mut measurements = Measurements { links_held, ..gauges.finish() };
         let first_scrape = first_scrape.context("the measured time never began")?.await?;
         last_scrape.unwrap_or_else(scrape).await?.note_rise_since(&first_scrape, &mut measurements);
-        if let failures @ 1.. = self.wan.failures() {
-            measurements.overloads.push(format!("{failures} dials failed for want of files, ports or memory"));
-        }
+        self.note_failed_dials(&mut measurements);
         Ok(measurements)
     }
 
+    pub fn note_failed_dials(&self, measurements: &mut Measurements) {
+        if let failures @ 1.. = self.wan.failures() {
+            measurements.overloads.push(format!("{failures} dials failed for want of files, ports or memory"));
+        }
+    }
+
     /// Looks at the processes, on a thread that may block.
-    async fn read(self: &Arc<Self>, mut gauges: Gauges, is_measured: bool) -> Result<Gauges> {
+    pub async fn read(self: &Arc<Self>, mut gauges: Gauges, is_measured: bool) -> Result<Gauges> {
         let run = self.clone();
         let reading = spawn_blocking(move || {
             for node in run.nodes.iter().chain(&run.attackers) {

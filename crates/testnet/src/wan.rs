@@ -147,8 +147,12 @@ impl Wan {
         let mut listener = match listener {
             Ok(listener) => listener,
             Err(error) => {
-                let is_down = matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset);
-                self.failures.fetch_add(u64::from(!is_down && error.kind() != io::ErrorKind::TimedOut), Relaxed);
+                use io::ErrorKind::{
+                    ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable, TimedOut,
+                };
+                let is_down = [ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable, TimedOut]
+                    .contains(&error.kind());
+                self.failures.fetch_add(u64::from(!is_down), Relaxed);
                 return socks::reply(&mut dialler, socks::REFUSED).await;
             }
         };

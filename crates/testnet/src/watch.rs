@@ -1,7 +1,6 @@
 //! Watching one node through a run: what it admits, the faults that strike it, and what it holds in the end.
 
 use anyhow::{Context, Result};
-use rustix::process::Signal;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Error, Readiness};
@@ -9,7 +8,7 @@ use tidewire_scenario::{Episode, FaultKind};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::faulty::Order;
+use crate::faults::hold_down;
 use crate::node::Node;
 use crate::run::Run;
 
@@ -118,31 +117,8 @@ impl Watch {
     }
 
     async fn strike(&mut self, episode: &Episode) -> Result<()> {
-        if episode.kind == FaultKind::Pause {
-            self.node.signal(Signal::STOP);
-            self.run.sleep_until(episode.until).await;
-            self.node.signal(Signal::CONT);
-            return Ok(());
-        }
-        // A node that has just died by itself must not hide behind the kill.
-        if let Some(how) = self.node.has_exited() {
-            self.run.checker.failed(self.run.now(), self.node.index, how);
-        }
-        let order = match episode.kind {
-            FaultKind::PowerLoss => Some(Order::CutPower),
-            FaultKind::FailedSync => Some(Order::FailSync),
-            _ => None,
-        };
-        let doomed = order.map(|order| self.node.doom(&order));
-        let (node, is_wiped) = (self.node.clone(), episode.kind == FaultKind::Wipe);
-        let killing = spawn_blocking(move || {
-            node.kill();
-            if is_wiped { node.wipe() } else { Ok(()) }
-        });
-        killing.await??;
-        self.run.sleep_until(episode.until).await;
-        spawn_blocking(|| drop(doomed)).await?;
-        self.restart(episode.kind).await.context("did not come back")
+        hold_down(&self.run, &self.node, episode).await?;
+        if episode.kind.is_restart() { self.restart(episode.kind).await.context("did not come back") } else { Ok(()) }
     }
 
     /// Starts the node where no peer can help it, and asks what it still has.

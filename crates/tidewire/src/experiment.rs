@@ -1,4 +1,4 @@
-//! What `testnet` and `sim` share: from flags to a scenario, and from its report to an exit status.
+//! What `testnet`, `fleet` and `sim` share: from flags to a scenario, and from its report to an exit status.
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -18,6 +18,13 @@ pub struct Experiment {
     /// Run once with each of these numbers of outbound links, from one seed, and judge how overhead grows
     #[arg(long, value_name = "N,N", value_delimiter = ',', conflicts_with = "outbound")]
     compare_outbound: Vec<usize>,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Where reports go, beside the terminal.
+#[derive(Args)]
+pub struct Output {
     /// Write the report to this file too, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -25,7 +32,7 @@ pub struct Experiment {
 
 /// Names a scenario and changes it.
 #[derive(Args)]
-struct ScenarioFlags {
+pub struct ScenarioFlags {
     /// A scenario file [default: a minute's run that suits a laptop]
     #[arg(value_name = "SCENARIO")]
     file: Option<PathBuf>,
@@ -53,7 +60,7 @@ struct ScenarioFlags {
 }
 
 impl ScenarioFlags {
-    fn read(&self, more: &[Override]) -> Result<Scenario> {
+    pub fn read(&self, more: &[Override]) -> Result<Scenario> {
         let shorthands = [
             self.nodes.map(|nodes| Override::new("network.nodes", nodes)),
             self.outbound.map(|outbound| Override::new("node.outbound", outbound)),
@@ -73,44 +80,8 @@ impl ScenarioFlags {
 
 impl Experiment {
     /// Has `drive` carry out each run, and prints the reports. It returns `None` if it is interrupted.
-    pub fn run(self, drive: impl FnMut(Plan) -> Result<Option<Report>>) -> ExitCode {
-        ExitCode::from(match self.judge(drive) {
-            Ok(Some(Outcome::Pass)) => 0,
-            Ok(Some(Outcome::Fail)) => 1,
-            Err(error) => {
-                eprintln!("error: {error:#}");
-                2
-            }
-            Ok(Some(Outcome::Overloaded)) => 3,
-            Ok(None) => {
-                eprintln!("\nInterrupted. The nodes are stopped.");
-                130
-            }
-        })
-    }
-
-    fn judge(mut self, mut drive: impl FnMut(Plan) -> Result<Option<Report>>) -> Result<Option<Outcome>> {
-        let plans = self.plans()?;
-        // Made first, so that a mistyped path does not cost a whole run.
-        let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
-        let json = self.json.as_ref().map(create).transpose()?;
-
-        let mut reports = Vec::new();
-        for plan in plans {
-            let Some(report) = drive(plan)? else { return Ok(None) };
-            println!("\n{report}\n");
-            reports.push(report);
-        }
-        let (outcome, text) = match &reports[..] {
-            [report] => (report.outcome, serde_json::to_string_pretty(report)?),
-            _ => {
-                let comparison = Comparison::new(reports);
-                println!("{comparison}");
-                (comparison.outcome, serde_json::to_string_pretty(&comparison)?)
-            }
-        };
-        json.map(|mut file| writeln!(file, "{text}")).transpose().context("cannot write the JSON report")?;
-        Ok(Some(outcome))
+    pub fn run(mut self, drive: impl FnMut(Plan) -> Result<Option<Report>>) -> ExitCode {
+        exit_status(self.plans().and_then(|plans| self.output.conclude(plans.into_iter().map(drive))))
     }
 
     /// One plan, or one for each number of links to compare.
@@ -126,4 +97,47 @@ impl Experiment {
             |outbound| Ok(Plan::new(self.scenario.read(&[Override::new("node.outbound", outbound)])?, plan.seed));
         self.compare_outbound.iter().map(with).collect()
     }
+}
+
+impl Output {
+    /// Prints each report as it comes, and compares them if there are several. `None` is an interruption.
+    pub fn conclude(&self, runs: impl Iterator<Item = Result<Option<Report>>>) -> Result<Option<Outcome>> {
+        // Made first, so that a mistyped path does not cost a whole run.
+        let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+        let json = self.json.as_ref().map(create).transpose()?;
+
+        let mut reports = Vec::new();
+        for run in runs {
+            let Some(report) = run? else { return Ok(None) };
+            println!("\n{report}\n");
+            reports.push(report);
+        }
+        let (outcome, text) = match &reports[..] {
+            [report] => (report.outcome, serde_json::to_string_pretty(report)?),
+            _ => {
+                let comparison = Comparison::new(reports);
+                println!("{comparison}");
+                (comparison.outcome, serde_json::to_string_pretty(&comparison)?)
+            }
+        };
+        json.map(|mut file| writeln!(file, "{text}")).transpose().context("cannot write the JSON report")?;
+        Ok(Some(outcome))
+    }
+}
+
+/// Says why if it is not 0, 1 or 3.
+pub fn exit_status(outcome: Result<Option<Outcome>>) -> ExitCode {
+    ExitCode::from(match outcome {
+        Ok(Some(Outcome::Pass)) => 0,
+        Ok(Some(Outcome::Fail)) => 1,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            2
+        }
+        Ok(Some(Outcome::Overloaded | Outcome::Incomplete)) => 3,
+        Ok(None) => {
+            eprintln!("\nInterrupted. The nodes are stopped.");
+            130
+        }
+    })
 }

@@ -2,6 +2,8 @@
 
 mod connect;
 mod experiment;
+#[cfg(unix)]
+mod fleet;
 mod logs;
 mod node;
 mod pipes;
@@ -49,6 +51,10 @@ enum Command {
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
     #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
+    /// Do the same on many machines
+    #[cfg(unix)]
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// A node whose disk and clock obey `tidewire testnet`
     #[cfg(unix)]
     #[command(hide = true)]
@@ -95,6 +101,8 @@ fn run() -> Result<ExitCode> {
         Command::HostileNode(flags) => node::run(*flags, tidewire_testnet::start_hostile_node),
         #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
+        #[cfg(unix)]
+        Command::Fleet(command) => Ok(command.run()),
         Command::Sim(flags) => sim::run(*flags),
         Command::Completions { shell } => {
             let mut script = Vec::new();

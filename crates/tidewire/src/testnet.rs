@@ -1,6 +1,6 @@
 //! `tidewire testnet`: a scenario on real processes.
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use clap::Args;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -14,6 +14,13 @@ use crate::experiment::Experiment;
 pub struct Flags {
     #[command(flatten)]
     experiment: Experiment,
+    #[command(flatten)]
+    machine: MachineFlags,
+}
+
+/// How to run nodes on this machine.
+#[derive(Args)]
+pub struct MachineFlags {
     /// Where to make the nodes' folders [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -25,11 +32,17 @@ pub struct Flags {
     binary: Option<PathBuf>,
 }
 
-pub fn run(Flags { experiment, data_dir, keep, binary }: Flags) -> ExitCode {
-    experiment.run(|plan| {
-        let binary =
-            binary.clone().map_or_else(std::env::current_exe, Ok).context("cannot find this program's own file")?;
-        let data_dir = data_dir.clone().unwrap_or_else(std::env::temp_dir);
-        tidewire_testnet::run(plan, &Options { binary, data_dir, keep })
-    })
+pub fn run(Flags { experiment, machine }: Flags) -> ExitCode {
+    experiment.run(|plan| tidewire_testnet::run(plan, &machine.options()?))
+}
+
+impl MachineFlags {
+    pub fn options(&self) -> Result<Options> {
+        let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok);
+        Ok(Options {
+            binary: binary.context("cannot find this program's own file")?,
+            data_dir: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
+            keep: self.keep,
+        })
+    }
 }

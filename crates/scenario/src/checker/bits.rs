@@ -41,6 +41,11 @@ impl Bits {
         self.words.iter().enumerate().flat_map(|(index, word)| serials(index, word & !other.word(index)))
     }
 
+    /// How many members it has.
+    pub fn count(&self) -> u64 {
+        self.count_without(&Self::default())
+    }
+
     /// How many members `other` lacks.
     pub fn count_without(&self, other: &Self) -> u64 {
         let lacking = self.words.iter().enumerate().map(|(index, word)| word & !other.word(index));

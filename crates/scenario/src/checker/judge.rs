@@ -12,6 +12,11 @@ impl Checker {
     pub fn report(&self, now: Duration, measurements: Measurements) -> Report {
         self.find_undelivered(now);
         self.find_unready(now);
+        self.judge(self.figures(&measurements), &measurements)
+    }
+
+    /// The report without its verdicts.
+    pub(super) fn figures(&self, measurements: &Measurements) -> Report {
         let (time_to_last_node, time_from_making) = self.delivery_times(|_, _| true);
         let [time_to_ok, time_to_ok_with_parents] = std::mem::take(&mut self.clients.lock().waits).map(Spread::of);
         let backlog = self.samples.lock().iter().map(|sample| sample.backlog).collect();
@@ -19,7 +24,7 @@ impl Checker {
             let clients = self.clients.lock();
             (clients.superseded.count_without(&clients.owed), clients.service.unexcused)
         };
-        let mut report = Report {
+        Report {
             outcome: Outcome::Fail,
             verdicts: Vec::new(),
             made: self.entries.count() as u64 - superseded,
@@ -33,25 +38,33 @@ impl Checker {
             time_to_refusal: self.time_to_refusal(),
             time_to_last_node,
             time_from_making,
-            costs: self.costs(&measurements),
+            costs: self.costs(measurements),
             heals: self.plan.episodes.iter().enumerate().map(|(index, episode)| self.heal(index, episode)).collect(),
-            counters: measurements.counters,
-            driver: measurements.driver,
+            counters: measurements.counters.clone(),
+            driver: measurements.driver.clone(),
             overloads: [&measurements.overloads[..], &measurements.strains].concat(),
             scenario: self.plan.scenario.clone(),
             backlog,
-        };
-        report.verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
+        }
+    }
+
+    /// Puts the verdicts on a report's figures before those that it has, and sums them all up.
+    pub(super) fn judge(&self, mut report: Report, measurements: &Measurements) -> Report {
+        let verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
+        report.verdicts.splice(..0, verdicts);
         report.verdicts.extend(self.target_verdicts());
         report.verdicts.extend(drift_verdicts(&measurements.footprints, self.plan.scenario.limits.drift));
-        // A machine that is short of breath explains slowness, even undelivered transactions, but no wrong answer.
-        let is_wrong = self.breaches.lock().keys().any(|&rule| rule != Rule::Complete);
         report.outcome = match Outcome::of(&report.verdicts) {
             Outcome::Pass if !measurements.overloads.is_empty() => Outcome::Overloaded,
-            Outcome::Fail if !is_wrong && !report.overloads.is_empty() => Outcome::Overloaded,
+            Outcome::Fail if !self.is_wrong() && !report.overloads.is_empty() => Outcome::Overloaded,
             outcome => outcome,
         };
         report
+    }
+
+    /// A machine that is short of breath explains slowness, even undelivered transactions, but no wrong answer.
+    pub(super) fn is_wrong(&self) -> bool {
+        self.breaches.lock().keys().any(|&rule| rule != Rule::Complete)
     }
 
     fn rule_verdicts(&self, report: &Report) -> Vec<Verdict> {

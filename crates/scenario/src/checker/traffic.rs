@@ -5,6 +5,7 @@
 //! at one end cancels what is in flight at the other. A run with no warm-up starts with nothing in flight, and is
 //! therefore measured to the end of its drain.
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ pub struct Traffic {
 }
 
 /// What a driver has measured besides what it told the checker along the way. Any of it may be left empty.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Measurements {
     /// The bytes received in the measured time by kind of message, by the nodes' own count, summed over them.
     pub received_by_kind: BTreeMap<String, u64>,
@@ -32,6 +33,7 @@ pub struct Measurements {
     /// For each node.
     pub usage: Vec<Usage>,
     /// What the nodes took up, about once a second through the measured time.
+    #[serde(skip)]
     pub footprints: Vec<Footprint>,
     /// The links that were up when the load ended.
     pub links_held: usize,
@@ -44,7 +46,7 @@ pub struct Measurements {
 }
 
 /// What one node's process used.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time, in the measured time.
     pub cpu: Duration,
@@ -69,6 +71,7 @@ pub(super) struct Totals {
     pub accepted_bytes: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct Sample {
     pub at: Duration,
     pub totals: Vec<Totals>,
@@ -106,9 +109,11 @@ impl Checker {
     pub(super) fn costs(&self, measurements: &Measurements) -> Costs {
         let samples = self.samples.lock();
         let end = first_from(&samples, self.measured_until().unwrap_or(Duration::MAX));
-        let Some((start, end)) = first_from(&samples, self.plan.scenario.warm_up).zip(end) else {
-            return Costs::default();
-        };
+        let ends = first_from(&samples, self.plan.scenario.warm_up).zip(end);
+        ends.map_or_else(Costs::default, |(start, end)| self.costs_between(start, end, measurements))
+    }
+
+    pub(super) fn costs_between(&self, start: &Sample, end: &Sample, measurements: &Measurements) -> Costs {
         let topology = &self.plan.topology;
         let cost_of = |belongs: &dyn Fn(usize) -> bool| {
             let nodes: Vec<_> = (0..topology.nodes()).filter(|&node| belongs(node)).collect();
@@ -130,6 +135,7 @@ impl Checker {
             dial_only: cost_of(&|node| !topology.listens(node)),
             all,
             overhead_by_kind,
+            headers: None,
             bodies_per_transaction: ratio(bytes_of(FIRST_COPIES) + bytes_of("duplicates"), bytes_of(FIRST_COPIES)),
         }
     }

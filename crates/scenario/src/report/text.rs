@@ -91,7 +91,10 @@ impl Report {
         row("  at the worst node", |cost| cost.upload_mbit_worst)?;
         row("CPU, µs per transaction", |cost| cost.cpu_microseconds)?;
         row("CPU, % of a core", |cost| cost.cpu_percent)?;
-        row("peak memory at the worst node, MB", |cost| cost.peak_memory_mb)
+        row("peak memory at the worst node, MB", |cost| cost.peak_memory_mb)?;
+        self.costs
+            .headers
+            .map_or(Ok(()), |bytes| writeln!(out, "  {:<34}{bytes:>10.2}", "TCP/IP headers, B per transaction"))
     }
 
     fn write_heals(&self, out: &mut Formatter<'_>) -> Result {
@@ -154,6 +157,7 @@ impl Display for Outcome {
             Self::Overloaded => {
                 "OVERLOADED: this machine could not keep up, so quote nothing. Try fewer nodes or less load."
             }
+            Self::Incomplete => "INCOMPLETE: a machine left no result, so quote nothing.",
             Self::Fail => "FAIL: a promise was broken.",
         })
     }

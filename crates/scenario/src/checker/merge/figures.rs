@@ -1,0 +1,165 @@
+//! The sums over the machines: bytes, counters, backlog, and how hard each was pressed.
+//!
+//! Bytes are taken over the whole run, warm-up and drain included, since only at its two ends is it known to the byte
+//! what each node holds. A figure per second is per second of load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Merge, holding_of};
+use crate::checker::traffic::{Sample, Totals};
+use crate::fleet::{Record, SAMPLED_MIN};
+use crate::report::{Answers, Backlog, Report, Spread};
+use crate::{Measurements, Usage};
+
+/// Clocks further apart than this would blur a delivery time by about a hop.
+const CLOCK_ERROR_MAX_MS: f64 = 250.0;
+/// A report gives only so many machines' reasons for being overloaded.
+const REASONS_MAX: usize = 20;
+
+impl Merge<'_> {
+    /// The report without its verdicts, and what else they need.
+    pub(super) fn figures(&self) -> (Report, Measurements) {
+        let (checker, scenario) = (&self.checker, &self.fleet.scenario);
+        let mut measurements = self.measurements();
+        let samples = self.samples();
+        let costs = samples.as_ref().and_then(|samples| {
+            let end = Sample { at: scenario.load_end(), ..samples.last()?.clone() };
+            Some(checker.costs_between(samples.first()?, &end, &measurements))
+        });
+        *checker.samples.lock() = samples.unwrap_or_default();
+
+        let mut report = checker.figures(&measurements);
+        report.made -= self.unsent.count();
+        report.accepted = checker.clients.lock().owed.count();
+        report.answers = self.records.iter().map(|record| record.answers).fold(Answers::default(), Answers::plus);
+        report.unexcused_answers = report.answers;
+        report.backlog = self.backlog();
+        report.heals.iter_mut().filter(|heal| !heal.kind.is_partition()).for_each(|heal| heal.storm = None);
+        let doubts = self.doubts(&report, costs.is_some());
+        report.costs = costs.unwrap_or_default();
+        report.costs.headers = self.header_share().and_then(|share| {
+            let mean_size = self.bytes_made() as f64 / checker.entries.count() as f64;
+            Some(share * (mean_size + report.costs.all.overhead?))
+        });
+        report.overloads.extend(doubts.iter().cloned());
+        measurements.overloads.extend(doubts);
+        (report, measurements)
+    }
+
+    fn measurements(&self) -> Measurements {
+        let mut all = Measurements::default();
+        all.usage.resize(self.checker.nodes.len(), Usage::default());
+        let mut gauges: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+        for Record { machine, ending, .. } in self.records {
+            let own = &ending.measurements;
+            for (sums, more) in [(&mut all.received_by_kind, &own.received_by_kind), (&mut all.counters, &own.counters)]
+            {
+                more.iter().for_each(|(name, count)| *sums.entry(name.clone()).or_default() += count);
+            }
+            self.fleet.nodes_of(*machine).zip(&own.usage).for_each(|(node, usage)| all.usage[node] = *usage);
+            all.links_held += own.links_held;
+            own.driver.iter().for_each(|(name, value)| gauges.entry(name).or_default().push(*value));
+        }
+        all.overloads = self.reasons("overloaded", |own| &own.overloads);
+        all.strains = self.reasons("strained in a heal", |own| &own.strains);
+        for (name, values) in gauges {
+            let Spread { p50, max, .. } = Spread::of(values);
+            all.driver.extend([(name.clone(), p50), (format!("{name}, at worst"), max)]);
+        }
+        all.driver.extend(self.clock_error_ms().map(|ms| ("clock error, ms".into(), ms)));
+        all
+    }
+
+    /// How many machines fell short in some way, and why the first of them did.
+    fn reasons(&self, what: &str, of: fn(&Measurements) -> &Vec<String>) -> Vec<String> {
+        let machines = self.fleet.hosts.iter().zip(&self.machines);
+        let reasons = machines.filter_map(|(host, record)| Some((host, of(&(*record)?.ending.measurements))));
+        let lines: Vec<_> =
+            reasons.filter(|(_, it)| !it.is_empty()).map(|(host, it)| format!("{host}: {}", it.join("; "))).collect();
+        let count = (!lines.is_empty()).then(|| format!("{} of {} machines {what}", lines.len(), self.machines.len()));
+        count.into_iter().chain(lines.into_iter().take(REASONS_MAX)).collect()
+    }
+
+    /// Reasons why the figures cannot bear a pass, whatever they are.
+    fn doubts(&self, report: &Report, are_bytes_known: bool) -> Vec<String> {
+        let (limits, timed) = (&self.fleet.scenario.limits, report.time_to_last_node.count);
+        let are_bytes_judged = limits.overhead.or(limits.storm).is_some() || limits.memory.is_some();
+        let doubts = [
+            (are_bytes_judged && !are_bytes_known, "a machine's counts are lost, so costs cannot be judged".into()),
+            (self.fleet.sample() > 1 && timed < SAMPLED_MIN, format!("only {timed} transactions were timed")),
+            (
+                self.clock_error_ms().is_none_or(|ms| ms > CLOCK_ERROR_MAX_MS),
+                format!("the clocks are not known to agree within {CLOCK_ERROR_MAX_MS} ms"),
+            ),
+        ];
+        doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect()
+    }
+
+    /// Every node's totals at the start and at each mark, unless some machine's are lost.
+    fn samples(&self) -> Option<Vec<Sample>> {
+        let (checker, bytes_made) = (&self.checker, self.bytes_made());
+        let mean_size = bytes_made as f64 / checker.entries.count().max(1) as f64;
+        let blank = |at: Duration| Sample {
+            at,
+            totals: vec![Totals::default(); checker.nodes.len()],
+            backlog: Backlog { seconds: at.as_secs_f64(), mean: 0.0, worst: 0 },
+        };
+        let mut samples: Vec<_> = [Duration::ZERO].into_iter().chain(self.fleet.marks()).map(blank).collect();
+        for record in &self.machines {
+            let record = record.filter(|record| record.outages.is_empty())?;
+            for Sample { at, totals, .. } in &mut samples[1..] {
+                let (mark, accepted_bytes) = record.marks.iter().find(|(mark, _)| mark.at == *at)?;
+                for &(node, received, sent) in &mark.traffic {
+                    totals[node].traffic.received += received;
+                    totals[node].traffic.sent += sent;
+                }
+                for ((node, &held), &bytes) in self.fleet.nodes_of(record.machine).zip(&mark.held).zip(accepted_bytes) {
+                    let totals = &mut totals[node];
+                    (totals.admitted, totals.accepted_bytes) = (held, bytes);
+                    // Within a part in a thousand of the truth, which is near enough to tell a storm by.
+                    totals.admitted_bytes = (held as f64 * mean_size) as u64;
+                }
+            }
+            for node in self.fleet.nodes_of(record.machine) {
+                let holding = holding_of(record, node)?;
+                let lacking = holding.lacking.as_ref()?.places().filter_map(|serial| checker.entries.get(serial));
+                let totals = &mut samples.last_mut()?.totals[node];
+                totals.admitted = holding.count;
+                totals.admitted_bytes = bytes_made.saturating_sub(lacking.map(|entry| entry.size).sum());
+            }
+        }
+        Some(samples)
+    }
+
+    /// Each second, how many fewer transactions the nodes held than had been made of those that were accepted.
+    fn backlog(&self) -> Vec<Backlog> {
+        let owed = &self.checker.clients.lock().owed;
+        let entries = self.checker.entries.iter().filter(|(serial, _)| owed.contains(*serial));
+        let made_at: Vec<_> = entries.map(|(_, entry)| entry.made_at).collect();
+        let mut seconds = BTreeMap::new();
+        for record in self.records {
+            for it in &record.seconds {
+                let (sum, nodes, least) = seconds.entry(it.second).or_insert((0, 0, u64::MAX));
+                *sum += it.held_sum;
+                *nodes += self.fleet.nodes_of(record.machine).len();
+                *least = it.held_least.min(*least);
+            }
+        }
+        let backlog = |(second, (sum, nodes, least)): (u64, (u64, usize, u64))| {
+            let due = made_at.partition_point(|&at| at <= Duration::from_secs(second)) as u64;
+            let mean = (due as f64 - sum as f64 / nodes as f64).max(0.0);
+            Backlog { seconds: second as f64, mean, worst: due.saturating_sub(least) }
+        };
+        seconds.into_iter().map(backlog).collect()
+    }
+
+    fn header_share(&self) -> Option<f64> {
+        let shares: Vec<_> = self.records.iter().filter_map(|record| record.ending.header_share).collect();
+        (!shares.is_empty()).then(|| shares.iter().sum::<f64>() / shares.len() as f64)
+    }
+
+    fn bytes_made(&self) -> u64 {
+        self.checker.entries.iter().map(|(_, entry)| entry.size).sum()
+    }
+}

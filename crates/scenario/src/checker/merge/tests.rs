@@ -1,0 +1,197 @@
+//! Each test has three machines keep records of a make-believe network with one thing wrong, and merges them.
+
+use super::*;
+use crate::Scenario;
+use crate::fleet::{ClockReading, Ending, Mark, Note, Second};
+use tidewire_transaction::TransactionId;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// One in two transactions is timed. The first three nodes are cut off from 2 s to 8 s.
+const SCENARIO: &str = "
+    warm_up = '0s'
+    duration = '10s'
+    drain = '40s'
+    network.nodes = 6
+    load = { rate = 500, skew = 0 }
+    limits.overhead = 12
+    fault = [{ kind = 'partition', at = '2s', lasting = '6s', share = 0.5 }]";
+
+/// A transaction as its client sent it.
+#[derive(Clone, Copy)]
+struct Sent {
+    id: TransactionId,
+    at: Duration,
+    node: usize,
+    size: u64,
+}
+
+/// When a node admits a transaction if all goes well.
+fn healthy(sent: &Sent, node: usize) -> Option<Duration> {
+    let is_cut = (sent.node < 3) != (node < 3) && (2 * SECOND..8 * SECOND).contains(&sent.at);
+    Some(if is_cut { 12 * SECOND } else { sent.at + SECOND })
+}
+
+fn fleet() -> Fleet {
+    Fleet::new(Scenario::parse(SCENARIO, &[]).unwrap(), ["a", "b", "c"].map(String::from).into(), 1 << 40, false)
+        .unwrap()
+}
+
+fn clients(fleet: &Fleet) -> (Arc<Checker>, Clients) {
+    let checker = Arc::new(Checker::new(Arc::new(fleet.plan([])), fleet.epoch_ms));
+    (checker.clone(), Clients::new(checker))
+}
+
+fn load() -> Vec<Sent> {
+    let mut clients = clients(&fleet()).1;
+    let sent = |it: Submission| Sent {
+        id: *it.transaction.id(),
+        at: it.sent_at,
+        node: it.node,
+        size: it.transaction.size() as u64,
+    };
+    std::iter::from_fn(|| clients.poll(Duration::MAX)).map(sent).collect()
+}
+
+/// The last transaction that is not timed, so that only the digests can miss it.
+fn victim() -> Sent {
+    let fleet = fleet();
+    load().into_iter().rfind(|sent| !fleet.is_sampled(&sent.id)).unwrap()
+}
+
+/// The records of a run whose nodes answer and admit as these say, and receive 10 B too many for each transaction.
+fn records(
+    answer: impl Fn(&TransactionId) -> Answer,
+    admits: impl Fn(&Sent, usize) -> Option<Duration>,
+) -> Vec<Record> {
+    let (fleet, load) = (fleet(), load());
+    let by_id: HashMap<_, _> = load.iter().map(|sent| (sent.id, sent)).collect();
+    let record = |machine| {
+        let (nodes, mut record) = (fleet.nodes_of(machine), Record::new(fleet.clone(), machine));
+        let (checker, clients) = clients(&fleet);
+        let mut clients = clients.only_of(nodes.clone());
+        while let Some(submission) = clients.poll(Duration::MAX) {
+            record.note(Note::answered(&fleet, submission.sent_at, &submission, answer(submission.transaction.id())));
+        }
+        let admits = &admits;
+        let held = |node, by| load.iter().filter(move |sent| admits(sent, node).is_some_and(|at| at <= by));
+        for at in fleet.marks() {
+            let bytes = |node| held(node, at).map(|it| 10 + if it.node == node { 0 } else { it.size }).sum();
+            // Each machine carries the links of the next one's nodes.
+            let traffic = fleet.nodes_of((machine + 1) % 3).map(|node| (node, bytes(node), 0)).collect();
+            let held = nodes.clone().map(|node| held(node, at).count() as u64).collect();
+            record.note(Note::Mark(Mark { at, traffic, held }));
+        }
+        let holding = |node| {
+            let ids = || held(node, Duration::MAX).map(|sent| sent.id);
+            Holding {
+                nodes: vec![node],
+                count: ids().count() as u64,
+                lacking: Some(checker.lacking(SECOND, node, ids())),
+            }
+        };
+        record.ended(Ending {
+            load: checker.fingerprint(),
+            holdings: nodes.clone().map(holding).collect(),
+            arrivals: checker.arrivals(&fleet, nodes.clone(), |node, id| admits(by_id[id], node)),
+            clock: Some(ClockReading { least_ms: -1.0, most_ms: machine as f64 }),
+            ..Ending::default()
+        })
+    };
+    (0..3).map(record).collect()
+}
+
+fn good_records() -> Vec<Record> {
+    records(|_| Answer::Accepted, healthy)
+}
+
+#[track_caller]
+fn expect(records: &[Record], outcome: Outcome, broken: &[&str]) -> Report {
+    let report = merge(records).unwrap();
+    let found: Vec<_> = report.verdicts.iter().filter(|it| !it.kept).map(|Verdict { promise, .. }| promise).collect();
+    assert!(report.outcome == outcome && found == broken, "{report}");
+    report
+}
+
+#[test]
+fn a_good_run_passes_with_its_true_figures() {
+    let report = expect(&good_records(), Outcome::Pass, &[]);
+    assert_eq!((report.made, report.accepted), (load().len() as u64, load().len() as u64));
+    assert!((2000..3000).contains(&report.time_to_last_node.count));
+    assert!((report.time_to_last_node.p99 - 1.0).abs() < 0.002 && (report.heals[0].heal_seconds - 4.0).abs() < 0.002);
+    assert_eq!((report.costs.all.overhead, report.driver["clock error, ms"]), (Some(10.0), 3.0));
+}
+
+#[test]
+fn one_transaction_missing_from_one_node_fails() {
+    let lost = victim().id;
+    let admits = |sent: &Sent, node| healthy(sent, node).filter(|_| (sent.id, node) != (lost, 4));
+    let report = expect(&records(|_| Answer::Accepted, admits), Outcome::Fail, &["complete"]);
+    assert!(report.to_string().contains(&format!("node 4 lacks {lost}")), "{report}");
+}
+
+#[test]
+fn nodes_that_agree_fail_if_they_lack_what_a_client_was_told_and_only_then() {
+    let lost = victim().id;
+    let admits = |sent: &Sent, node| healthy(sent, node).filter(|_| sent.id != lost);
+    expect(&records(|_| Answer::Accepted, admits), Outcome::Fail, &["complete"]);
+    expect(&records(|id| if *id == lost { Answer::None } else { Answer::Accepted }, admits), Outcome::Pass, &[]);
+}
+
+#[test]
+fn a_node_whose_holding_is_not_known_is_not_complete() {
+    let mut records = good_records();
+    records[1].ending.holdings.pop();
+    expect(&records, Outcome::Overloaded, &["complete"]);
+}
+
+#[test]
+fn one_slow_node_and_one_that_healed_late_fail() {
+    let admits = |sent: &Sent, node| Some(healthy(sent, node)? + SECOND * if node == 5 { 11 } else { 0 });
+    let report = merge(&records(|_| Answer::Accepted, admits)).unwrap();
+    assert!(report.outcome == Outcome::Fail && report.time_to_last_node.p99 > 11.9, "{report}");
+
+    let mut records = good_records();
+    records[0].ending.unhealed = vec![vec![1]];
+    expect(&records, Outcome::Fail, &["healed"]);
+}
+
+#[test]
+fn a_partition_that_leaks_fails() {
+    expect(&records(|_| Answer::Accepted, |sent, _| Some(sent.at + SECOND)), Outcome::Fail, &["apart"]);
+}
+
+#[test]
+fn a_missing_machine_is_named_and_is_no_pass() {
+    let report = expect(&good_records()[..2], Outcome::Incomplete, &["machines"]);
+    assert!(report.to_string().contains("1 of 3 are missing, among them c"), "{report}");
+}
+
+#[test]
+fn an_overloaded_machine_a_wrong_clock_and_lost_counts_are_no_pass() {
+    let spoilers: [fn(&mut Record); 3] = [
+        |record| record.ending.measurements.overloads.push("out of breath".into()),
+        |record| record.ending.clock = Some(ClockReading { least_ms: 400.0, most_ms: 401.0 }),
+        |record| {
+            record.note(Note::Second(Second { second: 40, held_sum: 0, held_least: 0 }));
+            record.note(Note::Restarted(41 * SECOND));
+        },
+    ];
+    for spoil in spoilers {
+        let mut records = good_records();
+        spoil(&mut records[2]);
+        expect(&records, Outcome::Overloaded, &[]);
+    }
+}
+
+#[test]
+fn results_that_do_not_belong_together_are_refused() {
+    let refusal = |spoil: fn(&mut Record)| {
+        let mut records = good_records();
+        spoil(&mut records[1]);
+        merge(&records).unwrap_err()
+    };
+    assert_eq!(refusal(|record| record.fleet.scenario.load.rate += 1.0), MergeError::Disagreement(1, 0));
+    assert_eq!(refusal(|record| record.machine = 0), MergeError::Twice(0));
+    assert_eq!(refusal(|record| record.machine = 3), MergeError::Damaged(3));
+    assert_eq!(refusal(|record| record.ending.load += 1), MergeError::OtherLoad(1));
+}

@@ -1,0 +1,257 @@
+//! What one machine of a fleet knows of a run. It holds facts and no verdict, since no machine knows enough for one.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Fleet;
+use crate::checker::Finding;
+use crate::report::Answers;
+use crate::{Answer, Measurements, Submission};
+
+const ACCEPTED: u8 = b'+';
+const NOT_ACCEPTED: u8 = b'-';
+/// A longer run keeps only some of its seconds.
+const SECONDS_MAX: u64 = 600;
+
+/// One machine's result. All but its ending is built from [`Note`]s, so a machine that keeps those can lose power.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Record {
+    /// The run.
+    pub fleet: Fleet,
+    /// This machine's place among the hosts.
+    pub machine: usize,
+    /// When it was away.
+    pub outages: Vec<Outage>,
+    /// For each partition that had to heal before the end, each node's digest at that time of what was stamped before.
+    #[serde(skip)]
+    pub digests_at_heal: BTreeMap<(usize, usize), String>,
+    /// What the clients were told: a sign for each of this machine's submissions, in the order of the load.
+    pub(crate) told: String,
+    pub(crate) answers: Answers,
+    /// Only those for transactions that are timed.
+    pub(crate) attempts: Vec<Attempt>,
+    /// For each of its nodes, the bytes that it has said OK to.
+    #[serde(skip)]
+    accepted_bytes: Vec<u64>,
+    pub(crate) marks: Vec<(Mark, Vec<u64>)>,
+    pub(crate) seconds: Vec<Second>,
+    /// When it was last known to be running.
+    #[serde(skip)]
+    last_seen_at: Duration,
+    pub(crate) findings: Vec<Finding>,
+    /// What it found in the end.
+    pub ending: Ending,
+}
+
+/// Something that a machine must not forget.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "their contents say it")]
+pub enum Note {
+    /// The command was started again at this time.
+    Restarted(Duration),
+    /// And its clients went on from this time.
+    Resumed(Duration),
+    Attempt {
+        attempt: Attempt,
+        size: u64,
+        is_sampled: bool,
+    },
+    Second(Second),
+    Mark(Mark),
+    DigestAtHeal {
+        heal: usize,
+        node: usize,
+        sha256: String,
+    },
+    Finding(Finding),
+}
+
+/// A time for which a machine was down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// Its last sign of life, a second or less before.
+    pub from: Duration,
+    /// When the command was started again.
+    pub until: Duration,
+    /// When its nodes answered, and its clients went on.
+    pub resumed_at: Duration,
+}
+
+/// A submission and its answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub(crate) number: usize,
+    pub(crate) node: usize,
+    pub(crate) sent_ms: u64,
+    pub(crate) answered_ms: u64,
+    pub(crate) answer: Answer,
+}
+
+/// How many transactions a machine's nodes say that they hold. It is only drawn, and never judged.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Second {
+    pub second: u64,
+    pub held_sum: u64,
+    pub held_least: u64,
+}
+
+/// The running totals at one of the [marks](Fleet::marks).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Which.
+    pub at: Duration,
+    /// Any node, and the bytes that it has received and sent since the load began, over the links that this machine
+    /// carries. Those are the links that its own nodes dialled.
+    pub traffic: Vec<(usize, u64, u64)>,
+    /// How many transactions each of its own nodes says that it holds.
+    pub held: Vec<u64>,
+}
+
+/// What a machine finds out after the deadline.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Ending {
+    /// The [fingerprint](crate::Checker::fingerprint) of the load that it made.
+    pub load: u64,
+    /// What its nodes hold.
+    pub holdings: Vec<Holding>,
+    /// For each of the [heals](Fleet::heals), the nodes whose digest of the time before it was not yet the final one.
+    pub unhealed: Vec<Vec<usize>>,
+    /// For each transaction that is timed, in the order of the load.
+    pub arrivals: Vec<Arrivals>,
+    /// How many bodies were checked against their IDs.
+    pub bodies: u64,
+    /// How its clock stands to the first machine's, if that ever answered.
+    pub clock: Option<ClockReading>,
+    /// The bytes of TCP/IP headers that came from other machines, for each byte that they carried.
+    pub header_share: Option<f64>,
+    /// Over its own nodes and the whole run.
+    pub measurements: Measurements,
+}
+
+/// Of each group of a machine's nodes that the faults treat alike, the last to admit a transaction, and how many
+/// milliseconds after its making it did so, if ever.
+pub type Arrivals = Vec<(usize, Option<u32>)>;
+
+/// Nodes that have the same digest of everything.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The nodes.
+    pub nodes: Vec<usize>,
+    /// How many transactions the digest covers.
+    pub count: u64,
+    /// The digest is that of the whole load without these. `None` if that is not known.
+    pub lacking: Option<Gaps>,
+}
+
+/// Places in the load, each given by its distance from the last.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps(Vec<usize>);
+
+/// The clock is ahead by an amount between these two.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct ClockReading {
+    pub least_ms: f64,
+    pub most_ms: f64,
+}
+
+impl Record {
+    /// The record of a machine that has seen nothing yet.
+    pub fn new(fleet: Fleet, machine: usize) -> Self {
+        Self {
+            accepted_bytes: vec![0; fleet.nodes_of(machine).len()],
+            fleet,
+            machine,
+            outages: Vec::new(),
+            digests_at_heal: BTreeMap::new(),
+            told: String::new(),
+            answers: Answers::default(),
+            attempts: Vec::new(),
+            marks: Vec::new(),
+            seconds: Vec::new(),
+            last_seen_at: Duration::ZERO,
+            findings: Vec::new(),
+            ending: Ending::default(),
+        }
+    }
+
+    /// Takes in the next note.
+    pub fn note(&mut self, note: Note) {
+        match note {
+            Note::Restarted(until) => {
+                self.outages.push(Outage { from: self.last_seen_at.min(until), until, resumed_at: until });
+                self.last_seen_at = until;
+            }
+            Note::Resumed(at) => self.outages.last_mut().into_iter().for_each(|outage| outage.resumed_at = at),
+            Note::Attempt { attempt, size, is_sampled } => {
+                self.answers.count(attempt.answer);
+                self.attempts.extend(is_sampled.then_some(attempt));
+                if attempt.answer == Answer::Accepted {
+                    self.accept(attempt, size);
+                }
+            }
+            Note::Second(second) => {
+                self.last_seen_at = Duration::from_secs(second.second);
+                let every = self.fleet.scenario.deadline().as_secs().div_ceil(SECONDS_MAX);
+                self.seconds.extend(second.second.is_multiple_of(every).then_some(second));
+            }
+            Note::Mark(mark) => self.marks.push((mark, self.accepted_bytes.clone())),
+            Note::DigestAtHeal { heal, node, sha256 } => _ = self.digests_at_heal.insert((heal, node), sha256),
+            Note::Finding(finding) => finding.add_to(&mut self.findings),
+        }
+    }
+
+    /// Completes it.
+    pub fn ended(self, ending: Ending) -> Self {
+        Self { ending, ..self }
+    }
+
+    /// Whether the client of this machine's submission with this number was ever told OK.
+    pub(crate) fn was_accepted(&self, number: usize) -> bool {
+        self.told.as_bytes().get(number) == Some(&ACCEPTED)
+    }
+
+    fn accept(&mut self, Attempt { number, node, .. }: Attempt, size: u64) {
+        self.accepted_bytes[node - self.fleet.nodes_of(self.machine).start] += size;
+        let missing = (number + 1).saturating_sub(self.told.len());
+        self.told.extend(std::iter::repeat_n(char::from(NOT_ACCEPTED), missing));
+        self.told.replace_range(number..=number, char::from(ACCEPTED).encode_utf8(&mut [0]));
+    }
+}
+
+impl Note {
+    /// A client has had an answer.
+    pub fn answered(fleet: &Fleet, now: Duration, submission: &Submission, answer: Answer) -> Self {
+        let Submission { node, number, sent_at, ref transaction, .. } = *submission;
+        let [sent_ms, answered_ms] = [sent_at, now].map(|time| time.as_millis() as u64);
+        Self::Attempt {
+            attempt: Attempt { number, node, sent_ms, answered_ms, answer },
+            size: transaction.size() as u64,
+            is_sampled: fleet.is_sampled(transaction.id()),
+        }
+    }
+}
+
+impl Gaps {
+    /// How many places there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn places(&self) -> impl Iterator<Item = usize> + '_ {
+        self.0.iter().scan(0_usize, |place, &gap| {
+            *place = place.saturating_add(gap);
+            Some(*place)
+        })
+    }
+}
+
+impl FromIterator<usize> for Gaps {
+    fn from_iter<I: IntoIterator<Item = usize>>(ascending: I) -> Self {
+        let mut last = 0;
+        Self(ascending.into_iter().map(|place| place - std::mem::replace(&mut last, place)).collect())
+    }
+}

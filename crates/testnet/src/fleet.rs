@@ -1,0 +1,228 @@
+//! One machine's part in a run on many.
+//!
+//! All that holds the machines together is the clock: each starts its nodes a little before the load begins, and looks
+//! at what they hold at the scenario's deadline. A link is carried by the proxy of the machine that dialled it, wherever
+//! it leads, so it is delayed, capped, cut and counted exactly once.
+//!
+//! Watching costs little, so that the cores go to the nodes. While the load runs only a sample of admissions is read.
+//! Everything else is proved afterwards, by [digests](audit).
+
+mod audit;
+mod clock;
+mod journal;
+mod meters;
+mod watch;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tidewire_scenario::fleet::{Ending, Fleet, Note, Record};
+use tidewire_scenario::{Checker, Clients, Plan};
+use tidewire_transaction::TransactionId;
+use tokio::runtime::Handle;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
+
+use crate::ports::Ports;
+use crate::run::{self, Run};
+use crate::{Options, load, machine, progress};
+use journal::Journal;
+pub use journal::read_result;
+
+/// A machine that has no nodes by this long after the load began has spoilt the run.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
+
+/// Which part of a run this machine has.
+#[derive(Debug, Clone)]
+pub struct Part {
+    /// The run.
+    pub fleet: Fleet,
+    /// This machine's place among its hosts.
+    pub machine: usize,
+    /// Every machine tells the time at this UDP port, and its nodes listen at the TCP ports from here up.
+    pub port: u16,
+    /// How long before the load the nodes are started.
+    pub lead: Duration,
+    /// The folder for the result, and for the notes from which an interrupted machine goes on.
+    pub results: PathBuf,
+}
+
+/// Does this machine's part, or the rest of it, and returns where the result is. Returns `None` if it is interrupted.
+///
+/// Only if it is killed, or the machine loses power, are the nodes' folders and the notes left to go on from.
+pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
+    let name = format!("tidewire-{}-{}", part.fleet.epoch_ms / 1000, part.machine);
+    let result = part.results.join(&name).with_extension("json.gz");
+    if result.exists() {
+        return Ok(Some(result));
+    }
+    let (folder, notes) = (options.data_dir.join(&name), part.results.join(name).with_extension("notes"));
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - part.fleet.epoch_ms as f64 / 1e3;
+    let offset = Duration::from_secs_f64(since_epoch.abs());
+    let began_at = if since_epoch > 0.0 { Instant::now() - offset } else { Instant::now() + offset };
+    let hosts = resolve(part)?;
+    if !notes.exists() {
+        ensure!(began_at.elapsed() < part.fleet.scenario.load_end(), "the load ended before this machine began");
+        machine::check_room(&part.fleet.plan([]), part.fleet.nodes_of(part.machine).len(), &options.data_dir)?;
+    }
+    for folder in [&folder, &part.results] {
+        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    }
+    let (journal, earlier) = Journal::open(&notes, Record::new(part.fleet.clone(), part.machine), began_at.elapsed())?;
+
+    let setting = Setting { part, hosts, binary: &options.binary, folder: &folder, began_at };
+    let outcome =
+        crate::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));
+    _ = fs::remove_file(notes);
+    if !options.keep {
+        _ = fs::remove_dir_all(folder);
+    }
+    Ok(outcome?.map(|()| result))
+}
+
+/// Each host's address, at the first port.
+fn resolve(part: &Part) -> Result<Vec<SocketAddr>> {
+    let (machines, ports) = (part.fleet.hosts.len(), part.fleet.nodes_of(0).len());
+    ensure!(part.machine < machines, "there are {machines} hosts, so the index must be from 0 to {}", machines - 1);
+    ensure!(usize::from(part.port) + ports <= 1 << 16, "there are not {ports} ports from {} up", part.port);
+    let address = |host: &String| {
+        let mut found = (host.as_str(), part.port).to_socket_addrs().with_context(|| format!("cannot find {host}"))?;
+        found.find(SocketAddr::is_ipv4).with_context(|| format!("{host} has no IPv4 address"))
+    };
+    part.fleet.hosts.iter().map(address).collect()
+}
+
+struct Setting<'a> {
+    part: &'a Part,
+    hosts: Vec<SocketAddr>,
+    binary: &'a Path,
+    folder: &'a Path,
+    began_at: Instant,
+}
+
+/// What the tasks of this machine share.
+struct Member {
+    run: Arc<Run>,
+    fleet: Fleet,
+    journal: Journal,
+    /// When this process began to watch.
+    present_since: Duration,
+    /// For each of its nodes, when it admitted each transaction that is timed.
+    arrivals: Vec<Mutex<HashMap<TransactionId, Duration>>>,
+}
+
+impl Setting<'_> {
+    async fn run(&self, journal: Journal, earlier: Vec<Note>, wires: &Handle) -> Result<Record> {
+        let Part { ref fleet, machine, lead, .. } = *self.part;
+        let nodes = fleet.nodes_of(machine);
+        let outages = journal.read(|record| record.outages.clone());
+        let plan = Arc::new(fleet.plan(outages.iter().map(|&outage| (machine, outage))));
+        let clock = clock::Comparer::start(self.hosts[machine], self.hosts[0]).await?;
+        progress::say(&format!("{}\nThis is machine {machine}, with nodes {nodes:?}", plan.scenario));
+
+        let mut ports = Ports::default();
+        let listeners = self.listeners(&plan);
+        let (wan, own) = run::lay_out(&plan, nodes.clone(), &listeners, self.binary, self.folder, &mut ports, wires)?;
+        let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
+        let run = Arc::new(Run::new(plan, checker, wan, own, self.began_at));
+        let arrivals = nodes.clone().map(|_| Mutex::default()).collect();
+        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, arrivals });
+        let run = &member.run;
+
+        sleep_until(self.began_at - lead).await;
+        let mut clients = Clients::new(run.checker.clone()).only_of(nodes);
+        run::start(&run.wan, &run.nodes).await?;
+        let lateness = if outages.is_empty() { run.now() } else { Duration::ZERO };
+        if !outages.is_empty() {
+            clients = member.resume(clients, earlier).await?;
+        }
+        let mut ending = member.take_part(clients, self.hosts[machine], wires).await?;
+        ending.clock = clock.reading();
+        if lateness > LATENESS_MAX {
+            ending.measurements.overloads.push(format!("its nodes started {lateness:.1?} after the load"));
+        }
+        Ok(member.journal.read(|record| record.clone().ended(ending)))
+    }
+
+    /// Where every listener of the run is dialled.
+    fn listeners(&self, plan: &Plan) -> HashMap<usize, SocketAddr> {
+        let address = |node| {
+            let machine = self.part.fleet.machine_of(node);
+            let (host, place) = (self.hosts[machine], node - self.part.fleet.nodes_of(machine).start);
+            (node, SocketAddr::new(host.ip(), host.port() + place as u16))
+        };
+        plan.topology.listeners().map(address).collect()
+    }
+}
+
+impl Member {
+    /// Brings the clients up to the present. Those that were due meanwhile went down with the machine.
+    async fn resume(&self, mut clients: Clients, earlier: Vec<Note>) -> Result<Clients> {
+        let run = self.run.clone();
+        let resuming = spawn_blocking(move || {
+            // The second time is for what fell due during the first.
+            (0..2).for_each(|_| clients.resume(run.now(), &earlier));
+            clients
+        });
+        let clients = resuming.await?;
+        self.journal.note(Note::Resumed(self.run.now()));
+        Ok(clients)
+    }
+
+    /// Sends the load and carries out the faults until the deadline, and then finds out what the nodes hold.
+    async fn take_part(self: &Arc<Self>, clients: Clients, host: SocketAddr, wires: &Handle) -> Result<Ending> {
+        let run = &self.run;
+        run.sleep_until(Duration::ZERO).await;
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().send(clients));
+        tasks.spawn(audit::take_digests_at_heals(self.clone()));
+        if !self.fleet.real_partitions {
+            tasks.spawn(watch::partition(run.clone()));
+        }
+        for node in &run.nodes {
+            tasks.spawn(watch::follow(self.clone(), node.clone()));
+            tasks.spawn(watch::strike(self.clone(), node.clone()));
+        }
+        let mut ending = meters::read_until_deadline(self, host, wires).await?;
+
+        progress::say("Taking digests");
+        (ending.holdings, ending.unhealed) = audit::audit(self).await;
+        tasks.shutdown().await;
+        run.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::KILL));
+        let first = run.nodes[0].index;
+        let admitted_at = |node: usize, id: &_| self.arrivals[node - first].lock().get(id).copied();
+        ending.arrivals = run.checker.arrivals(&self.fleet, first..first + run.nodes.len(), admitted_at);
+        (ending.load, ending.bodies) = (run.checker.fingerprint(), run.checker.bodies_checked());
+        self.note_findings();
+        Ok(ending)
+    }
+
+    async fn send(self: Arc<Self>, mut clients: Clients) {
+        let note =
+            |now, submission: &_, answer| self.journal.note(Note::answered(&self.fleet, now, submission, answer));
+        tokio::select! {
+            () = load::send_for(&self.run, &mut clients, note) => {}
+            () = self.run.sleep_until(self.fleet.clients_leave_at()) => {}
+        }
+        // A machine that has fallen behind must still know the whole load.
+        clients.resume(self.fleet.scenario.load_end(), &[]);
+    }
+
+    fn note_findings(&self) {
+        self.run.checker.take_findings().into_iter().for_each(|finding| self.journal.note(Note::Finding(finding)));
+    }
+
+    fn blame(&self, node: usize, error: &anyhow::Error) {
+        self.run.checker.failed(self.run.now(), node, format!("{error:#}"));
+    }
+}
+
+/// The address to bind for a host. One behind a router does not have the address that the others know it by.
+pub(crate) fn bindable(address: SocketAddr) -> SocketAddr {
+    if address.ip().is_loopback() { address } else { (std::net::Ipv4Addr::UNSPECIFIED, address.port()).into() }
+}

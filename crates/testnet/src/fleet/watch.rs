@@ -1,0 +1,66 @@
+//! What goes on beside the load: timing a sample of each node's admissions, and the faults.
+
+use anyhow::Context;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_client::{AdmissionsQuery, Error};
+use tokio::time::sleep;
+
+use super::Member;
+use crate::faults::hold_down;
+use crate::node::Node;
+use crate::run::Run;
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Notes when a node admits each transaction that is timed, and checks its body. Runs until it is dropped.
+pub(super) async fn follow(member: Arc<Member>, node: Arc<Node>) {
+    let sample = Some(member.fleet.sample());
+    let mut query = AdmissionsQuery { follow: true, bodies: true, sample, ..AdmissionsQuery::default() };
+    loop {
+        match read(&member, &node, &mut query).await {
+            Ok(()) | Err(Error::Connection(_) | Error::Refused { status: 503, .. }) => sleep(RECONNECT_PAUSE).await,
+            Err(error) => return member.blame(node.index, &anyhow::Error::new(error).context("did not stream")),
+        }
+    }
+}
+
+async fn read(member: &Member, node: &Node, query: &mut AdmissionsQuery) -> Result<(), Error> {
+    let run = &member.run;
+    let mut stream = node.client.admissions(query).await?;
+    while let Some(admissions) = stream.next().await? {
+        let (now, mut arrivals) = (run.now(), member.arrivals[node.index - run.nodes[0].index].lock());
+        for admission in admissions {
+            // For the time before an outage there is only the node's word.
+            let claimed = Duration::from_millis(admission.admitted_at_ms.saturating_sub(member.fleet.epoch_ms));
+            arrivals.insert(admission.id, if claimed < member.present_since { claimed } else { now });
+            run.checker.served(now, node.index, &admission.id, admission.body.unwrap_or_default());
+            query.after = Some(admission.cursor.into());
+        }
+    }
+    Ok(())
+}
+
+/// Pauses and kills a node as the plan says. What a kill has cost is left to the [audit](super::audit).
+pub(super) async fn strike(member: Arc<Member>, node: Arc<Node>) {
+    let run = &member.run;
+    let faults = run.plan.episodes.iter().filter(|it| it.kind.is_stop() && it.strikes(node.index));
+    for episode in faults.filter(|it| it.until > member.present_since) {
+        run.sleep_until(episode.from).await;
+        let outcome = async {
+            hold_down(run, &node, episode).await?;
+            if episode.kind.is_restart() { node.start().await.context("did not come back") } else { Ok(()) }
+        };
+        if let Err(error) = outcome.await {
+            return member.blame(node.index, &error);
+        }
+    }
+}
+
+/// Begins and ends each partition on time, for the links that this machine carries.
+pub(super) async fn partition(run: Arc<Run>) {
+    for step in run.plan.steps().into_iter().filter(|step| run.plan.episodes[step.episode].kind.is_partition()) {
+        run.sleep_until(step.at).await;
+        run.wan.set_partition(step.episode, step.begins);
+    }
+}

@@ -1,0 +1,128 @@
+//! `tidewire fleet` on three machines, which are three loopback addresses. Only Linux has those.
+#![cfg(target_os = "linux")]
+
+use serde_json::Value;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::SystemTime;
+use tempfile::TempDir;
+
+const SCENARIO: &str = r#"
+warm_up = "1s"
+duration = "8s"
+drain = "15s"
+network = { nodes = 7, listening = 0.6 }
+load = { rate = 100, skew = 0 }
+"#;
+
+struct Fleet {
+    folder: TempDir,
+    start: u64,
+    /// Keeps other runs of these tests off its addresses.
+    _claim: UdpSocket,
+}
+
+impl Fleet {
+    fn new(faults: &str) -> Self {
+        let (folder, claim) = (tempfile::tempdir().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [high, low] = claim.local_addr().unwrap().port().to_be_bytes();
+        fs::write(folder.path().join("hosts"), [1, 2, 3].map(|last| format!("127.{high}.{low}.{last}\n")).concat())
+            .unwrap();
+        fs::write(folder.path().join("scenario.toml"), format!("{SCENARIO}fault = {faults}")).unwrap();
+        Self { folder, start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4, _claim: claim }
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+        command.current_dir(self.folder.path()).arg("fleet").stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn launch(&self, index: usize) -> Child {
+        let flags = [format!("--index={index}"), format!("--start={}", self.start)];
+        self.command().args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=."]).args(flags).spawn().unwrap()
+    }
+
+    /// Kills a machine's harness, and so its nodes, once its clients have had some OKs. Returns its nodes' folder.
+    fn crash(&self, index: usize, mut machine: Child) -> PathBuf {
+        let mut progress = BufReader::new(machine.stderr.take().unwrap()).lines().map(Result::unwrap);
+        progress.find(|line| line.contains("measuring") && !line.contains(" 0 accepted")).unwrap();
+        machine.kill().and_then(|()| machine.wait()).unwrap();
+        self.folder.path().join(format!("tidewire-{}-{index}", self.start))
+    }
+
+    fn merge(&self, results: &[String]) -> Merged {
+        let output = self.command().args(["merge", "--json=report.json"]).args(results).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        let report = serde_json::from_slice(&fs::read(self.folder.path().join("report.json")).unwrap()).expect(&text);
+        Merged { status: output.status.code(), report, text }
+    }
+}
+
+/// Waits for a machine, and returns where its result is.
+fn finish(machine: Child) -> String {
+    let output = machine.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+struct Merged {
+    status: Option<i32>,
+    report: Value,
+    text: String,
+}
+
+impl Merged {
+    #[track_caller]
+    fn expect(&self, kept: bool, promises: &[&str]) {
+        for promise in promises {
+            let mut verdicts = self.report["verdicts"].as_array().unwrap().iter();
+            let verdict = verdicts.find(|it| it["promise"] == *promise);
+            assert!(verdict.is_some_and(|it| it["kept"] == kept), "{promise}\n{}", self.text);
+        }
+    }
+}
+
+#[test]
+fn everything_arrives_through_a_kill_and_a_partition_and_a_missing_machine_is_no_pass() {
+    // The cut runs through the middle machine.
+    let fleet = Fleet::new(
+        "[{ kind = 'kill', at = '1s', lasting = '1s' }, { kind = 'partition', at = '2s', lasting = '5s', share = 0.57 }]",
+    );
+    let results = [0, 1, 2].map(|index| fleet.launch(index)).map(finish);
+    let merged = fleet.merge(&results);
+    merged.expect(true, &["complete", "order", "bodies", "durable", "answers", "alive", "apart", "machines"]);
+    assert!(merged.report["accepted"].as_u64().unwrap() > 600, "{}", merged.text);
+    // A link that was counted twice, or not at all, would be out by a whole transaction.
+    assert!((0.0..200.0).contains(&merged.report["costs"]["all"]["overhead"].as_f64().unwrap()), "{}", merged.text);
+
+    let merged = fleet.merge(&results[..2]);
+    merged.expect(false, &["machines"]);
+    assert_eq!((merged.status, merged.report["outcome"].as_str()), (Some(3), Some("incomplete")));
+    let mut files = fs::read_dir(fleet.folder.path()).unwrap().map(|file| file.unwrap().path());
+    assert!(files.all(|path| path.is_file() && path.extension().is_none_or(|it| it != "notes")));
+}
+
+#[test]
+fn a_machine_that_crashes_goes_on_from_its_notes() {
+    let fleet = Fleet::new("[]");
+    let [first, second, third] = [0, 1, 2].map(|index| fleet.launch(index));
+    fleet.crash(1, second);
+    let merged = fleet.merge(&[fleet.launch(1), first, third].map(finish));
+    merged.expect(true, &["complete", "order", "bodies", "durable", "answers", "alive", "machines"]);
+    assert_eq!(merged.report["heals"][0]["kind"], "power-loss");
+}
+
+#[test]
+fn a_node_that_forgets_its_oks_in_a_crash_is_caught_though_its_peers_give_them_back() {
+    let fleet = Fleet::new("[]");
+    let [first, second, third] = [0, 1, 2].map(|index| fleet.launch(index));
+    let nodes = fleet.crash(1, second);
+    fs::rename(&nodes, nodes.with_extension("lost")).unwrap();
+    let merged = fleet.merge(&[fleet.launch(1), first, third].map(finish));
+    merged.expect(false, &["durable"]);
+    assert_eq!(merged.status, Some(1));
+}
