@@ -1,0 +1,79 @@
+# Runs one scenario on every host of the inventory's group `fleet`, fetches the results and merges them. See docs/fleet.md.
+#
+#   ansible-playbook -i inventory.ini --forks 100 deploy/fleet/playbook.yml -e scenario=$PWD/scenarios/fleet-peak.toml
+#
+# It needs no root. The hosts' clocks must be set, and they must reach each other from port 7500 up.
+- name: Run a Tidewire scenario on many machines
+  hosts: fleet
+  gather_facts: false
+  vars:
+    # On this machine. The program must run on the hosts too.
+    binary: "{{ playbook_dir }}/../../target/release/tidewire"
+    results: "{{ lookup('env', 'PWD') }}/fleet-results"
+    # On each host.
+    work_dir: "/var/tmp/tidewire-fleet/{{ inventory_hostname }}"
+    data_dir: "{{ work_dir }}"
+    # More flags of `tidewire fleet run`, such as "--outbound 8".
+    flags: ""
+    # From the first launch to the start of the load: time for Ansible to reach every host, and 8 s for the links.
+    head_start: "{{ 15 + groups.fleet | length // 5 }}"
+    # When to give up on a host, in seconds.
+    patience: 900
+  tasks:
+    - name: Make the folder
+      ansible.builtin.file: { path: "{{ work_dir }}", state: directory, mode: "0755" }
+
+    - name: Copy the program and the scenario
+      ansible.builtin.copy: { src: "{{ item.from }}", dest: "{{ work_dir }}/{{ item.to }}", mode: preserve }
+      loop: [{ from: "{{ binary }}", to: tidewire }, { from: "{{ scenario }}", to: scenario.toml }]
+
+    # Every host of the group, so that one which is down counts as missing. `fleet_address` is for a private network.
+    - name: Write the list of hosts
+      ansible.builtin.copy:
+        content: |
+          {% for host in groups.fleet %}
+          {{ hostvars[host].fleet_address | default(hostvars[host].ansible_host) | default(host) }}
+          {% endfor %}
+        dest: "{{ work_dir }}/hosts"
+        mode: "0644"
+
+    - name: Choose the start
+      ansible.builtin.set_fact: { start: "{{ now().timestamp() | int + head_start | int }}" }
+      run_once: true
+
+    # In the background, or a host that waited for a free fork would miss the start.
+    - name: Launch
+      ansible.builtin.command:
+        cmd: >-
+          ./tidewire fleet run scenario.toml --hosts hosts --index {{ groups.fleet.index(inventory_hostname) }}
+          --start {{ start }} --data-dir {{ data_dir | quote }} {{ flags }}
+        chdir: "{{ work_dir }}"
+      async: "{{ patience }}"
+      poll: 0
+      register: launched
+      changed_when: true
+
+    - name: Wait for the result
+      ansible.builtin.async_status: { jid: "{{ launched.ansible_job_id }}" }
+      register: run
+      until: run is finished
+      retries: "{{ patience | int // 10 }}"
+      delay: 10
+
+    - name: Fetch it
+      ansible.builtin.fetch: { src: "{{ work_dir }}/{{ run.stdout }}", dest: "{{ results }}/{{ start }}/", flat: true }
+
+    - name: Merge
+      ansible.builtin.shell:
+        cmd: "{{ binary | quote }} fleet merge --json report.json tidewire-*.json.gz"
+        chdir: "{{ results }}/{{ start }}"
+      delegate_to: localhost
+      run_once: true
+      register: merged
+      changed_when: true
+      failed_when: false
+
+    - name: Show the report, and fail unless it is a pass
+      ansible.builtin.debug: { msg: "{{ merged.stdout_lines + merged.stderr_lines }}" }
+      run_once: true
+      failed_when: merged.rc != 0
