@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use bytes::{Buf, BufMut};
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
-use crate::record::{Checksum, HEADER_SIZE};
+use crate::record::{Checksum, HEADER_SIZE, Position};
 use crate::rows::Rows;
 use crate::{DiskError, File};
 
@@ -78,6 +78,10 @@ impl Place {
     pub fn end(&self) -> u32 {
         self.offset + HEADER_SIZE + self.size
     }
+
+    fn is_possible(&self, records_end: u32) -> bool {
+        u64::from(self.origin) < Position::ORIGIN_LIMIT && self.offset <= self.origin && self.end() <= records_end
+    }
 }
 
 /// How much of one slice a segment holds.
@@ -141,6 +145,21 @@ impl Trailer {
     fn directory_size(&self) -> usize {
         Checksum::SIZE + self.blocks() * FENCE_SIZE + self.listings as usize * LISTING_SIZE
     }
+
+    /// Where it must lie itself, by its own numbers, however wild they are.
+    fn offset(&self) -> u64 {
+        let blocks_size = self.blocks() * Checksum::SIZE + self.rows as usize * ROW_SIZE;
+        u64::from(self.records_end) + (blocks_size + self.directory_size()) as u64
+    }
+
+    fn agrees_with(&self, listings: &[Listing]) -> bool {
+        let total = |of: fn(Share) -> u32| listings.iter().map(|listing| u64::from(of(listing.share))).sum::<u64>();
+        let (rows, body_bytes) = (total(|share| share.count), total(|share| share.body_bytes));
+        rows == u64::from(self.rows)
+            && rows * u64::from(HEADER_SIZE) + body_bytes <= u64::from(self.records_end)
+            && listings.is_sorted_by(|one, next| one.slice < next.slice)
+            && listings.last().is_none_or(|last| last.slice <= Slice::containing(u64::MAX))
+    }
 }
 
 impl Table {
@@ -162,18 +181,24 @@ impl Table {
     }
 
     /// Reads the directory of a file of this size, if it is sealed and the directory is intact.
+    ///
+    /// A checksum can pass by chance, and the store sizes its buffers by these numbers. So they must also add up, or
+    /// one such file would stop the node at every start.
     pub fn open(file: &dyn File, checksum: Checksum, size: u64) -> Option<(Self, Vec<Listing>)> {
         let trailer_offset = u32::try_from(size).ok()?.checked_sub(TRAILER_SIZE as u32)?;
         let bytes = read(file, trailer_offset, TRAILER_SIZE)?;
         let mut fields = checksum.verify(trailer_offset, &bytes)?;
         let (records_end, rows, listings) = (fields.get_u32(), fields.get_u32(), fields.get_u32());
         let trailer = Trailer { records_end, rows, listings, compacted: fields.get_u8() != 0 };
+        if trailer.offset() != u64::from(trailer_offset) {
+            return None;
+        }
 
         let bytes = read(file, trailer.directory_offset(), trailer.directory_size())?;
         let mut fields = checksum.verify(trailer.directory_offset(), &bytes)?;
-        let fences = (0..trailer.blocks()).map(|_| (Slice(fields.get_u64()), fields.get_u64())).collect();
-        let listings = (0..listings).map(|_| decode_listing(&mut fields)).collect();
-        Some((Self { fences, trailer }, listings))
+        let fences: Vec<_> = (0..trailer.blocks()).map(|_| (Slice(fields.get_u64()), fields.get_u64())).collect();
+        let listings: Vec<_> = (0..listings).map(|_| decode_listing(&mut fields)).collect();
+        (fences.is_sorted() && trailer.agrees_with(&listings)).then_some((Self { fences, trailer }, listings))
     }
 
     pub fn count(&self) -> u32 {
@@ -206,7 +231,7 @@ impl Table {
             let end = rows.partition_point(|row| Key(decode_row(row).0) <= *keys.end());
             found.extend(rows[start..end].iter().map(decode_row));
         }
-        Some(found)
+        found.iter().all(|(_, place)| place.is_possible(self.trailer.records_end)).then_some(found)
     }
 
     fn write_blocks(&mut self, file: &dyn File, checksum: Checksum, rows: &Rows) -> std::io::Result<()> {

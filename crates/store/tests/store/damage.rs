@@ -4,6 +4,7 @@ use rand::Rng;
 use tidewire_store::{OpenError, Store};
 use tidewire_transaction::{Slice, Transaction};
 
+use crate::forgery::Forger;
 use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
 
@@ -248,4 +249,23 @@ fn a_newer_or_damaged_format_is_refused_untouched() {
         OpenError::DamagedFormat
     ));
     assert!(matches!(refusal(Vec::clear), OpenError::DamagedFormat));
+}
+
+/// Fuzzing found that a wild count in the trailer made the store ask for 150 GB of memory, at every start.
+#[test]
+fn an_index_that_passes_its_checksums_with_wild_numbers_is_mended() {
+    let (pristine, name, transactions) = closed_pool(true);
+    let forger = Forger::study(&pristine, &name);
+    let [.., block, directory, trailer] = &forger.parts[..] else { panic!("a sealed segment has more parts") };
+    let (last_row, last_listing) = (block.end - 50, directory.end - 52);
+    let trailer_fields = [4, 8, 12].map(|at| trailer.start + at);
+    let (listing_fields, row_fields) = ([0, 8, 12].map(|at| last_listing + at), [40, 44].map(|at| last_row + at));
+    for at in [&trailer_fields[..], &listing_fields, &row_fields].concat() {
+        let disk = SimulatedDisk::holding(pristine.image());
+        disk.tamper(&name, |bytes| {
+            bytes[at..at + 4].fill(0xff);
+            forger.cover_up(bytes);
+        });
+        assert_holds(&open(&disk, START_MS), &transactions);
+    }
 }
