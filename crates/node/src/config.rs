@@ -1,10 +1,12 @@
 //! What an operator chooses.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tidewire_protocol::Address;
 
-use crate::{ApiToken, RelayConfig};
+use crate::{ApiToken, RelayConfig, Validator};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -27,6 +29,10 @@ pub struct Config {
     pub proxy: Option<SocketAddr>,
     /// The protocol's settings. Their `listens` and `advertised` are overruled by those above.
     pub relay: RelayConfig,
+    /// The network's own rule for what is valid. Without one, any payload is.
+    pub validator: Option<Arc<dyn Validator>>,
+    /// How many threads apply it. By default all cores but one, up to 8.
+    pub validator_threads: Option<NonZeroUsize>,
 }
 
 impl Config {

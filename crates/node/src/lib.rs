@@ -10,6 +10,7 @@
 //!
 //! Everything that relays shares one thread, so a message from a peer costs one wake-up. The API has another, so that
 //! no client can delay relay. Reads that may wait for the disk go to a few more, which exist only while they are used.
+//! A [`Validator`], if the node is given one, has threads of its own.
 
 mod address_file;
 mod api;
@@ -21,6 +22,7 @@ mod link;
 mod node;
 mod socket;
 pub mod status;
+mod validator;
 
 pub use api::{ApiToken, WeakToken};
 pub use clock::{SystemClock, WallClock};
@@ -29,3 +31,4 @@ pub use driver::GoBetween;
 pub use node::{Node, StartError, verify};
 pub use tidewire_protocol::{Address, Config as RelayConfig, NetworkName};
 pub use tidewire_store::{Directory, Disk, DiskError, File, Flaw, OpenError, Verification};
+pub use validator::{Refusal, Validator};

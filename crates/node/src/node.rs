@@ -16,6 +16,7 @@ use crate::api::Api;
 use crate::driver::{self, Driver, GoBetween};
 use crate::identity::Identity;
 use crate::link::{self, Network};
+use crate::validator::{self, Checker};
 use crate::{Config, RelayConfig, SystemClock, WallClock, socket};
 
 /// The pool's folder, within the node's.
@@ -49,6 +50,10 @@ pub enum StartError {
     Pool(PathBuf, #[source] OpenError),
     #[error("cannot use the node's key in {0}")]
     Key(PathBuf, #[source] io::Error),
+    #[error("the pool in {0} was filled under another validity rule ({1}); run with that rule, or use another folder")]
+    OtherRule(PathBuf, String),
+    #[error("cannot record the validity rule in {0}")]
+    Rule(PathBuf, #[source] io::Error),
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot start the node's threads")]
@@ -78,6 +83,7 @@ impl Node {
         let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
         let store = Store::open_on(disk, limits, clock.unix_ms());
         let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
+        let checker = start_checker(&config, &store)?;
         let key_path = config.data_dir.join("node.key");
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
@@ -92,8 +98,14 @@ impl Node {
 
         let advertised = config.advertised(listen_address);
         let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
-        let network =
-            Network { identity, proxy: config.proxy, bodies: store.reader(), meter: Arc::default(), inbox: news };
+        let network = Network {
+            identity,
+            proxy: config.proxy,
+            bodies: store.reader(),
+            meter: Arc::default(),
+            checker: checker.clone(),
+            inbox: news,
+        };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay };
         let api = Api {
@@ -105,6 +117,7 @@ impl Node {
             key: network.identity.key,
             advertised: relay.advertised.as_ref().map(ToString::to_string),
             meter: network.meter.clone(),
+            checker,
             submissions: Default::default(),
         };
         if config.api_token.is_none() && !api_address.ip().is_loopback() {
@@ -177,6 +190,15 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
         return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());
     }
     tidewire_store::verify(&Directory::lock(&pool)?, progress)
+}
+
+fn start_checker(config: &Config, store: &Store) -> Result<Option<Arc<Checker>>, StartError> {
+    let (record, rule) = (config.data_dir.join("rule"), config.validator.as_ref().map(|validator| validator.name()));
+    validator::claim_pool(&record, rule, store.reader().stats().transactions == 0)
+        .map_err(|error| StartError::Rule(record, error))?
+        .map_err(|earlier| StartError::OtherRule(config.data_dir.clone(), earlier))?;
+    let start = |validator| Checker::start(validator, config.validator_threads).map(Arc::new);
+    Ok(config.validator.clone().map(start).transpose()?)
 }
 
 fn runtime(blocking_threads: usize) -> io::Result<Runtime> {

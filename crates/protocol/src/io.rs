@@ -23,6 +23,9 @@ pub enum Input {
     DialFailed(Address),
     /// A message arrived.
     Received { link: LinkId, message: Message },
+    /// A message arrived with a transaction that the network's own validity rule refuses. The driver applies that rule,
+    /// if there is one, and hands the protocol nothing that breaks it.
+    Refused(LinkId),
     /// The oldest unreported [`Output::Serve`] on this link has been handed to the network.
     Served(LinkId),
     /// A link broke, or the driver closed it. Harmless after [`Output::Close`].

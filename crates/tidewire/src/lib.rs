@@ -1,4 +1,26 @@
-//! The `tidewire` command.
+//! The `tidewire` command, as a library, so that a network can build it with a validity rule of its own.
+//!
+//! ```no_run
+//! use std::{process::ExitCode, sync::Arc};
+//! use tidewire::{Refusal, Transaction, Validator};
+//!
+//! #[derive(Debug)]
+//! struct NotEmpty;
+//!
+//! impl Validator for NotEmpty {
+//!     fn name(&self) -> &str {
+//!         "not-empty-1"
+//!     }
+//!
+//!     fn check(&self, transaction: &Transaction) -> Result<(), Refusal> {
+//!         if transaction.payload().is_empty() { Err(Refusal::new("the payload is empty")) } else { Ok(()) }
+//!     }
+//! }
+//!
+//! fn main() -> ExitCode {
+//!     tidewire::main(Some(Arc::new(NotEmpty)))
+//! }
+//! ```
 
 mod connect;
 mod experiment;
@@ -18,6 +40,11 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use std::io::Write;
 use std::process::ExitCode;
+use std::sync::Arc;
+use tidewire_node::{Config, Node};
+
+pub use tidewire_node::{Refusal, Validator};
+pub use tidewire_transaction::Transaction;
 
 /// The transaction relay for Kestrel Pay.
 #[derive(Parser)]
@@ -73,21 +100,22 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
-    run().unwrap_or_else(|error| {
+/// Does what the process's command line says. A node that it starts applies `validator`.
+pub fn main(validator: Option<Arc<dyn Validator>>) -> ExitCode {
+    run(validator).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }
 
-fn run() -> Result<ExitCode> {
+fn run(validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
     let (Arguments { command }, listing) = settings::parse()?;
     // Every link and every client is a file, and many systems start a process with room for only 256 or 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(65_536) {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
     match command {
-        Command::Node(flags) => node::run(*flags, |config| Ok(tidewire_node::Node::start(config)?)),
+        Command::Node(flags) => node::run(*flags, |config| Ok(Node::start(Config { validator, ..config })?)),
         Command::Status(flags) => status::status(flags),
         Command::Peers(flags) => status::peers(flags),
         Command::Verify(flags) => verify::run(flags),

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -109,9 +110,12 @@ struct TuningFlags {
     #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=28))]
     #[arg(default_value_t = RelayConfig::default().short_id_bits)]
     short_id_bits: u8,
+    /// How many threads apply the validity rule, in a build that has one [default: all cores but one, up to 8]
+    #[arg(long, value_name = "N")]
+    validator_threads: Option<NonZeroUsize>,
 }
 
-pub fn run(flags: Flags, start: fn(Config) -> Result<Node>) -> Result<ExitCode> {
+pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
     flags.logs.start();
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
@@ -172,6 +176,8 @@ impl Flags {
             seeds,
             proxy: links.proxy,
             relay,
+            validator: None,
+            validator_threads: tuning.validator_threads,
         })
     }
 }

@@ -52,6 +52,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     metrics.add_health(&snapshot);
     metrics.add_traffic(&api, &snapshot);
     metrics.add_relay(&api, &snapshot);
+    metrics.add_validator(&api);
     metrics.add_pool(&api, api.pool.stats());
     metrics.prefix = "process";
     metrics.add_process();
@@ -98,6 +99,13 @@ impl Metrics {
         self.gauge("parked_bytes", "Bytes of transactions that wait for a parent", status.parked_bytes as u64);
         let delay = status.settling_delay.as_secs_f64();
         self.gauge("settling_delay_seconds", "How long the flood is given before reconciliation", delay);
+    }
+
+    fn add_validator(&mut self, api: &Api) {
+        let Some(effort) = api.checker.as_ref().map(|checker| &checker.effort) else { return };
+        self.counter("validator_transactions", "Transactions put to the rule", effort.transactions.load(Relaxed));
+        let seconds = effort.nanoseconds.load(Relaxed) as f64 / 1e9;
+        self.counter("validator_seconds", "How long the rule's threads have worked, all together", seconds);
     }
 
     fn add_pool(&mut self, api: &Api, pool: Stats) {

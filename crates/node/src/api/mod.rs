@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Request;
 use crate::link::Meter;
+use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use crowd::Loan;
@@ -52,6 +53,7 @@ pub(crate) struct Api {
     pub key: NodeKey,
     pub advertised: Option<String>,
     pub meter: Arc<Meter>,
+    pub checker: Option<Arc<Checker>>,
     pub submissions: metrics::Submissions,
 }
 

@@ -99,7 +99,9 @@ impl Api {
         let _answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
         let mut transactions = Vec::with_capacity(members.len());
         let parse = |bytes| Transaction::parse(bytes).map(|transaction| transactions.push(transaction));
-        let parsed: Vec<_> = members.into_iter().map(parse).collect();
+        let refusals = members.into_iter().map(parse).map(|parsed| parsed.err().map(|rule| Problem::from(rule).into()));
+        let mut refusals: Vec<_> = refusals.collect();
+        self.validate(&mut transactions, &mut refusals).await?;
 
         let Judgement { verdicts, synced, repeats } =
             self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
@@ -116,11 +118,26 @@ impl Api {
             Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
             verdict => self.answer(id, verdict, &durable),
         });
-        let answers = parsed.into_iter().filter_map(|parsed| match parsed {
-            Ok(()) => judged.next(),
-            Err(rule) => Some(Problem::from(rule).into()),
-        });
-        Ok(answers.collect())
+        Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| judged.next())).collect())
+    }
+
+    /// Takes out the transactions that the network's rule refuses, and fills in their gaps among the refusals.
+    async fn validate(
+        &self,
+        transactions: &mut Vec<Transaction>,
+        refusals: &mut [Option<Answer>],
+    ) -> Result<(), Problem> {
+        let Some(checker) = &self.checker else { return Ok(()) };
+        let verdicts = checker.check_submitted(transactions).await;
+        let verdicts = verdicts.ok_or_else(|| Problem::busy("too many submissions are waiting to be validated"))?;
+        let gaps = refusals.iter_mut().filter(|refusal| refusal.is_none());
+        for ((transaction, verdict), gap) in std::mem::take(transactions).into_iter().zip(verdicts).zip(gaps) {
+            match verdict {
+                Ok(()) => transactions.push(transaction),
+                Err(refusal) => *gap = Some(Problem::invalid(refusal).into()),
+            }
+        }
+        Ok(())
     }
 
     /// Those that cannot be read back in time. A damaged one leaves the pool for it, so the next try stores it anew.

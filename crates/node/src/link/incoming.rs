@@ -36,6 +36,7 @@ impl Network {
             let size = poll_fn(|context| self.poll_frames(context, &mut socket, &mut opener, &mut plain)).await?;
             facts.received.fetch_add(size as u64, Relaxed);
             while let Some(message) = Message::decode(&mut plain)? {
+                self.validate(link, &message).await?;
                 self.report(News::OnLink(link, Input::Received { link, message })).await;
             }
             if plain.is_empty() {
@@ -45,6 +46,17 @@ impl Network {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// Holds a message back, and so all behind it, until the transactions in it have passed the network's rule.
+    async fn validate(&self, link: LinkId, message: &Message) -> Result<(), LinkError> {
+        if let (Some(checker), Message::Bodies { transactions, .. }) = (&self.checker, message)
+            && let Err(refusal) = checker.check_relayed(transactions).await
+        {
+            self.report(News::OnLink(link, Input::Refused(link))).await;
+            return Err(refusal.into());
+        }
+        Ok(())
     }
 
     /// Reads once, decrypts onto the end of `plain`, and says how much was read.

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use tracing::debug;
 
 use crate::identity::Identity;
+use crate::validator::{Checker, Refusal};
 pub(crate) use dial::LOOKUPS_MAX;
 use handshake::{Role, Session};
 pub(crate) use outgoing::{Outbox, Outgoing};
@@ -38,6 +39,7 @@ pub(crate) struct Network {
     pub proxy: Option<SocketAddr>,
     pub bodies: Reader,
     pub meter: Arc<Meter>,
+    pub checker: Option<Arc<Checker>>,
     pub inbox: mpsc::Sender<News>,
 }
 
@@ -91,6 +93,8 @@ enum LinkError {
     Noise(#[from] snow::Error),
     #[error("a message is malformed: {0}")]
     Wire(#[from] WireError),
+    #[error("the peer sent a transaction that the validity rule refuses: {0}")]
+    Refused(#[from] Refusal),
     #[error("the peer hung up")]
     HungUp,
 }

@@ -33,6 +33,8 @@ impl TestNode {
             seeds: Vec::new(),
             proxy: None,
             relay: RelayConfig::default(),
+            validator: None,
+            validator_threads: None,
         };
         adjust(&mut config);
         let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());

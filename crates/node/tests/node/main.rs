@@ -2,6 +2,7 @@
 
 mod harness;
 mod operating;
+mod validator;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};

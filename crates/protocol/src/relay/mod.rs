@@ -93,6 +93,11 @@ impl<P: Pool> Relay<P> {
                     self.close(link, Some(CloseReason::Violation(what)));
                 }
             }
+            Input::Refused(link) => {
+                // What it left parked most likely descends from what was refused, and would wait in vain.
+                self.node.drop_parked_from(link, usize::MAX);
+                self.close(link, Some(CloseReason::Violation("a transaction that the validity rule refuses")));
+            }
             Input::Served(link) => {
                 let Node { context, links, uploads, .. } = &mut self.node;
                 self.pressure.handed_over(links, link, uploads.delay(link, context.now), context.now);

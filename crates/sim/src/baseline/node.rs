@@ -68,7 +68,7 @@ impl Protocol for Node {
                 self.turns.retain(|&other| other != link);
             }
             Input::Tick => self.tick(now),
-            Input::Recalled(_) | Input::Received { .. } | Input::Served(_) | Input::Damaged(_) => {}
+            Input::Recalled(_) | Input::Received { .. } | Input::Refused(_) | Input::Served(_) | Input::Damaged(_) => {}
         }
         self.spread_admissions();
     }

@@ -1,0 +1,112 @@
+//! Nodes with a validity rule. The example in `crates/payments` has the tests on whole processes.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
+use std::thread;
+use tidewire_node::{Config, Node, Refusal, StartError, SystemClock, Validator, WallClock, parse_address};
+use tidewire_transaction::Transaction;
+
+use crate::harness::{TestNode, eventually, payment};
+
+/// Refuses payloads that begin with `bad`.
+#[derive(Debug, Default)]
+struct Rule {
+    /// Whoever writes to this holds up every check.
+    gate: RwLock<()>,
+    begun: AtomicUsize,
+}
+
+impl Validator for Rule {
+    fn name(&self) -> &str {
+        "not-bad"
+    }
+
+    fn check(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        self.begun.fetch_add(1, SeqCst);
+        drop(self.gate.read());
+        if transaction.payload().starts_with(b"bad") { Err(Refusal::new("it is bad")) } else { Ok(()) }
+    }
+
+    fn all_pass(&self, transactions: &[Transaction]) -> bool {
+        transactions.iter().all(|transaction| self.check(transaction).is_ok())
+    }
+}
+
+fn start(rule: &Arc<Rule>, seed: Option<&TestNode>) -> TestNode {
+    let seed = seed.map(|seed| parse_address(&seed.node.listen_address().unwrap().to_string()).unwrap());
+    TestNode::start(|config| {
+        config.validator = Some(rule.clone());
+        config.validator_threads = 2.try_into().ok();
+        config.seeds.extend(seed);
+    })
+}
+
+fn wrap(payload: &str) -> Transaction {
+    Transaction::new(SystemClock.unix_ms(), &[], payload.as_bytes()).unwrap()
+}
+
+fn batch<'a>(members: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+    members.into_iter().flat_map(|member| [&(member.len() as u32).to_be_bytes(), member].concat()).collect()
+}
+
+#[test]
+fn each_member_of_a_batch_gets_its_own_verdict() {
+    let node = start(&Arc::default(), None);
+    let mut members: Vec<_> = (0..300).map(|serial| wrap(&serial.to_string()).bytes().to_vec()).collect();
+    (members[3], members[70], members[299]) = (vec![], wrap("bad").bytes().to_vec(), wrap("bad too").bytes().to_vec());
+    let (batch, mut results) = (batch(members.iter().map(Vec::as_slice)), Vec::new());
+    eventually("the node is not busy", || {
+        results = node.json("POST", "/v1/batches", &batch)["results"].as_array().cloned().unwrap_or_default();
+        !results.is_empty() && results.iter().all(|result| result["code"] != "busy")
+    });
+    assert_eq!(results.len(), members.len());
+    for (at, (result, member)) in results.iter().zip(members).enumerate() {
+        match at {
+            3 => assert!(result["detail"].as_str().unwrap().contains("0 bytes")),
+            70 | 299 => assert!(result["code"] == "invalid" && result["detail"] == "it is bad"),
+            _ => assert_eq!(result["id"], Transaction::parse(member.into()).unwrap().id().to_string()),
+        }
+    }
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 297);
+}
+
+#[test]
+fn a_rule_that_cannot_keep_up_means_busy_and_holds_nothing_else_up() {
+    let (rule, sender) = (Arc::<Rule>::default(), start(&Arc::default(), None));
+    let (node, relayed) = (start(&rule, Some(&sender)), payment(100));
+    let gate = rule.gate.write().unwrap();
+    sender.accept(&relayed);
+    eventually("it reaches the rule", || rule.begun.load(SeqCst) > 0);
+
+    let full = batch([&wrap("good").bytes()[..]; 1000]);
+    thread::scope(|scope| {
+        let clients = [(); 3].map(|()| scope.spawn(|| node.json("POST", "/v1/batches", &full)));
+        eventually("one is turned away", || clients.iter().any(|client| client.is_finished()));
+        assert_eq!(node.submit(&payment(100)), "busy");
+        assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 0);
+        drop(gate);
+        let refused =
+            clients.into_iter().map(|client| client.join().unwrap()).filter(|answer| answer["code"] == "busy");
+        assert_eq!(refused.count(), 1);
+    });
+    node.wait_for(&relayed);
+    node.accept(&payment(100));
+}
+
+#[test]
+fn a_pool_keeps_to_the_rule_that_it_was_filled_under() {
+    let (folder, mut plain) = (tempfile::tempdir().unwrap(), None);
+    drop(TestNode::start(|config| plain = Some(Config { data_dir: folder.path().into(), ..config.clone() })));
+    let plain = plain.unwrap();
+    let ruled = Config { validator: Some(Arc::new(Rule::default())), ..plain.clone() };
+    // While the pool is empty, the rule may change at will.
+    for config in [&ruled, &plain, &ruled] {
+        Node::start(config.clone()).unwrap();
+    }
+    let mut node = TestNode::start(|_| {});
+    node.node = Node::start(ruled.clone()).unwrap();
+    node.accept(&payment(100));
+    drop(node);
+    assert!(matches!(Node::start(plain), Err(StartError::OtherRule(_, rule)) if rule == "not-bad"));
+    Node::start(ruled).unwrap();
+}
