@@ -14,7 +14,7 @@ use bytes::BytesMut;
 use rand::seq::{IndexedMutRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::{LinkId, Message};
+use tidewire_protocol::{Input, LinkId, Message};
 
 use trial::Trial;
 
@@ -28,6 +28,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             (0..8, Some(link)) => echo(&mut trial, link),
             (8..12, Some(link)) => echo(&mut trial, link).and_then(|echo| mangle(&mut trial, &echo)),
             (12..24, Some(link)) => plausible(&mut trial, link).and_then(|message| mangle(&mut trial, &message)),
+            (24, Some(link)) => {
+                trial.handle(Input::Refused(link));
+                None
+            }
             _ => {
                 trial.step();
                 None

@@ -20,6 +20,7 @@ mod driver;
 mod identity;
 mod link;
 mod node;
+mod rule_name;
 mod socket;
 pub mod status;
 mod validator;

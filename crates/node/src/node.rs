@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tidewire_protocol::MalformedNetworkName;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -16,8 +17,8 @@ use crate::api::Api;
 use crate::driver::{self, Driver, GoBetween};
 use crate::identity::Identity;
 use crate::link::{self, Network};
-use crate::validator::{self, Checker};
-use crate::{Config, RelayConfig, SystemClock, WallClock, socket};
+use crate::validator::Checker;
+use crate::{Config, RelayConfig, SystemClock, WallClock, rule_name, socket};
 
 /// The pool's folder, within the node's.
 const POOL: &str = "pool";
@@ -53,7 +54,9 @@ pub enum StartError {
     #[error("the pool in {0} was filled under another validity rule ({1}); run with that rule, or use another folder")]
     OtherRule(PathBuf, String),
     #[error("cannot record the validity rule in {0}")]
-    Rule(PathBuf, #[source] io::Error),
+    RuleRecord(PathBuf, #[source] io::Error),
+    #[error("the network and its validity rule together are called {0:?}")]
+    RuleName(String, #[source] MalformedNetworkName),
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot start the node's threads")]
@@ -76,10 +79,11 @@ impl Node {
     /// [`Node::start_on`], perhaps with something that tampers with all that the protocol hears and says.
     pub fn start_behind(
         go_between: Option<Box<dyn GoBetween>>,
-        config: Config,
+        mut config: Config,
         disk: Box<dyn Disk>,
         clock: Arc<dyn WallClock>,
     ) -> Result<Self, StartError> {
+        config.relay.network = rule_name::network(&config)?;
         let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
         let store = Store::open_on(disk, limits, clock.unix_ms());
         let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
@@ -193,10 +197,7 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
 }
 
 fn start_checker(config: &Config, store: &Store) -> Result<Option<Arc<Checker>>, StartError> {
-    let (record, rule) = (config.data_dir.join("rule"), config.validator.as_ref().map(|validator| validator.name()));
-    validator::claim_pool(&record, rule, store.reader().stats().transactions == 0)
-        .map_err(|error| StartError::Rule(record, error))?
-        .map_err(|earlier| StartError::OtherRule(config.data_dir.clone(), earlier))?;
+    rule_name::claim_pool(config, store.reader().stats().transactions == 0)?;
     let start = |validator| Checker::start(validator, config.validator_threads).map(Arc::new);
     Ok(config.validator.clone().map(start).transpose()?)
 }

@@ -12,7 +12,6 @@ use std::borrow::Cow;
 use std::fmt::Debug;
 use std::io;
 use std::num::NonZeroUsize;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -31,7 +30,8 @@ const CLIENT_PATIENCE: Duration = Duration::from_millis(400);
 /// Nodes that disagree about one transaction hang up on each other. So the verdict must depend on the transaction's
 /// bytes alone: not on a clock, a ledger or what else is held. Those bytes come from anyone, and a panic stops the node.
 pub trait Validator: Debug + Send + Sync {
-    /// Names the rule, like `payments-1`. Nodes link only if they have the same, so it must change if any verdict does.
+    /// Names the rule, like `payments-1`, as part of the network's name. Nodes link only if they have the same, so it
+    /// must change if any verdict does.
     fn name(&self) -> &str;
 
     /// Judges one transaction.
@@ -122,19 +122,4 @@ impl Checker {
         });
         verdicts.await.expect("a worker answers whoever still waits")
     }
-}
-
-/// Records the rule that a pool is filled under. Returns the earlier rule instead, if it differs and has left anything.
-///
-/// What is held is never checked again, so a node with another rule's transactions would lose every link to them.
-pub(crate) fn claim_pool(record: &Path, rule: Option<&str>, is_empty: bool) -> io::Result<Result<(), String>> {
-    let earlier = if record.try_exists()? { Some(std::fs::read_to_string(record)?) } else { None };
-    match rule {
-        _ if earlier.as_deref() == rule => {}
-        _ if !is_empty => return Ok(Err(earlier.unwrap_or_else(|| "none".into()))),
-        Some(rule) => std::fs::write(record, rule).and_then(|()| std::fs::File::open(record)?.sync_all())?,
-        None => std::fs::remove_file(record)?,
-    }
-    // A node that lost the record in a crash would refuse its own pool.
-    record.parent().map_or(Ok(()), |folder| std::fs::File::open(folder)?.sync_all()).map(Ok)
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 use std::thread;
-use tidewire_node::{Config, Node, Refusal, StartError, SystemClock, Validator, WallClock, parse_address};
+use tidewire_node::{Config, Node, Refusal, StartError, SystemClock, Validator, WallClock};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, eventually, payment};
@@ -33,11 +33,11 @@ impl Validator for Rule {
 }
 
 fn start(rule: &Arc<Rule>, seed: Option<&TestNode>) -> TestNode {
-    let seed = seed.map(|seed| parse_address(&seed.node.listen_address().unwrap().to_string()).unwrap());
+    let seed = seed.map(|seed| seed.node.listen_address().unwrap().into());
     TestNode::start(|config| {
         config.validator = Some(rule.clone());
         config.validator_threads = 2.try_into().ok();
-        config.seeds.extend(seed);
+        config.seeds = Vec::from_iter(seed);
     })
 }
 

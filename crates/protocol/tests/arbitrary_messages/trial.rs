@@ -140,7 +140,7 @@ impl Trial {
         self.handle(Input::Received { link, message: over_the_wire(&message) });
     }
 
-    fn handle(&mut self, input: Input) {
+    pub fn handle(&mut self, input: Input) {
         self.relay.handle(self.now, input);
         while let Some(output) = self.relay.poll_output() {
             match output {

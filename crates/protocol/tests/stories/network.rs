@@ -30,6 +30,8 @@ pub struct Network {
     /// Nothing that is sent before this time leaves until then.
     held_until: Instant,
     verdicts: BTreeMap<Ticket, Verdict>,
+    /// What the drivers' validity rule refuses from peers.
+    pub invalid: Vec<Transaction>,
     random: ChaCha8Rng,
 }
 
@@ -46,10 +48,10 @@ impl Network {
     /// Nodes that each dial the nodes listed for them, and no others unless told to discover.
     /// It has run long enough for links and feeds to settle.
     pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
-        let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts) = Default::default();
+        let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts, invalid) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(1);
         let mut network =
-            Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, random };
+            Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, invalid, random };
         for (node, seeds) in seeds.iter().enumerate() {
             let mut config = Config { listens: true, discovers: false, ..Config::default() };
             configure(node, &mut config);
@@ -312,7 +314,12 @@ impl Network {
         let mut bytes = Vec::new();
         message.iter().for_each(|message| message.encode(&mut bytes));
         if let Some(message) = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap() {
-            self.transmit(link, node, to, Input::Received { link, message });
+            let is_invalid = |transaction| self.invalid.contains(transaction);
+            let input = match &message {
+                Message::Bodies { transactions, .. } if transactions.iter().any(is_invalid) => Input::Refused(link),
+                _ => Input::Received { link, message },
+            };
+            self.transmit(link, node, to, input);
         }
     }
 

@@ -44,6 +44,21 @@ fn a_peer_that_cannot_supply_the_parent_loses_its_parked_children() {
 }
 
 #[test]
+fn an_invalid_parent_takes_its_children_and_its_sender_with_it_and_is_seldom_fetched_again() {
+    let mut network = Network::line(2);
+    let [parent, child] = announce_only_the_child(&mut network);
+    network.invalid.push(parent);
+    network.run_for(seconds(1));
+    assert_eq!((network.events(BOB, Event::Parked), network.status(BOB).parked_bytes), (1, 0));
+    assert!(network.status(BOB).peers.is_empty());
+
+    network.run_for(seconds(600));
+    let links_lost = network.close_reasons(BOB).len();
+    assert!((2..=20).contains(&links_lost), "Alice is tried again, but rarely, and not {links_lost} times");
+    assert!(!network.holds(BOB, &child));
+}
+
+#[test]
 fn a_long_chain_is_caught_up_with_no_body_fetched_twice() {
     let mut network = Network::mesh(3, |_, _| {});
     let mut tip = network.transaction();
