@@ -23,6 +23,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
+| [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [cpu](cpu.md) | Where the time goes |
 
 | Testing | |

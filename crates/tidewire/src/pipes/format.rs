@@ -32,7 +32,7 @@ impl Format {
 /// What to print of a transaction.
 #[derive(Args)]
 pub struct OutputFlags {
-    /// Print the payload in this form
+    /// Print the payload in this form. Without it, get prints binary, and watch prints only IDs
     #[arg(long, short, value_enum)]
     pub format: Option<Format>,
     /// Print the whole transaction, with its stamp and parents, and not only the payload

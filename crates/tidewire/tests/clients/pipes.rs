@@ -65,6 +65,21 @@ fn an_answer_does_not_wait_for_the_next_line() {
 }
 
 #[test]
+fn a_token_is_sent_and_a_wrong_one_is_not_tried_again() {
+    let token = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token, "0123456789abcdef0123456789abcdef\n").unwrap();
+    let flag = format!("--api-token-file {}", token.path().display());
+    let node = Node::start(&flag);
+    let id = succeed(&node, &format!("printf payment | tidewire submit {flag}"));
+    assert_eq!(succeed(&node, &format!("tidewire watch --no-follow {flag}")), id);
+    for command in ["submit", "get", "watch"] {
+        let script = format!("echo {} | tidewire {command} --patience 1h --api-token-file <(echo wrong)", id.trim());
+        let (status, _, errors) = shell(&node.api(), &script);
+        assert!(status == 1 && errors.contains("401"), "{command}: {status}, {errors}");
+    }
+}
+
+#[test]
 fn the_exit_status_says_whether_to_try_again() {
     let (node, absent, unknown) = (Node::start(""), Node::absent(""), "0".repeat(80));
     for (api, script, expected, message) in [

@@ -1,0 +1,46 @@
+"""What Schemathesis cannot learn from the document: how to make a transaction, and how to read lines of JSON.
+
+Left alone it would send only random bytes, and so see no answer to a submission but 400.
+"""
+
+import json, struct, time, zlib
+
+import jsonschema_rs
+import schemathesis
+
+has_sent_orphan = set()
+
+
+def transaction(payload, age_ms=0, parent=b""):
+    created_ms = int(time.time() * 1000) - age_ms
+    return struct.pack(">BQB", 1, created_ms, len(parent) // 40) + parent + payload
+
+
+@schemathesis.hook
+def before_call(context, case, kwargs):
+    """Turns some of the generated requests into ones that get further."""
+    if case.path == "/v1/admissions":
+        # Otherwise the answer never ends.
+        case.query = case.query or {}
+        if str(case.query.get("follow", True)).lower() == "true":
+            case.query["follow"] = "false"
+    elif case.method == "POST" and case.meta.generation.mode.is_positive:
+        payload = repr(case.body).encode()
+        members = [transaction(payload), transaction(payload, age_ms=3_600_000), transaction(bytes(70_000)), payload]
+        if case.path not in has_sent_orphan:
+            # The node waits 8 s for a parent, so this is tried only once.
+            has_sent_orphan.add(case.path)
+            members = [transaction(payload, parent=members[1][1:9] + bytes(32))]
+        framed = b"".join(struct.pack(">I", len(member)) + member for member in members)
+        case.body = framed if case.path == "/v1/batches" else members[zlib.crc32(payload) % len(members)]
+
+
+@schemathesis.check
+def each_line_conforms(context, response, case):
+    """These lines are written by hand, so a member that the document lacks is a failure too."""
+    if case.path == "/v1/admissions" and response.status_code == 200:
+        components = case.operation.schema.raw_schema["components"]
+        line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
+        validator = jsonschema_rs.validator_for(line)
+        for text in response.content.splitlines():
+            assert validator.is_valid(json.loads(text)), text
