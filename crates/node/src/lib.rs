@@ -8,7 +8,7 @@
 //!              └───────────────────────────────────▲
 //! ```
 //!
-//! Everything that relays shares one thread, so a message from a peer costs one wake-up. The API has another, so that
+//! Everything that relays shares one thread, which wakes once for many messages. The API has another, so that
 //! no client can delay relay. Reads that may wait for the disk go to a few more, which exist only while they are used.
 //! A [`Validator`], if the node is given one, has threads of its own.
 
@@ -20,6 +20,7 @@ mod driver;
 mod identity;
 mod link;
 mod node;
+mod pace;
 mod rule_name;
 mod socket;
 pub mod status;

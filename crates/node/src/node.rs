@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use tidewire_protocol::MalformedNetworkName;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
@@ -17,6 +17,7 @@ use crate::api::Api;
 use crate::driver::{self, Driver, GoBetween};
 use crate::identity::Identity;
 use crate::link::{self, Network};
+use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{Config, RelayConfig, SystemClock, WallClock, rule_name, socket};
 
@@ -91,7 +92,9 @@ impl Node {
         let key_path = config.data_dir.join("node.key");
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
-        let (api_runtime, relay_runtime) = (runtime(READERS_MAX)?, runtime(READERS_MAX + link::LOOKUPS_MAX)?);
+        let mut relay_runtime = runtime(READERS_MAX + link::LOOKUPS_MAX);
+        let pace = Pace::set_on(&mut relay_runtime);
+        let (api_runtime, relay_runtime) = (runtime(READERS_MAX).build()?, relay_runtime.build()?);
         let api_listener = listen(config.api, &api_runtime)?;
         let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
         let api_address = api_listener.local_addr()?;
@@ -109,11 +112,13 @@ impl Node {
             meter: Arc::default(),
             checker: checker.clone(),
             inbox: news,
+            pace,
         };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay };
         let api = Api {
             driver: to_driver,
+            pace: network.pace.clone(),
             pool: store.reader(),
             clock: clock.clone(),
             relay: relay.clone(),
@@ -202,9 +207,10 @@ fn start_checker(config: &Config, store: &Store) -> Result<Option<Arc<Checker>>,
     Ok(config.validator.clone().map(start).transpose()?)
 }
 
-fn runtime(blocking_threads: usize) -> io::Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_all().max_blocking_threads(blocking_threads).thread_name("reader").build()
+fn runtime(blocking_threads: usize) -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(blocking_threads).thread_name("reader");
+    builder
 }
 
 fn listen(address: SocketAddr, runtime: &Runtime) -> Result<TcpListener, StartError> {

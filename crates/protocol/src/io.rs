@@ -100,6 +100,11 @@ pub struct Parcel {
 }
 
 impl Parcel {
+    /// Whether it is part of a catch-up.
+    pub fn is_backlog(&self) -> bool {
+        self.lane == Lane::Bulk
+    }
+
     /// The message that carries what was read.
     pub fn into_message(self, transactions: Vec<Transaction>) -> Message {
         Message::Bodies { lane: self.lane, ends_request: self.ends_request, transactions }

@@ -22,7 +22,7 @@ use super::crowd::{Client, Purpose};
 use super::{Query, Shared};
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// More than one step through the log makes of ordinary traffic, with its bodies.
 const CHUNK_SIZE: usize = 1 << 20;
 /// When memory is short, streams go on in smaller chunks. If they waited instead, those that read would queue behind

@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Request;
 use crate::link::Meter;
+use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
@@ -46,6 +47,7 @@ const LINGER: Duration = Duration::from_secs(2);
 /// What the handlers share.
 pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
+    pub pace: Arc<Pace>,
     pub pool: Reader,
     pub clock: Arc<dyn WallClock>,
     pub relay: RelayConfig,
@@ -82,6 +84,7 @@ impl Api {
     async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Result<T, Problem> {
         let (reply, replied) = oneshot::channel();
         self.driver.send(request(reply)).await.map_err(|_| stopping())?;
+        self.pace.interrupt();
         replied.await.map_err(|_| stopping())
     }
 }

@@ -177,7 +177,7 @@ impl Driver {
             match output {
                 Output::Answer { ticket, verdict } => self.batches.judge(ticket, verdict, self.relay.pool_mut()),
                 Output::Dial(address) => drop(tokio::spawn(self.dialler().dial(address))),
-                Output::Send { link, message } => self.send(now, link, Outgoing::Message(message)),
+                Output::Send { link, message } => self.send(now, link, message.into()),
                 Output::Serve { link, parcel } => self.send(now, link, Outgoing::Parcel(parcel)),
                 Output::Close { link, reason } => self.close(link, reason),
             }

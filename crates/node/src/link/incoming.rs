@@ -36,6 +36,9 @@ impl Network {
             let size = poll_fn(|context| self.poll_frames(context, &mut socket, &mut opener, &mut plain)).await?;
             facts.received.fetch_add(size as u64, Relaxed);
             while let Some(message) = Message::decode(&mut plain)? {
+                if message.is_backlog() || self.checker.is_some() {
+                    self.pace.hurry();
+                }
                 self.validate(link, &message).await?;
                 self.report(News::OnLink(link, Input::Received { link, message })).await;
             }

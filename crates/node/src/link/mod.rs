@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use tracing::debug;
 
 use crate::identity::Identity;
+use crate::pace::Pace;
 use crate::validator::{Checker, Refusal};
 pub(crate) use dial::LOOKUPS_MAX;
 use handshake::{Role, Session};
@@ -41,6 +42,7 @@ pub(crate) struct Network {
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
     pub inbox: mpsc::Sender<News>,
+    pub pace: Arc<Pace>,
 }
 
 /// What the network tells the driver.

@@ -19,8 +19,16 @@ const QUEUED_BYTES_MAX: usize = 4 << 20;
 
 /// Something to send.
 pub(crate) enum Outgoing {
-    Message(Message),
+    Encoded(Vec<u8>),
     Parcel(Parcel),
+}
+
+impl From<Message> for Outgoing {
+    fn from(message: Message) -> Self {
+        let mut encoded = Vec::new();
+        message.encode(&mut encoded);
+        Self::Encoded(encoded)
+    }
 }
 
 /// The driver's end of a link.
@@ -49,7 +57,7 @@ impl Outbox {
     pub fn push(&self, item: Outgoing) -> Result<(), Overflow> {
         let bytes = size_of::<Outgoing>()
             + match &item {
-                Outgoing::Message(message) => message.encoded_size(),
+                Outgoing::Encoded(encoded) => encoded.len(),
                 Outgoing::Parcel(parcel) => size_of_val(&parcel.entries[..]),
             };
         if self.queued_bytes.fetch_add(bytes, Relaxed) > QUEUED_BYTES_MAX {
@@ -75,10 +83,14 @@ impl Network {
             let (mut next, mut plain, mut parcels) = (Some(first), Vec::new(), 0);
             while let Some((item, bytes)) = next {
                 queue.queued_bytes.fetch_sub(bytes, Relaxed);
-                parcels += usize::from(matches!(item, Outgoing::Parcel(_)));
-                let message = self.unpack(item).await?;
-                plain.reserve(message.encoded_size());
-                message.encode(&mut plain);
+                match item {
+                    Outgoing::Encoded(encoded) if plain.is_empty() => plain = encoded,
+                    Outgoing::Encoded(encoded) => plain.extend(encoded),
+                    Outgoing::Parcel(parcel) => {
+                        parcels += 1;
+                        self.unpack(parcel).await?.encode(&mut plain);
+                    }
+                }
                 next = if plain.len() < frame::PAYLOAD_MAX { queue.items.try_recv().ok() } else { None };
             }
             let wire = sealer.seal(&plain)?;
@@ -93,11 +105,10 @@ impl Network {
         Ok(socket.shutdown().await?)
     }
 
-    async fn unpack(&self, item: Outgoing) -> io::Result<Message> {
-        let parcel = match item {
-            Outgoing::Message(message) => return Ok(message),
-            Outgoing::Parcel(parcel) => parcel,
-        };
+    async fn unpack(&self, parcel: Parcel) -> io::Result<Message> {
+        if parcel.is_backlog() {
+            self.pace.hurry();
+        }
         if let Some(transactions) = self.bodies.read_recent(&parcel.entries) {
             return Ok(parcel.into_message(transactions));
         }
@@ -106,6 +117,7 @@ impl Network {
             let transactions = bodies.read(&parcel.entries);
             parcel.into_message(transactions)
         };
+        self.pace.hurry();
         Ok(tokio::task::spawn_blocking(read).await?)
     }
 }

@@ -4,25 +4,38 @@
 //! ID that matches only something older is therefore a new transaction, and the pool need never be consulted.
 
 use foldhash::fast::FixedState;
+use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use crate::context::HashMap;
 use crate::{Instant, LinkId, ShortId};
 
 /// How long a short ID is remembered, at the least. A feed that is later than this has lost its link to silence.
 pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(11);
-/// A generation lasts until it is that old and this large, which just fills a table of 2 MB: 16 s of the peak. So a
-/// network that is slow because it is thin remembers for longer.
+/// A generation lasts until it is that old and this large: 16 s of the peak, in 2 MB. So a network that is slow because
+/// it is thin remembers for longer.
 const GENERATION_MIN: usize = 114_000;
 /// It ends at this size whatever its age. That takes twelve times the peak, and 17 MB.
 const GENERATION_MAX: usize = 8 * GENERATION_MIN;
+/// What a slice's table costs, in short IDs.
+const TABLE_COST: usize = 6;
 
 /// Two generations. The older is dropped whole, so there is no work for each transaction that is forgotten.
 pub(super) struct Recents {
-    newer: HashMap<u64, LinkId>,
-    older: HashMap<u64, LinkId>,
+    newer: Generation,
+    older: Generation,
+    newer_size: usize,
     newer_since: Instant,
+    hasher: FixedState,
 }
+
+/// From tags to announcers, with a table for each slice. The flood is at work on few slices at a time, so their tables
+/// stay in the processor's cache, where one large table would miss it at every look.
+type Generation = BTreeMap<Slice, HashMap<u32, Announcer>>;
+
+/// The low half of a [`LinkId`], which tells apart all the links that a node has in a generation.
+type Announcer = u32;
 
 /// What is known of an announced short ID.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,25 +48,26 @@ pub(super) enum Recollection {
 
 impl Recents {
     pub fn new(hasher: FixedState, now: Instant) -> Self {
-        Self { newer: HashMap::with_hasher(hasher.clone()), older: HashMap::with_hasher(hasher), newer_since: now }
+        Self { newer: Generation::new(), older: Generation::new(), newer_size: 0, newer_since: now, hasher }
     }
 
     /// Returns whether the short ID was known already.
     pub fn add(&mut self, short_id: ShortId, announcer: Option<LinkId>, now: Instant) -> bool {
         let size_max = if now - self.newer_since >= REMEMBERED_FOR { GENERATION_MIN } else { GENERATION_MAX };
-        if self.newer.len() >= size_max {
-            std::mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-            self.newer.shrink_to(self.older.len());
-            self.newer_since = now;
+        if self.newer_size >= size_max {
+            self.older = std::mem::take(&mut self.newer);
+            (self.newer_size, self.newer_since) = (0, now);
         }
-        self.newer.insert(short_id.packed(), announcer.unwrap_or(LinkId::NOBODY)).is_some()
+        let table = self.newer.entry(short_id.slice).or_insert_with(|| HashMap::with_hasher(self.hasher.clone()));
+        self.newer_size += if table.is_empty() { TABLE_COST } else { 1 };
+        table.insert(short_id.tag, announcer.unwrap_or(LinkId::NOBODY).0 as Announcer).is_some()
     }
 
     pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
-        match self.newer.get(&short_id.packed()).or_else(|| self.older.get(&short_id.packed())) {
+        let first = |generation: &Generation| generation.get(&short_id.slice)?.get(&short_id.tag).copied();
+        match first(&self.newer).or_else(|| first(&self.older)) {
             None => Recollection::New,
-            Some(&first) if first == announcer => Recollection::Twin,
+            Some(first) if first == announcer.0 as Announcer => Recollection::Twin,
             Some(_) => Recollection::Known,
         }
     }

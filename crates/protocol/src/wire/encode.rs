@@ -8,26 +8,37 @@ use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERS
 use crate::address::Form;
 use crate::{Address, ShortId, Stretch};
 
+/// What the length of a large message takes. That of a small one takes less, and the message moves up.
+const LENGTH_SIZE_MAX: usize = 3;
+
 impl Message {
     /// Appends the message, behind its length, to a stream.
     pub fn encode(&self, stream: &mut Vec<u8>) {
-        let size = self.content_size();
-        stream.reserve(size + 3);
-        stream.number(size as u64);
+        // Measuring a message costs as much as writing it, so its length is put in afterwards.
+        let start = stream.len();
+        stream.reserve(self.size_hint());
+        stream.extend([0; LENGTH_SIZE_MAX]);
         stream.message(self);
+        let mut length = Vec::with_capacity(LENGTH_SIZE_MAX);
+        length.number((stream.len() - start - LENGTH_SIZE_MAX) as u64);
+        stream.splice(start..start + LENGTH_SIZE_MAX, length);
     }
 
     /// How many bytes [`encode`](Self::encode) appends.
     pub fn encoded_size(&self) -> usize {
-        let mut size = Size(self.content_size());
+        let mut size = Size(0);
+        size.message(self);
         size.number(size.0 as u64);
         size.0
     }
 
-    fn content_size(&self) -> usize {
-        let mut size = Size(0);
-        size.message(self);
-        size.0
+    /// Enough room that the stream seldom has to grow while the message is written.
+    fn size_hint(&self) -> usize {
+        64 + match self {
+            Self::Bodies { transactions, .. } => transactions.iter().map(|transaction| transaction.size() + 2).sum(),
+            Self::Announce(short_ids) => 3 * short_ids.len(),
+            _ => 0,
+        }
     }
 }
 

@@ -252,6 +252,11 @@ mod form {
 }
 
 impl Message {
+    /// Whether it brings part of a catch-up.
+    pub fn is_backlog(&self) -> bool {
+        matches!(self, Self::Bodies { lane: Lane::Bulk, .. })
+    }
+
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {

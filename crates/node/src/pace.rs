@@ -1,0 +1,69 @@
+//! Keeps the relay's thread from waking for every packet.
+//!
+//! A busy node gets some 500 packets a second, and waking for one costs more than handling it: another processor is
+//! interrupted, and every cache is cold. So the thread works in *beats*. When it runs out of work it naps until the next
+//! beat, and the packets wait in their sockets. That costs a message half a beat. Clients and backlogs do not wait.
+
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// A third of the interval between announcements, so that napping does not stretch that.
+const BEAT: Duration = Duration::from_micros(13_400);
+/// How long the thread goes without naps after it has moved part of a backlog.
+const HURRY_FOR: Duration = Duration::from_millis(50);
+
+pub(crate) struct Pace {
+    state: Mutex<State>,
+    bell: Condvar,
+}
+
+struct State {
+    woke_at: Instant,
+    rested_at: Instant,
+    /// The last wait for a packet was longer than a beat, so a nap would only add a wake-up.
+    is_quiet: bool,
+    hurries_until: Instant,
+    is_wanted: bool,
+}
+
+impl Pace {
+    /// Makes a runtime of one thread keep a pace.
+    pub fn set_on(runtime: &mut tokio::runtime::Builder) -> Arc<Self> {
+        let now = Instant::now();
+        let state = State { woke_at: now, rested_at: now, is_quiet: true, hurries_until: now, is_wanted: false };
+        let pace = Arc::new(Self { state: state.into(), bell: Condvar::new() });
+        let (napping, waking) = (pace.clone(), pace.clone());
+        runtime.on_thread_park(move || napping.nap()).on_thread_unpark(move || waking.wake());
+        pace
+    }
+
+    /// Ends the nap, from another thread that has just left some work.
+    pub fn interrupt(&self) {
+        self.state().is_wanted = true;
+        self.bell.notify_one();
+    }
+
+    /// Skips the next few naps. A backlog moves only as fast as buffers are emptied, and a link that waits for another
+    /// thread only as fast as that is heard from.
+    pub fn hurry(&self) {
+        self.state().hurries_until = Instant::now() + HURRY_FOR;
+    }
+
+    fn nap(&self) {
+        let (mut state, now) = (self.state(), Instant::now());
+        if !state.is_quiet && state.hurries_until <= now {
+            let rest = (state.woke_at + BEAT).saturating_duration_since(now);
+            state = self.bell.wait_timeout_while(state, rest, |state| !state.is_wanted).expect("panics abort").0;
+        }
+        (state.rested_at, state.is_wanted) = (Instant::now(), false);
+    }
+
+    fn wake(&self) {
+        let (mut state, now) = (self.state(), Instant::now());
+        (state.woke_at, state.is_quiet) = (now, now - state.rested_at > BEAT);
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("panics abort")
+    }
+}
