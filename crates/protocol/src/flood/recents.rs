@@ -13,10 +13,10 @@ use crate::{Instant, LinkId, ShortId};
 
 /// How long a short ID is remembered, at the least. A feed that is later than this has lost its link to silence.
 pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(11);
-/// A generation lasts until it is that old and this large: 16 s of the peak, in 2 MB. So a network that is slow because
+/// A generation lasts until it is that old and this large: 16 s of the peak, in 3 MB. So a network that is slow because
 /// it is thin remembers for longer.
 const GENERATION_MIN: usize = 114_000;
-/// It ends at this size whatever its age. That takes twelve times the peak, and 17 MB.
+/// It ends at this size whatever its age. That takes twelve times the peak, and 25 MB.
 const GENERATION_MAX: usize = 8 * GENERATION_MIN;
 /// What a slice's table costs, in short IDs.
 const TABLE_COST: usize = 6;
@@ -32,10 +32,7 @@ pub(super) struct Recents {
 
 /// From tags to announcers, with a table for each slice. The flood is at work on few slices at a time, so their tables
 /// stay in the processor's cache, where one large table would miss it at every look.
-type Generation = BTreeMap<Slice, HashMap<u32, Announcer>>;
-
-/// The low half of a [`LinkId`], which tells apart all the links that a node has in a generation.
-type Announcer = u32;
+type Generation = BTreeMap<Slice, HashMap<u32, LinkId>>;
 
 /// What is known of an announced short ID.
 #[derive(Debug, PartialEq, Eq)]
@@ -60,14 +57,14 @@ impl Recents {
         }
         let table = self.newer.entry(short_id.slice).or_insert_with(|| HashMap::with_hasher(self.hasher.clone()));
         self.newer_size += if table.is_empty() { TABLE_COST } else { 1 };
-        table.insert(short_id.tag, announcer.unwrap_or(LinkId::NOBODY).0 as Announcer).is_some()
+        table.insert(short_id.tag, announcer.unwrap_or(LinkId::NOBODY)).is_some()
     }
 
     pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
         let first = |generation: &Generation| generation.get(&short_id.slice)?.get(&short_id.tag).copied();
         match first(&self.newer).or_else(|| first(&self.older)) {
             None => Recollection::New,
-            Some(first) if first == announcer.0 as Announcer => Recollection::Twin,
+            Some(first) if first == announcer => Recollection::Twin,
             Some(_) => Recollection::Known,
         }
     }
