@@ -92,6 +92,7 @@ impl Scenario {
         within("network.nodes", network.nodes as f64, 2.0..=1e6)?;
         share("network.listening", network.listening)?;
         require("network.listening", network.listening * network.nodes as f64 >= 1.0, "leaves no node listening")?;
+        within("network.seeds", network.seeds.map(|seeds| seeds as f64), 1.0..=1e6)?;
         within("network.listener_mbit", network.listener_mbit, 0.1..=1e6)?;
         within("network.dial_only_mbit", network.dial_only_mbit, 0.1..=1e6)?;
         share("network.wrong_clocks", network.wrong_clocks)?;

@@ -30,6 +30,8 @@ pub struct Report {
     pub links_held: usize,
     /// How many there could have been.
     pub links_possible: usize,
+    /// How the nodes found them, if they knew only a few seeds and the driver can tell.
+    pub linking: Option<Linking>,
     /// From sending a transaction without parents to its OK.
     pub time_to_ok: Spread,
     /// The same for children, which may have to wait for a parent to be relayed.
@@ -52,6 +54,20 @@ pub struct Report {
     pub scenario: Scenario,
     /// About once a second.
     pub backlog: Vec<Backlog>,
+}
+
+/// How a network grew from its seeds.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Linking {
+    /// From the start of the first node until each had all its outbound links.
+    pub time_to_all_links: Spread,
+    /// The listeners' inbound links at the end, at each of [`Self::PERCENTILES`].
+    pub inbound: [usize; 5],
+}
+
+impl Linking {
+    /// From the least loaded listener to the most.
+    pub const PERCENTILES: [usize; 5] = [0, 10, 50, 90, 100];
 }
 
 /// The verdicts in one word, from best to worst.

@@ -11,6 +11,7 @@ use tidewire_scenario::{Answer, FaultKind};
 use tidewire_transaction::Transaction;
 
 use crate::agenda::Agenda;
+use crate::linking::LinkCounts;
 use crate::network::{News, Stack};
 use crate::pool::LeanPool;
 use crate::protocol::{Action, Boot, Protocol, Tally};
@@ -130,6 +131,10 @@ impl<'w, P: Protocol> Host<'w, P> {
 
     pub fn pool(&mut self) -> Option<&LeanPool> {
         self.process.as_mut().map(|process| &*process.protocol.pool())
+    }
+
+    pub fn link_counts(&self) -> LinkCounts {
+        self.process.as_ref().map(|process| process.protocol.link_counts()).unwrap_or_default()
     }
 
     /// Adds its totals since the run began.

@@ -1,8 +1,9 @@
 //! What a host runs in a scenario with attackers.
 
 use tidewire_hostile::Attacker;
-use tidewire_protocol::{Input, Instant, LinkId, Message, Now};
+use tidewire_protocol::{Input, Instant, LinkId, Message, Now, Remembered};
 
+use crate::linking::LinkCounts;
 use crate::pool::LeanPool;
 use crate::protocol::{Action, Boot, Protocol, Tally, Tidewire};
 
@@ -53,6 +54,14 @@ impl Protocol for Either {
 
     fn into_pool(self) -> LeanPool {
         self.relay.into_pool()
+    }
+
+    fn link_counts(&self) -> LinkCounts {
+        self.relay.link_counts()
+    }
+
+    fn remembered(&self) -> Vec<Remembered> {
+        self.relay.remembered()
     }
 
     fn count(&self, tally: &mut Tally) {

@@ -21,6 +21,7 @@ mod defects;
 mod engine;
 mod host;
 mod hostile;
+mod linking;
 mod network;
 mod pool;
 mod protocol;

@@ -6,6 +6,7 @@ use tidewire_protocol::{
     Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Remembered, Traffic,
 };
 
+use crate::linking::LinkCounts;
 use crate::pool::LeanPool;
 
 /// A relay protocol, shaped like [`Relay`] but with messages of its own.
@@ -22,6 +23,7 @@ pub(crate) trait Protocol: Send {
     fn deadline(&self) -> Instant;
     fn pool(&mut self) -> &mut LeanPool;
     fn into_pool(self) -> LeanPool;
+    fn link_counts(&self) -> LinkCounts;
     /// What it keeps of its address book.
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
@@ -123,6 +125,10 @@ impl Protocol for Tidewire {
 
     fn into_pool(self) -> LeanPool {
         Relay::into_pool(self)
+    }
+
+    fn link_counts(&self) -> LinkCounts {
+        LinkCounts::of(self.status().peers.iter().map(|peer| peer.dialled.is_some()))
     }
 
     fn remembered(&self) -> Vec<Remembered> {

@@ -7,7 +7,8 @@ use tidewire_scenario::report::Backlog;
 use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Measurements, Report, Submission};
 
 use crate::engine::Engine;
-use crate::host::Event;
+use crate::host::{Event, Host};
+use crate::linking::Census;
 use crate::protocol::{Protocol, Tally};
 use crate::world::{World, instant, scenario_time};
 
@@ -22,6 +23,7 @@ struct Run<'w, P: Protocol> {
     /// With the time at which each was sent. Tickets rise with that time.
     unanswered: BTreeMap<Ticket, (Duration, Submission)>,
     tickets: u64,
+    census: Option<Census>,
 }
 
 pub(crate) fn run<P: Protocol>(
@@ -45,7 +47,7 @@ pub(crate) fn run<P: Protocol>(
             tally_after = Some(run.tally());
         }
         if now == scenario.load_end() {
-            links_held = run.engine.hosts().map(|host| host.stack.outbound_links()).sum();
+            links_held = run.engine.hosts().map(|host| host.link_counts().outbound).sum();
         }
         if now >= scenario.deadline() || (now > scenario.load_end() && run.clients.are_done() && backlog.worst == 0) {
             break;
@@ -57,7 +59,8 @@ pub(crate) fn run<P: Protocol>(
     let tally = tally_after.unwrap_or_else(|| run.tally());
     let received_by_kind = tally.received.since(&tally_before.received);
     let counters = tally.events.since(&tally_before.events);
-    checker.report(now, Measurements { received_by_kind, counters, links_held, ..Measurements::default() })
+    let linking = run.census.map(|census| census.finish(&world.plan, run.engine.hosts().map(Host::link_counts)));
+    checker.report(now, Measurements { received_by_kind, counters, links_held, linking, ..Measurements::default() })
 }
 
 impl<'w, P: Protocol> Run<'w, P> {
@@ -84,7 +87,8 @@ impl<'w, P: Protocol> Run<'w, P> {
             engine.schedule(spell.node, instant(spell.until), Event::Disk(Room::Plenty));
         }
         let clients = Clients::new(world.checker.clone()).without_restamping();
-        Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0 }
+        let census = Census::new(&world.plan);
+        Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0, census }
     }
 
     fn advance_to(&mut self, time: Instant) {
@@ -98,6 +102,9 @@ impl<'w, P: Protocol> Run<'w, P> {
             }
             self.now = end;
             self.give_up_waiting();
+            if let Some(census) = &mut self.census {
+                census.take(&self.world.plan, end, self.engine.hosts().map(Host::link_counts));
+            }
         }
     }
 

@@ -32,6 +32,7 @@ impl Checker {
             answers: self.answers(),
             unexcused_answers,
             links_held: measurements.links_held,
+            linking: measurements.linking.clone(),
             links_possible: self.plan.links_possible(),
             time_to_ok,
             time_to_ok_with_parents,

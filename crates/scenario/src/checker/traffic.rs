@@ -37,6 +37,8 @@ pub struct Measurements {
     pub footprints: Vec<Footprint>,
     /// The links that were up when the load ended.
     pub links_held: usize,
+    /// How the nodes found them.
+    pub linking: Option<crate::report::Linking>,
     /// How hard the driver itself was pressed, by name.
     pub driver: BTreeMap<String, f64>,
     /// Reasons to think that the driver or its machine could not keep up. With any, a run cannot pass.

@@ -45,6 +45,10 @@ impl Display for Report {
         let answers = &self.answers;
         writeln!(out, "{}\n", self.scenario)?;
         writeln!(out, "Links held    {} of {} possible", self.links_held, self.links_possible)?;
+        if let Some(linking) = &self.linking {
+            let [least, p10, p50, p90, most] = linking.inbound;
+            writeln!(out, "Inbound links {least} at the least, p10 {p10}, p50 {p50}, p90 {p90}, {most} at the most")?;
+        }
         writeln!(out, "Transactions  {} made, {} accepted", self.made, self.accepted)?;
         write!(out, "Answers       {} accepted, {} busy, ", answers.accepted, answers.busy)?;
         writeln!(
@@ -54,6 +58,9 @@ impl Display for Report {
         )?;
         if self.accepted > 0 {
             writeln!(out, "\n{:<36}{:>10}{:>10}{:>10}{:>10}", "Time", "p50", "p90", "p99", "max")?;
+            if let Some(linking) = &self.linking {
+                write_spread(out, "from the start to all links", &linking.time_to_all_links)?;
+            }
             write_spread(out, "to OK", &self.time_to_ok)?;
             write_spread(out, "to OK, with parents", &self.time_to_ok_with_parents)?;
             write_spread(out, "to be turned away", &self.time_to_refusal)?;

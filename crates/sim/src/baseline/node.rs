@@ -12,6 +12,7 @@ use super::intake::Intake;
 use super::links::Links;
 use super::message::Message;
 use super::{Baseline, Erlay};
+use crate::linking::LinkCounts;
 use crate::pool::LeanPool;
 use crate::protocol::{Action, Boot, Protocol, Tally};
 
@@ -120,6 +121,10 @@ impl Protocol for Node {
 
     fn into_pool(self) -> LeanPool {
         self.intake.pool
+    }
+
+    fn link_counts(&self) -> LinkCounts {
+        LinkCounts::of(self.links.peers.values().map(|peer| peer.dialled.is_some()))
     }
 
     fn count(&self, tally: &mut Tally) {

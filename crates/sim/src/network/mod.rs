@@ -222,10 +222,6 @@ impl<'w, M> Stack<'w, M> {
         }
     }
 
-    pub fn outbound_links(&self) -> usize {
-        self.sockets.values().filter(|socket| socket.stage == Stage::Open && socket.dialled.is_some()).count()
-    }
-
     /// A link that has just been lost counts as honest.
     pub fn leads_to_honest(&self, link: LinkId) -> bool {
         self.sockets.get(&link).is_none_or(|socket| self.world.plan.topology.way(socket.peer).is_none())
