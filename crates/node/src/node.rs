@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tidewire_protocol::Input;
 use tidewire_protocol::MalformedNetworkName;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
@@ -132,7 +133,11 @@ impl Node {
         if config.api_token.is_none() && !api_address.ip().is_loopback() {
             warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
         }
-        let stands_alone = config.seeds.is_empty() && config.listen.is_none();
+        let addresses = AddressFile::new(&config.data_dir);
+        let recalled = if relay.discovers { addresses.load() } else { Vec::new() };
+        let known = config.seeds.into_iter().map(Input::Seed).chain(recalled.into_iter().map(Input::Recalled));
+        let known: Vec<_> = known.collect();
+        let stands_alone = known.is_empty() && config.listen.is_none();
         if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
         }
@@ -140,13 +145,13 @@ impl Node {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.serve(api_listener, config.api_token));
-        let mut driver = Driver::new(relay, store, network, AddressFile::new(&config.data_dir), clock, stands_alone);
+        let mut driver = Driver::new(relay, store, network, addresses, clock, stands_alone);
         driver.go_between = go_between;
 
         let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
         let relay = thread::Builder::new().name("relay".into()).spawn(move || {
             let _alive = alive;
-            let outcome = relay_runtime.block_on(driver.run(config.seeds, inbox, requests));
+            let outcome = relay_runtime.block_on(driver.run(known, inbox, requests));
             // A look-up of a name may hang for half a minute, and is not worth waiting for.
             relay_runtime.shutdown_background();
             outcome

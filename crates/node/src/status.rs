@@ -41,6 +41,8 @@ pub struct Report {
     pub peers: PeerCounts,
     /// Each of them.
     pub links: Vec<Link>,
+    /// How many listeners are in its address book.
+    pub known_addresses: usize,
     /// Its traffic of late.
     pub recent: Recent,
     /// About how many transactions it lacks. Null until it has compared with a peer.

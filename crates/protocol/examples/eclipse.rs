@@ -18,7 +18,7 @@ const LISTENERS: usize = 18_000;
 /// They are numbered after the other listeners.
 const SEEDS: usize = 3;
 const FEW_RANGES: usize = 16;
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const HOUR: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Clone, Copy)]
 struct World {
@@ -38,17 +38,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "| Attacker's addresses | In ranges | Links | Formula | New: his links | Eclipsed | A day old: his links | Eclipsed |"
     );
     println!("|---|---|---|---|---|---|---|---|");
-    for is_spread in [false, true] {
-        for percent in [10, 30, 50, 70, 90] {
-            for outbound in [8, 32] {
-                let hostile = LISTENERS * percent / 100;
-                let hostile_ranges = if is_spread { hostile } else { FEW_RANGES };
-                let world = World { hostile, hostile_ranges, hostile_seeds, full, outbound };
-                let formula = (percent as f64 / 100.0).powi(outbound as i32);
-                let (new, old) = (world.measure(trials, &[]), world.measure(trials, &world.book_after_a_day()));
-                println!("| {percent}% | {hostile_ranges} | {outbound} | {formula:.1e} | {new} | {old} |");
+    for percent in [10, 30, 50, 70, 90] {
+        let hostile = LISTENERS * percent / 100;
+        let row = |(hostile_ranges, outbound)| {
+            let world = World { hostile, hostile_ranges, hostile_seeds, full, outbound };
+            let formula = (percent as f64 / 100.0).powi(outbound as i32);
+            let (new, old) = (world.measure(trials, &[]), world.measure(trials, &world.book_after_a_day()));
+            format!("| {percent}% | {hostile_ranges} | {outbound} | {formula:.1e} | {new} | {old} |")
+        };
+        let cases = [(FEW_RANGES, 8), (FEW_RANGES, 32), (hostile, 8), (hostile, 32)];
+        std::thread::scope(|scope| {
+            for row in cases.map(|case| scope.spawn(move || row(case))) {
+                println!("{}", row.join().expect("every trial ends"));
             }
-        }
+        });
     }
     Ok(())
 }
@@ -60,6 +63,7 @@ impl World {
             let mut trial = Trial::start(self, seed, book);
             while trial.outbound.len() < self.outbound {
                 trial.step();
+                assert!(trial.now.instant.since_start() < HOUR, "it has only {} links", trial.outbound.len());
             }
             trial.outbound.values().filter(|&&listener| self.is_hostile(listener)).count()
         };
@@ -71,7 +75,7 @@ impl World {
     /// Without its anchors, so that every link is drawn anew.
     fn book_after_a_day(self) -> Vec<Remembered> {
         let mut trial = Trial::start(self, u64::MAX, &[]);
-        while trial.now.instant.since_start() < DAY {
+        while trial.now.instant.since_start() < 24 * HOUR {
             trial.step();
         }
         let mut book = trial.relay.remembered();

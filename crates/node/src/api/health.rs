@@ -34,6 +34,7 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         peers: PeerCounts::of(status, &api.relay),
         links: snapshot.links,
         recent: snapshot.recent,
+        known_addresses: status.known_addresses,
         backlog: status.backlog,
         caught_up: status.caught_up,
         catch_up: snapshot.catch_up,

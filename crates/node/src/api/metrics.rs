@@ -92,6 +92,7 @@ impl Metrics {
         self.gauges("peers", "Links whose greetings are done", "direction", both(peers.outbound, peers.inbound));
         let limits = both(peers.outbound_wanted, peers.inbound_max);
         self.gauges("max_peers", "The links that the node dials, or accepts at most", "direction", limits);
+        self.gauge("known_addresses", "Listeners in the address book", status.known_addresses as u64);
         self.gauge("feeds", "Peers that announce everything to this node", peers.feeds as u64);
         self.gauge("subscribers", "Peers that this node announces everything to", peers.subscribers as u64);
         self.gauge("backlog_transactions", "About how many settled ones the node lacks", status.backlog.unwrap_or(0));

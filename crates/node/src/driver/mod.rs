@@ -18,7 +18,7 @@ use tidewire_store::{DiskError, Store};
 use tidewire_transaction::Transaction;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use tracing::{debug, warn};
+use tracing::{debug, info, warn};
 
 use crate::address_file::AddressFile;
 use crate::api::Loan;
@@ -86,17 +86,17 @@ impl Driver {
         }
     }
 
-    /// Runs until the API has gone or the disk has failed, and then closes the store.
+    /// Starts from the listeners that are `known`, runs until the API has gone or the disk has failed, and then closes
+    /// the store.
     pub async fn run(
         mut self,
-        seeds: Vec<Address>,
+        known: Vec<Input>,
         mut inbox: mpsc::Receiver<News>,
         mut requests: mpsc::Receiver<Request>,
     ) -> Result<(), DiskError> {
         // All of them first, or the protocol would dial the first few rather than choose.
         let now = self.clocks.now();
-        seeds.into_iter().for_each(|seed| self.relay.handle(now, Input::Seed(seed)));
-        self.addresses.load().into_iter().for_each(|entry| self.relay.handle(now, Input::Recalled(entry)));
+        known.into_iter().for_each(|input| self.relay.handle(now, input));
         self.handle(now, Input::Tick);
 
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
@@ -220,12 +220,18 @@ impl Driver {
 
     fn close(&mut self, link: LinkId, reason: CloseReason) {
         debug!(link = link.0, %reason, "closing a link");
-        // Anyone may dial in. But a listener that we chose, and cannot work with, may mean that we are misconfigured.
-        if let Some(Link { dialled: Some(address), .. }) = self.links.remove(&link)
-            && matches!(reason, CloseReason::Incompatible(_) | CloseReason::Violation(_))
-        {
-            warn!(%address, %reason, "gave up a link");
-            self.vitals.last_failure = Some(format!("it gave up {address}: {reason}"));
+        let Some(Link { dialled, facts, .. }) = self.links.remove(&link) else { return };
+        match (dialled, reason) {
+            // Anyone may dial in. But a listener that we chose, and cannot work with, may mean that we are misconfigured.
+            (Some(address), CloseReason::Incompatible(_) | CloseReason::Violation(_)) => {
+                warn!(%address, %reason, "gave up a link");
+                self.vitals.last_failure = Some(format!("it gave up {address}: {reason}"));
+            }
+            (None, CloseReason::Incompatible(_)) => {
+                info!(from = facts.remote.map(tracing::field::display), %reason, "turned a peer away");
+                self.vitals.last_failure = Some(format!("it turned one away: {reason}"));
+            }
+            _ => {}
         }
     }
 }

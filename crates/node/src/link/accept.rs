@@ -8,9 +8,11 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use tracing::debug;
 
 use super::handshake::Role;
+use super::turnstile::Turnstile;
 use super::{Network, News};
 use crate::socket;
 
@@ -21,8 +23,19 @@ impl Network {
     /// Reports [`News::Connected`] for everyone who completes a handshake. Whether they may stay is up to the protocol.
     pub async fn accept(self, listener: TcpListener) {
         let mut lobby: Vec<(IpAddr, AbortHandle)> = Vec::new();
+        let mut turnstile = Turnstile::new(Instant::now());
         loop {
             let (stream, source) = socket::accept(&listener).await;
+            let (owner, now) = (owner_of(source.ip()), Instant::now());
+            match turnstile.admit(owner, now) {
+                // Meanwhile the others wait in the kernel's backlog.
+                Some(at) if at > now => tokio::time::sleep_until(at).await,
+                Some(_) => {}
+                None => {
+                    tokio::task::yield_now().await;
+                    continue;
+                }
+            }
             lobby.retain(|(_, handshake)| !handshake.is_finished());
             if lobby.len() >= LOBBY_SIZE {
                 lobby.remove(first_of_the_commonest(lobby.iter().map(|(owner, _)| *owner))).1.abort();
@@ -34,7 +47,7 @@ impl Network {
                     Err(error) => debug!(%source, %error, "a handshake failed"),
                 }
             });
-            lobby.push((owner_of(source.ip()), handshake.abort_handle()));
+            lobby.push((owner, handshake.abort_handle()));
             // Established links get their turn between any two newcomers.
             tokio::task::yield_now().await;
         }
@@ -44,7 +57,7 @@ impl Network {
 /// Whoever has one IPv6 address has all those of its /64.
 fn owner_of(source: IpAddr) -> IpAddr {
     match source.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        IpAddr::V6(address) if !address.is_loopback() => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
     }
 }

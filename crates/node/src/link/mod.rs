@@ -10,6 +10,7 @@ mod frame;
 mod handshake;
 mod incoming;
 mod outgoing;
+mod turnstile;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};

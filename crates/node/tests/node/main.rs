@@ -1,5 +1,6 @@
 //! Whole nodes, over real sockets.
 
+mod discovery;
 mod harness;
 mod operating;
 mod validator;

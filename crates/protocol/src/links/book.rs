@@ -79,9 +79,9 @@ impl Book {
         self.entries.len()
     }
 
-    /// How many addresses are free to be dialled, with no reason to doubt them.
+    /// How many ranges have an address that is free to be dialled, with no reason to doubt it.
     pub fn promising(&self) -> usize {
-        self.entries.iter().filter(|entry| entry.is_promising()).count()
+        self.ranges().filter(|(_, entries)| entries.iter().any(Entry::is_promising)).count()
     }
 
     pub fn is_seed(&self, address: &Address) -> bool {
@@ -158,8 +158,8 @@ impl Book {
 
     /// Hands out addresses to link to, from ranges that are free. With `seeds_only`, no others.
     pub fn draw(&mut self, context: &mut Context, count: usize, taken: &[Range], seeds_only: bool) -> Vec<Address> {
-        let (mut candidates, mut start) = (Vec::new(), 0);
-        for range in self.entries.chunk_by(|one, next| one.range == next.range) {
+        let mut candidates = Vec::new();
+        for (start, range) in self.ranges() {
             let ready = (start..).zip(range).filter(|(_, entry)| entry.is_ready(context.now));
             let mut lot = |(at, entry): (usize, &Entry)| (entry.lot(&mut context.random), at);
             candidates.extend(ready.clone().filter(|(_, entry)| entry.is_seed).map(&mut lot));
@@ -168,7 +168,6 @@ impl Book {
                 let winner = ready.filter(|(_, entry)| !entry.is_seed).map(&mut lot).min();
                 candidates.extend(winner.map(|(_, at)| lot((at, &self.entries[at]))));
             }
-            start += range.len();
         }
         candidates.sort_unstable();
         candidates.into_iter().take(count).map(|(_, at)| self.hand_out(at)).collect()
@@ -181,8 +180,9 @@ impl Book {
             1 => Trust::Reached,
             _ => Trust::Heard,
         };
-        let free = (0..self.len()).filter(|&at| self.entries[at].is_ready(*now));
-        let at = free.filter(|&at| self.entries[at].trust == wanted).choose(random)?;
+        let is_wanted = |entry: &Entry| entry.trust == wanted && entry.is_ready(*now);
+        let (start, range) = self.ranges().filter(|(_, entries)| entries.iter().any(is_wanted)).choose(random)?;
+        let (at, _) = (start..).zip(range).filter(|(_, entry)| is_wanted(entry)).choose(random)?;
         Some(self.hand_out(at))
     }
 
@@ -263,6 +263,12 @@ impl Book {
         at
     }
 
+    /// The entries of each range, with the place of the first.
+    fn ranges(&self) -> impl Iterator<Item = (usize, &[Entry])> {
+        let ranges = self.entries.chunk_by(|one, next| one.range == next.range);
+        ranges.scan(0, |start, entries| Some((std::mem::replace(start, *start + entries.len()), entries)))
+    }
+
     fn hand_out(&mut self, at: usize) -> Address {
         self.entries[at].is_out = true;
         self.entries[at].address.clone()
@@ -295,3 +301,6 @@ impl Entry {
         (self.trust == Trust::Introduced, u64::from(random.random::<u32>()) * (1 + u64::from(self.failures.min(3))))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -23,7 +23,7 @@ const LOST_FOR_GOOD: Duration = Duration::from_secs(24 * 60 * 60);
 /// A node that starts during a partition has lost nobody, and would fill up from its own side for good. So a few
 /// addresses that do not answer count as lost too.
 const HOPED_FOR_MAX: usize = 2;
-/// With fewer promising addresses than this, a node asks the listeners that it dials for more.
+/// With fewer promising ranges than this, a node asks the listeners that it dials for more.
 const PROMISING_MIN: usize = 64;
 const ALIASES_MAX: usize = 256;
 /// The links that are kept across a restart: a quarter, up to this many. An attacker who can force one gets no new draw

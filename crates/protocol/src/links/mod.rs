@@ -155,10 +155,8 @@ impl Links {
         self.dialer.book.add_seed(address);
     }
 
-    pub fn recall(&mut self, context: &Context, remembered: Remembered) {
-        if context.config.discovers {
-            self.dialer.recall(remembered);
-        }
+    pub fn recall(&mut self, remembered: Remembered) {
+        self.dialer.recall(remembered);
     }
 
     pub fn remembered(&self, context: &Context) -> Vec<Remembered> {

@@ -80,7 +80,7 @@ impl<P: Pool> Relay<P> {
                 }
             }
             Input::Seed(address) => self.node.links.add_seed(address),
-            Input::Recalled(remembered) => self.node.links.recall(&self.node.context, remembered),
+            Input::Recalled(remembered) => self.node.links.recall(remembered),
             Input::Connected(connection) => {
                 let terms = self.terms();
                 if let Some((link, reason)) = self.node.links.connected(&mut self.node.context, connection, terms) {

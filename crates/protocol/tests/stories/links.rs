@@ -43,6 +43,33 @@ fn a_full_listener_keeps_its_senior_peers_and_lets_the_others_take_turns() {
 }
 
 #[test]
+fn one_range_can_fill_a_listener_but_cannot_keep_anyone_out() {
+    let mut network = Network::new(&[&[]], |_, config| config.max_inbound = 8);
+    for _ in 0..12 {
+        let accomplice = network.join(Config::default(), &[ALICE]);
+        network.move_beside(accomplice, MALLORY);
+    }
+    network.run_for(seconds(20));
+    let honest: BTreeSet<_> = (0..6).map(|_| network.join(Config::default(), &[ALICE])).collect();
+    for _ in 0..60 {
+        network.run_for(seconds(1));
+        let linked = network.peers(ALICE, |_| true);
+        assert!(linked.len() == 8 && linked.is_superset(&honest));
+    }
+}
+
+#[test]
+fn strangers_do_not_displace_a_junior_peer_that_brings_transactions() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, config| config.max_inbound = 4);
+    let supplier = network.join(Config::default(), &[ALICE]);
+    network.load(&[supplier], 5, seconds(3));
+    let link = network.status(supplier).peers[0].link;
+    (0..4).for_each(|_| _ = network.join(Config::default(), &[ALICE]));
+    network.load(&[supplier], 5, seconds(100));
+    assert_eq!(network.status(supplier).peers[0].link, link);
+}
+
+#[test]
 fn the_sides_of_a_partition_meet_again_though_every_slot_has_been_refilled() {
     // Twenty nodes want two links each, and four listeners have just room for them.
     let seeds: Vec<&[usize]> = (0..24).map(|node| if node < 4 { &[][..] } else { &[0, 1, 2, 3][..] }).collect();

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod collisions;
+mod discovery;
 mod flood;
 mod links;
 mod network;

@@ -39,6 +39,8 @@ struct Node {
     relay: Relay<MemoryPool>,
     config: Config,
     seeds: Vec<usize>,
+    ip: IpAddr,
+    dials: usize,
     clock_error_ms: i64,
     meddler: Option<Meddler>,
     close_reasons: Vec<CloseReason>,
@@ -77,15 +79,49 @@ impl Network {
     pub fn join(&mut self, config: Config, seeds: &[usize]) -> usize {
         let node = self.nodes.len();
         let relay = self.new_relay(node, config.clone(), MemoryPool::default(), 0);
-        let (meddler, close_reasons) = Default::default();
-        self.nodes.push(Node { relay, config, seeds: seeds.to_vec(), clock_error_ms: 0, meddler, close_reasons });
+        let (ip, (dials, meddler, close_reasons)) = (ip_of(node), Default::default());
+        self.nodes.push(Node {
+            relay,
+            config,
+            seeds: seeds.to_vec(),
+            ip,
+            dials,
+            clock_error_ms: 0,
+            meddler,
+            close_reasons,
+        });
         self.give_seeds(node);
         node
     }
 
     /// Tells a node of a listener.
     pub fn introduce(&mut self, node: usize, listener: usize) {
-        self.handle(node, Input::Seed(address_of(listener)));
+        self.give_seed(node, address_of(listener));
+    }
+
+    pub fn give_seed(&mut self, node: usize, address: Address) {
+        self.handle(node, Input::Seed(address));
+    }
+
+    /// Puts a node in the range of another.
+    pub fn move_beside(&mut self, node: usize, neighbour: usize) {
+        self.nodes[node].ip = [11, neighbour as u8, node as u8, 2].into();
+    }
+
+    /// Restarts a node with nothing but its address book to go by.
+    pub fn restart_without_seeds(&mut self, node: usize) {
+        let book = self.remembered(node);
+        self.nodes[node].seeds.clear();
+        self.restart(node);
+        book.into_iter().for_each(|entry| self.handle(node, Input::Recalled(entry)));
+    }
+
+    pub fn remembered(&self, node: usize) -> Vec<Remembered> {
+        self.nodes[node].relay.remembered()
+    }
+
+    pub fn dials(&self, node: usize) -> usize {
+        self.nodes[node].dials
     }
 
     /// Kills a node and starts it again at once, with the same pool and new salts.
@@ -292,14 +328,15 @@ impl Network {
     }
 
     fn dial(&mut self, node: usize, address: Address) {
-        let listener = (0..self.nodes.len()).find(|&it| Some(ip_of(it)) == address.socket().map(|at| at.ip()));
+        self.nodes[node].dials += 1;
+        let listener = self.nodes.iter().position(|it| Some(it.ip) == address.socket().map(|at| at.ip()));
         let Some(listener) = listener.filter(|&listener| !self.is_cut(node, listener)) else {
             return self.schedule(DIAL_TIMEOUT, node, Input::DialFailed(address));
         };
         let link = LinkId(self.links.len() as u64);
         self.links.push([node, listener]);
         for (end, other, dialled) in [(node, listener, Some(address)), (listener, node, None)] {
-            let (key, ip) = (NodeKey([other as u8; 32]), Some(ip_of(other)));
+            let (key, ip) = (NodeKey([other as u8; 32]), Some(self.nodes[other].ip));
             let connection = Connection { link, dialled, key, ip, round_trip: 2 * ONE_WAY };
             self.schedule(4 * ONE_WAY, end, Input::Connected(connection));
         }
@@ -346,7 +383,7 @@ impl Network {
 }
 
 /// Each node is in a public range of its own.
-pub fn ip_of(node: usize) -> IpAddr {
+fn ip_of(node: usize) -> IpAddr {
     [11, node as u8, 0, 1].into()
 }
 

@@ -37,7 +37,8 @@ pub struct Measurements {
     pub footprints: Vec<Footprint>,
     /// The links that were up when the load ended.
     pub links_held: usize,
-    /// How the nodes found them.
+    /// How the nodes found them. Only the simulator can tell.
+    #[serde(skip)]
     pub linking: Option<crate::report::Linking>,
     /// How hard the driver itself was pressed, by name.
     pub driver: BTreeMap<String, f64>,
