@@ -15,6 +15,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |
 | [wrong-clocks](wrong-clocks.md) | Finding a miss when every probe differs |
 | [healing](healing.md) | Noticing a partition, and meeting again after it |
+| [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
 | [overload](overload.md) | When to say `busy`: four designs |
 | [pinsketch](pinsketch.md) | Sketches twenty times as fast to build |
 

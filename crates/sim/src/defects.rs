@@ -8,6 +8,7 @@ use tidewire_scenario::{Outcome, Plan, Scenario};
 use tidewire_transaction::Transaction;
 
 use crate::Machines;
+use crate::linking::LinkCounts;
 use crate::pool::LeanPool;
 use crate::protocol::{Action, Boot, Protocol, Tally, Tidewire};
 use crate::world::World;
@@ -99,6 +100,10 @@ impl Protocol for Defective {
 
     fn into_pool(self) -> LeanPool {
         self.relay.into_pool()
+    }
+
+    fn link_counts(&self) -> LinkCounts {
+        self.relay.link_counts()
     }
 
     fn count(&self, tally: &mut Tally) {
