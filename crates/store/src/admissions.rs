@@ -10,7 +10,6 @@ use std::str::FromStr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use data_encoding::HEXLOWER;
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::record::{Position, Record};
@@ -181,7 +180,7 @@ impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         // Every line of a stream has one, and padded numbers are slow to format.
         let number = u128::from(self.run) << 64 | u128::from(self.position.0);
-        formatter.write_str(HEXLOWER.encode_mut_str(&number.to_be_bytes()[4..], &mut [0; 24]))?;
+        formatter.write_str(const_hex::Buffer::<12>::new().format_slice(&number.to_be_bytes()[4..]))?;
         self.last_hidden.map_or(Ok(()), |slice| write!(formatter, "-{:x}", slice.0))
     }
 }

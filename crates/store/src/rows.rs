@@ -59,7 +59,7 @@ impl Rows {
 
     pub fn find(&self, id: &TransactionId) -> Option<Place> {
         let SliceRows { list, table } = self.slices.get(&id.slice())?;
-        let at = table.find(self.hasher.hash_one(id), |&at| list[at as usize].0 == *id)?;
+        let at = table.find(hash(&self.hasher, id), |&at| list[at as usize].0 == *id)?;
         Some(list[*at as usize].1)
     }
 
@@ -87,15 +87,11 @@ impl SliceRows {
     fn add(&mut self, hasher: &RandomState, id: TransactionId, place: Place) {
         let Self { list, table } = self;
         let id_at = |at: &u32| &list[*at as usize].0;
-        let (is_same, rehash) = (|at: &u32| *id_at(at) == id, |at: &u32| hasher.hash_one(id_at(at)));
-        let at = *table.entry(hasher.hash_one(id), is_same, rehash).or_insert(list.len() as u32).get();
+        let (is_same, rehash) = (|at: &u32| *id_at(at) == id, |at: &u32| hash(hasher, id_at(at)));
+        let at = *table.entry(hash(hasher, &id), is_same, rehash).or_insert(list.len() as u32).get();
         if let Some(row) = list.get_mut(at as usize) {
             row.1 = place;
             return;
-        }
-        // Doubling, from four, would waste too much of the node's largest table.
-        if list.len() == list.capacity() {
-            list.reserve_exact(list.len() / 2 + 1);
         }
         list.push((id, place));
     }
@@ -115,6 +111,11 @@ impl SliceRows {
     fn share(&self) -> Share {
         Share { count: self.list.len() as u32, body_bytes: self.list.iter().map(|(_, place)| place.size).sum() }
     }
+}
+
+/// Eight bytes are enough: to make more than a few IDs agree in them is beyond anyone.
+fn hash(hasher: &RandomState, id: &TransactionId) -> u64 {
+    hasher.hash_one(Key(*id).hash_start())
 }
 
 impl FromIterator<(u32, Record)> for Rows {

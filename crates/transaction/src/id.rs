@@ -1,6 +1,5 @@
 //! The full ID of a transaction.
 
-use data_encoding::HEXLOWER;
 use std::fmt;
 use std::str::FromStr;
 
@@ -46,13 +45,13 @@ impl TransactionId {
 
 impl fmt::Display for TransactionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(HEXLOWER.encode_mut_str(&self.to_bytes(), &mut [0; 2 * Self::SIZE]))
+        formatter.write_str(const_hex::Buffer::<{ Self::SIZE }>::new().format(&self.to_bytes()))
     }
 }
 
 impl fmt::Debug for TransactionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}/{}", self.created_ms, HEXLOWER.encode(&self.hash[..4]))
+        write!(formatter, "{}/{}", self.created_ms, const_hex::encode(&self.hash[..4]))
     }
 }
 
@@ -66,10 +65,11 @@ impl FromStr for TransactionId {
 
     fn from_str(text: &str) -> Result<Self, MalformedId> {
         let mut bytes = [0; Self::SIZE];
-        if text.len() != 2 * Self::SIZE {
+        // The decoder would also take capitals.
+        if text.len() != 2 * Self::SIZE || text.bytes().fold(false, |found, digit| found | digit.is_ascii_uppercase()) {
             return Err(MalformedId);
         }
-        HEXLOWER.decode_mut(text.as_bytes(), &mut bytes).map_err(|_| MalformedId)?;
+        const_hex::decode_to_slice(text, &mut bytes).map_err(|_| MalformedId)?;
         Ok(Self::from_bytes(&bytes))
     }
 }

@@ -18,8 +18,8 @@ use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::crowd::{Client, Loan, Purpose};
 use super::openapi::Binary;
-use super::{Api, Shared, off_thread, stopping};
-use crate::driver::{Judgement, Request, SYNC_PATIENCE};
+use super::{Api, Shared, off_thread};
+use crate::driver::{Judgement, Request, SYNC_PATIENCE, Synced};
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
 /// About what a member takes in memory beside its bytes: its ID, its verdict and its answer.
@@ -106,12 +106,9 @@ impl Api {
         let Judgement { verdicts, synced, repeats } =
             self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
         let durable = match synced {
-            Some(synced) => match timeout(SYNC_PATIENCE, synced).await {
-                Ok(Ok(outcome)) => outcome.map_err(Problem::busy),
-                Ok(Err(_)) => Err(stopping()),
-                Err(_) => Err(Problem::busy(Shortage::DiskSlow)),
-            },
-            None => Ok(()),
+            Synced::Done => Ok(()),
+            Synced::Failed(error) => Err(Problem::busy(error)),
+            Synced::Overdue => Err(Problem::busy(Shortage::DiskSlow)),
         };
         let unreadable = self.unreadable(repeats).await;
         let mut judged = verdicts.into_iter().map(|(id, verdict)| match verdict {

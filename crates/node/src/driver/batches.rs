@@ -11,8 +11,8 @@ use super::pool::{DiskPool, Synced};
 pub(crate) struct Judgement {
     /// One for each transaction, in order.
     pub verdicts: Vec<(TransactionId, Verdict)>,
-    /// If there is one, no [`Verdict::Held`] may be passed on before it has succeeded.
-    pub synced: Option<Synced>,
+    /// Unless this is [`Synced::Done`], no [`Verdict::Held`] may be passed on.
+    pub synced: Synced,
     /// Those that were on the disk already. It may have damaged them since.
     pub repeats: Vec<TransactionId>,
 }
@@ -42,7 +42,7 @@ impl Batches {
         let first = self.next_ticket;
         self.next_ticket += verdicts.len() as u64;
         if verdicts.is_empty() {
-            let _ = reply.send(Judgement { verdicts, synced: None, repeats: Vec::new() });
+            let _ = reply.send(Judgement { verdicts, synced: Synced::Done, repeats: Vec::new() });
         } else {
             self.open.insert(first, Batch { unjudged: verdicts.len(), verdicts, reply });
         }
@@ -57,20 +57,26 @@ impl Batches {
         if batch.unjudged == 0
             && let Some(Batch { verdicts, reply, .. }) = self.open.remove(&first)
         {
-            // A client that has hung up is owed nothing.
-            let _ = reply.send(make_durable(verdicts, pool));
+            reply_when_durable(verdicts, reply, pool);
         }
     }
 }
 
-fn make_durable(mut verdicts: Vec<(TransactionId, Verdict)>, pool: &mut DiskPool) -> Judgement {
+/// The API hears nothing until the sync is over, which spares its thread a wake-up.
+fn reply_when_durable(
+    mut verdicts: Vec<(TransactionId, Verdict)>,
+    reply: oneshot::Sender<Judgement>,
+    pool: &mut DiskPool,
+) {
     let held = verdicts.iter_mut().filter(|(_, verdict)| *verdict == Verdict::Held);
     let (saved, unsaved): (Vec<_>, Vec<_>) = held.partition(|(id, _)| pool.store.is_synced(id));
     let repeats = saved.into_iter().map(|(id, _)| *id).collect();
-    let synced = if unsaved.is_empty() { None } else { pool.sync() };
-    if synced.is_none() {
+    let will_sync = !unsaved.is_empty() && pool.can_sync();
+    if !will_sync {
         // The disk is in trouble, but what it already has can still be confirmed.
         unsaved.into_iter().for_each(|(_, verdict)| *verdict = Verdict::Busy(Busy::NoRoom));
     }
-    Judgement { verdicts, synced, repeats }
+    // A client that has hung up is owed nothing.
+    let done = move |synced| drop(reply.send(Judgement { verdicts, synced, repeats }));
+    if will_sync { pool.sync(done) } else { done(Synced::Done) }
 }

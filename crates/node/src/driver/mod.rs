@@ -1,7 +1,7 @@
 //! The loop that feeds the protocol what happens, and does what it says.
 //!
 //! The driver owns the [`Relay`], and through it the store. It never waits for a socket or a write: links have queues,
-//! and syncs are awaited by the API.
+//! and the store's writer answers for syncs.
 
 mod batches;
 mod go_between;
@@ -29,7 +29,7 @@ use batches::Batches;
 pub(crate) use batches::Judgement;
 pub use go_between::GoBetween;
 use pool::DiskPool;
-pub(crate) use pool::SYNC_PATIENCE;
+pub(crate) use pool::{SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
 pub use vitals::CLOCK_TOLERANCE_MS;
 use vitals::Vitals;
@@ -163,6 +163,7 @@ impl Driver {
             return Err(failure);
         }
         pool.check_syncs();
+        pool.end_long_waits();
         let damaged = pool.store.take_damaged_slices();
         damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
         self.handle(now, Input::Tick);

@@ -1,15 +1,15 @@
 //! The store, as the protocol and the driver see it.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use tidewire_protocol::{Pool, Room};
 use tidewire_store::{DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
-use tokio::sync::oneshot;
 
-/// How long a client is kept waiting for a sync, so that it has one answer or the other within a second.
-pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(900);
+/// How long a client is kept waiting for a sync. It is looked at ten times a second, so that the client has one answer or
+/// the other within a second.
+pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(800);
 /// Once a sync has been pending this long, newcomers are not even made to wait.
 const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 
@@ -18,37 +18,58 @@ pub(super) struct DiskPool {
     pub store: Store,
     /// How many transactions it has taken since the start.
     pub admitted: u64,
-    /// When each unfinished sync was asked for, oldest first, and a token that is gone once it has finished.
-    syncs: VecDeque<(Instant, Weak<()>)>,
+    /// When each unfinished sync was asked for, oldest first. The writer keeps its waiter alive until it has finished.
+    syncs: VecDeque<(Instant, Weak<Waiter>)>,
     sync_overdue: bool,
 }
 
-/// The outcome of a sync, when there is one.
-pub(crate) type Synced = oneshot::Receiver<Result<(), DiskError>>;
+/// How waiting for a sync ended.
+pub(crate) enum Synced {
+    Done,
+    Failed(DiskError),
+    Overdue,
+}
+
+/// Whoever waits for a sync. It is told once: by the writer, or by the driver if the writer takes too long.
+struct Waiter(Mutex<Option<Callback>>);
+type Callback = Box<dyn FnOnce(Synced) + Send>;
+
+impl Waiter {
+    fn tell(&self, outcome: Synced) {
+        let callback = self.0.lock().expect("panics abort").take();
+        if let Some(callback) = callback {
+            callback(outcome);
+        }
+    }
+}
 
 impl DiskPool {
     pub fn new(store: Store) -> Self {
         Self { store, admitted: 0, syncs: VecDeque::new(), sync_overdue: false }
     }
 
-    /// Asks for everything inserted so far to be synced, unless there is no point in waiting for that.
-    pub fn sync(&mut self) -> Option<Synced> {
-        if self.sync_overdue || self.shortage() == Some(Shortage::DiskUnwritable) {
-            return None;
-        }
-        let ((report, synced), token) = (oneshot::channel(), Arc::new(()));
-        self.syncs.push_back((Instant::now(), Arc::downgrade(&token)));
-        self.store.when_synced(move |outcome| {
-            drop(token);
-            let _ = report.send(outcome);
-        });
-        Some(synced)
+    /// Whether there is any point in waiting for a sync.
+    pub fn can_sync(&self) -> bool {
+        !self.sync_overdue && self.shortage() != Some(Shortage::DiskUnwritable)
+    }
+
+    /// Asks for everything inserted so far to be synced. `done` may be called on any thread.
+    pub fn sync(&mut self, done: impl FnOnce(Synced) + Send + 'static) {
+        let waiter = Arc::new(Waiter(Mutex::new(Some(Box::new(done)))));
+        self.syncs.push_back((Instant::now(), Arc::downgrade(&waiter)));
+        self.store.when_synced(move |outcome| waiter.tell(outcome.map_or_else(Synced::Failed, |()| Synced::Done)));
     }
 
     /// Notices that the disk has stalled, or recovered.
     pub fn check_syncs(&mut self) {
-        while self.syncs.pop_front_if(|(_, token)| token.strong_count() == 0).is_some() {}
+        while self.syncs.pop_front_if(|(_, waiter)| waiter.strong_count() == 0).is_some() {}
         self.sync_overdue = self.syncs.front().is_some_and(|(asked_at, _)| asked_at.elapsed() >= SYNC_OVERDUE);
+    }
+
+    /// Releases those who have waited too long for a sync.
+    pub fn end_long_waits(&self) {
+        let overdue = self.syncs.iter().take_while(|(asked_at, _)| asked_at.elapsed() >= SYNC_PATIENCE);
+        overdue.filter_map(|(_, waiter)| waiter.upgrade()).for_each(|waiter| waiter.tell(Synced::Overdue));
     }
 
     /// Why clients are being turned away, if they are.

@@ -60,12 +60,19 @@ impl Recents {
         table.insert(short_id.tag, announcer.unwrap_or(LinkId::NOBODY)).is_some()
     }
 
-    pub fn recall(&self, short_id: ShortId, announcer: LinkId) -> Recollection {
-        let first = |generation: &Generation| generation.get(&short_id.slice)?.get(&short_id.tag).copied();
-        match first(&self.newer).or_else(|| first(&self.older)) {
-            None => Recollection::New,
-            Some(first) if first == announcer => Recollection::Twin,
-            Some(_) => Recollection::Known,
+    /// What is known of each short ID of an announcement. All at once, so that the processor can overlap the look-ups.
+    pub fn recall(&self, short_ids: &[ShortId], announcer: LinkId) -> Vec<Recollection> {
+        let mut recollections = Vec::with_capacity(short_ids.len());
+        for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
+            let tables = [&self.newer, &self.older].map(|generation| generation.get(&group[0].slice));
+            recollections.extend(group.iter().map(|short_id| {
+                match tables.iter().flatten().find_map(|table| table.get(&short_id.tag)) {
+                    None => Recollection::New,
+                    Some(&first) if first == announcer => Recollection::Twin,
+                    Some(_) => Recollection::Known,
+                }
+            }));
         }
+        recollections
     }
 }

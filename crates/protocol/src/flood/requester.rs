@@ -52,9 +52,10 @@ impl Requester {
             *skipped += 1;
             return;
         };
-        let selection = Selection::of(short_ids.iter().map(|&short_id| {
+        let recollections = self.recents.recall(short_ids, link);
+        let selection = Selection::of(short_ids.iter().zip(recollections).map(|(&short_id, recollection)| {
             holdings.span().contains(short_id.slice)
-                && self.recents.recall(short_id, link) != Recollection::Known
+                && recollection != Recollection::Known
                 && downloads.claim(&mut request, short_id)
         }));
         if request.is_empty() {

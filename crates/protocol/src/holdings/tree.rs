@@ -13,6 +13,7 @@ use crate::{Pool, Stretch};
 
 /// The level above the leaves at which the tree stops. Its nodes span 70 minutes.
 const TOP: usize = 4;
+const ANSWERS_MAX: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Tree {
@@ -20,10 +21,13 @@ pub(super) struct Tree {
     levels: [BTreeMap<Slice, Summary>; TOP],
     /// A node of level 1 that is known to be gone, with all above it. Most transactions fall into the same as the last.
     stale: Option<Slice>,
+    /// The last few answers, the newest last. Most peers' probes have the same bounds.
+    answers: Vec<(Stretch, Summary)>,
 }
 
 impl Tree {
     pub fn invalidate(&mut self, slice: Slice) {
+        self.answers.retain(|(stretch, _)| !stretch.contains(slice));
         let lowest = node_around(slice, 1).start;
         if self.stale.replace(lowest) == Some(lowest) {
             return;
@@ -34,14 +38,23 @@ impl Tree {
     }
 
     pub fn expire_before(&mut self, floor: Slice) {
+        self.answers.retain(|(stretch, _)| stretch.start >= floor);
         for nodes in &mut self.levels {
             while nodes.first_entry().filter(|node| *node.key() < floor).map(|node| node.remove()).is_some() {}
         }
     }
 
     pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Summary {
+        if let Some(&(_, summary)) = self.answers.iter().find(|(asked, _)| *asked == stretch) {
+            return summary;
+        }
         self.stale = None;
-        self.combine(pool, stretch, TOP)
+        let summary = self.combine(pool, stretch, TOP);
+        if self.answers.len() == ANSWERS_MAX {
+            self.answers.remove(0);
+        }
+        self.answers.push((stretch, summary));
+        summary
     }
 
     /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.

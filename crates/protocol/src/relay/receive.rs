@@ -109,8 +109,10 @@ impl<P: Pool> Relay<P> {
         }
         let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());
-        for (transaction, short_id) in transactions.iter().zip(short_ids) {
-            let is_familiar = self.requester.arrived(node, short_id, source, announcer);
+        // Each table in a pass of its own, which is short enough for the processor to wait for many cache misses at once.
+        let are_familiar: Vec<_> =
+            short_ids.iter().map(|&it| self.requester.arrived(node, it, source, announcer)).collect();
+        for (transaction, is_familiar) in transactions.iter().zip(are_familiar) {
             let receipt = self.intake.receive(node, transaction, source)?;
             if receipt == Receipt::Useless {
                 node.context.counters.receive(Traffic::Duplicates, transaction.size());
