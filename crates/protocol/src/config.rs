@@ -3,7 +3,7 @@
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::{Address, NetworkName};
+use crate::{Address, NetworkName, Push, Treachery};
 
 /// The settings of one node.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,6 +32,10 @@ pub struct Config {
     pub batch_interval: Duration,
     /// The width of the short IDs that this node asks for, from 8 to 28. Narrower ones leave more to the repair.
     pub short_id_bits: u8,
+    /// Where bodies go unannounced. An experiment, for the simulator.
+    pub push: Push,
+    /// How this node attacks that experiment.
+    pub treachery: Option<Treachery>,
 }
 
 impl Default for Config {
@@ -49,6 +53,8 @@ impl Default for Config {
             first_announcements: 4,
             batch_interval: Duration::from_millis(40),
             short_id_bits: 20,
+            push: Push::Off,
+            treachery: None,
         }
     }
 }
