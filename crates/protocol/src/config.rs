@@ -3,7 +3,7 @@
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::{Address, NetworkName, Push, Treachery};
+use crate::{Address, NetworkName};
 
 /// The settings of one node.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,10 +32,6 @@ pub struct Config {
     pub batch_interval: Duration,
     /// The width of the short IDs that this node asks for, from 8 to 28. Narrower ones leave more to the repair.
     pub short_id_bits: u8,
-    /// Where bodies go unannounced. An experiment, for the simulator.
-    pub push: Push,
-    /// How this node attacks that experiment.
-    pub treachery: Option<Treachery>,
 }
 
 impl Default for Config {
@@ -53,8 +49,6 @@ impl Default for Config {
             first_announcements: 4,
             batch_interval: Duration::from_millis(40),
             short_id_bits: 20,
-            push: Push::Off,
-            treachery: None,
         }
     }
 }

@@ -10,7 +10,6 @@ use tidewire_transaction::{Entry, Transaction, TransactionId};
 use crate::context::Violation;
 use crate::holdings::{Source, Waiting};
 use crate::node::Node;
-use crate::push::HEAD_START;
 use crate::{Busy, Event, LinkId, Output, Pool, Room, Ticket, Verdict};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
@@ -161,9 +160,6 @@ impl Intake {
                 // The flood has long moved on, so to the node's subscribers this is no different from a repair.
                 let source = match child.note.source {
                     Source::Flood(link) if node.context.now - child.since > FLOOD_WAIT_MAX => Source::Repair(link),
-                    Source::Push(link) if node.context.now - child.since > FLOOD_WAIT_MAX => Source::Repair(link),
-                    // Its parent came by request, so announcements of both may be close behind.
-                    Source::Push(link) if node.context.now - child.since > HEAD_START / 2 => Source::Flood(link),
                     source => source,
                 };
                 self.admit(node, &child.transaction, source);

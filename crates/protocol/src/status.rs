@@ -123,13 +123,11 @@ pub enum Event {
     ListFallback,
     Collision,
     PeerIncompatible,
-    Pushed,
-    ParentChanged,
 }
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 16] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -146,8 +144,6 @@ impl Event {
         Self::ListFallback,
         Self::Collision,
         Self::PeerIncompatible,
-        Self::Pushed,
-        Self::ParentChanged,
     ];
 
     /// The name of its metric, and what that counts.
@@ -167,8 +163,6 @@ impl Event {
             Self::TradeRefused => ("refused_trades", "Trades that the peer was too busy for"),
             Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
             Self::ListFallback => ("list_fallbacks", "Trades in which a list was cheaper than a sketch"),
-            Self::Pushed => ("pushed_transactions", "Transactions that came unannounced"),
-            Self::ParentChanged => ("grafts", "Times the node took a new parent in the tree"),
             Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with one already held"),
             Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),
         }

@@ -31,7 +31,7 @@ pub(crate) struct Uploads {
 
 #[derive(Default)]
 struct Upload {
-    lanes: [VecDeque<Request>; 3],
+    lanes: [VecDeque<Request>; 2],
     requested: usize,
     /// For each parcel that is with the driver, since when it has been waiting. A backlog is meant to take its time, so
     /// its parcels count only from when they were handed over.
@@ -98,9 +98,7 @@ impl Uploads {
 
 impl Upload {
     fn dispatch(&mut self, context: &mut Context, link: LinkId) {
-        for (lane, parcels_max) in
-            [(Lane::Live, LIVE_PARCELS_MAX), (Lane::Pushed, LIVE_PARCELS_MAX), (Lane::Bulk, BULK_PARCELS_MAX)]
-        {
+        for (lane, parcels_max) in [(Lane::Live, LIVE_PARCELS_MAX), (Lane::Bulk, BULK_PARCELS_MAX)] {
             let requests = &mut self.lanes[lane as usize];
             while self.leaving.len() < parcels_max
                 && let Some(request) = requests.front_mut()
@@ -114,7 +112,7 @@ impl Upload {
                 let entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
                 let ends_request = request.entries.is_empty();
                 self.requested -= entries.len();
-                self.leaving.push_back(if lane != Lane::Bulk { request.since } else { context.now });
+                self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
                 if ends_request {
                     requests.pop_front();
                 }

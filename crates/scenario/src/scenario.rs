@@ -146,11 +146,6 @@ pub struct NodeSettings {
     pub max_clock_error: Duration,
     pub max_pool_size: Option<ByteSize>,
     pub feeds: Option<usize>,
-    /// Where bodies go unannounced. Only the simulator reads it.
-    pub push: Option<String>,
-    /// The percentage of listeners that attack it, and how.
-    pub traitors: usize,
-    pub treachery: Option<String>,
     pub max_subscribers: Option<usize>,
     pub first_announcements: Option<usize>,
     #[serde(with = "humantime_serde")]
@@ -170,9 +165,6 @@ impl Default for NodeSettings {
             max_clock_error: Duration::from_millis(lifetime.max_clock_error_ms),
             max_pool_size: None,
             feeds: None,
-            push: None,
-            traitors: 0,
-            treachery: None,
             max_subscribers: None,
             first_announcements: None,
             batch_interval: None,

@@ -6,9 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_hostile::Role;
-use tidewire_protocol::{
-    CloseReason, Config, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Treachery, Verdict,
-};
+use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Verdict};
 use tidewire_scenario::{Answer, FaultKind};
 use tidewire_transaction::Transaction;
 
@@ -227,18 +225,13 @@ impl<'w, P: Protocol> Host<'w, P> {
     fn config(&self) -> Config {
         let (settings, default) = (&self.world.plan.scenario.node, Config::default());
         let listens = self.world.plan.topology.listens(self.node);
-        let place = self.world.plan.topology.listeners().position(|node| node == self.node);
-        let is_traitor = place.is_some_and(|place| (place + 1) * settings.traitors % 100 < settings.traitors);
-        let treachery = settings.treachery.as_deref().map_or(Treachery::Withholds, |it| it.parse().expect("an attack"));
         Config {
-            treachery: is_traitor.then_some(treachery),
             lifetime: settings.lifetime(),
             listens,
             advertised: listens.then(|| address_of(self.node)),
             outbound: settings.outbound,
             max_inbound: settings.max_inbound,
             feeds: settings.feeds.unwrap_or(default.feeds),
-            push: settings.push.as_deref().map_or(default.push, |name| name.parse().expect("a design of push")),
             max_subscribers: settings.max_subscribers.unwrap_or(default.max_subscribers),
             first_announcements: settings.first_announcements.unwrap_or(default.first_announcements),
             batch_interval: settings.batch_interval.unwrap_or(default.batch_interval),

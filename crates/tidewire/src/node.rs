@@ -162,8 +162,6 @@ impl Flags {
             max_inbound: links.max_inbound,
             feeds: tuning.feeds,
             max_subscribers: tuning.max_subscribers,
-            push: RelayConfig::default().push,
-            treachery: None,
             first_announcements: tuning.first_announcements,
             batch_interval: tuning.batch_interval,
             short_id_bits: tuning.short_id_bits,

@@ -13,7 +13,7 @@ use crate::links::Links;
 use crate::short_id::in_wire_order;
 use crate::uploads::Uploads;
 use crate::wire::{Audience, FULL_IDS_MAX, SHORT_IDS_MAX, Selection};
-use crate::{Instant, LinkId, Message, Push};
+use crate::{Instant, LinkId, Message};
 
 /// Beyond this many subscribers, only those with nowhere else to go are taken. Where 30% of the nodes listen the mean is
 /// 6.7, and no listener then uploads more than three times the mean.
@@ -36,10 +36,6 @@ pub(crate) struct Announcer {
     submissions: Batch,
     launch: Launch,
     told: BTreeMap<LinkId, Told>,
-    /// The subscribers that get bodies instead of announcements.
-    pushed_to: BTreeSet<LinkId>,
-    /// What is on its way along the tree, and when it is to be announced too.
-    shadows: VecDeque<(Instant, Item)>,
 }
 
 #[derive(Default)]
@@ -77,7 +73,7 @@ struct Announcement {
 impl Announcer {
     /// Takes a subscriber on, if there is room.
     pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool) {
-        let count = self.subscribers.len() + self.pushed_to.len();
+        let count = self.subscribers.len();
         if count < context.config.max_subscribers && (insists || count < SUBSCRIBERS_FAIR) {
             self.subscribers.insert(link);
         }
@@ -86,28 +82,6 @@ impl Announcer {
 
     pub fn unsubscribe(&mut self, link: LinkId) {
         self.subscribers.remove(&link);
-        self.pushed_to.remove(&link);
-    }
-
-    pub fn push_to(&mut self, link: LinkId) {
-        if self.is_subscriber(link) {
-            self.pushed_to.insert(link);
-        }
-    }
-
-    pub fn pushed_to(&self) -> Vec<LinkId> {
-        self.pushed_to.iter().copied().collect()
-    }
-
-    pub fn launch_targets(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) -> Vec<LinkId> {
-        self.launch.targets(context, links, uploads, &self.subscribers)
-    }
-
-    /// Queues a transaction to be announced no sooner than `at`.
-    pub fn shadow(&mut self, entry: Entry, source: Source, at: Instant) {
-        if !self.subscribers.is_empty() || source == Source::Client {
-            self.shadows.push_back((at, Item { entry, sender: source.link(), is_stale: false }));
-        }
     }
 
     pub fn is_subscriber(&self, link: LinkId) -> bool {
@@ -120,37 +94,30 @@ impl Announcer {
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.unsubscribe(link);
+        self.subscribers.remove(&link);
         self.told.remove(&link);
     }
 
     /// Queues a transaction that has just been admitted.
-    pub fn admitted(&mut self, entry: Entry, source: Source, age: Option<Duration>, push: Push) {
+    pub fn admitted(&mut self, entry: Entry, source: Source, age: Option<Duration>) {
         // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
         if !matches!(source, Source::CatchUp(_)) && !self.subscribers.is_empty() {
             let is_stale = matches!(source, Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
             self.everything.items.push(Item { entry, sender: source.link(), is_stale });
         }
-        if source == Source::Client && (push == Push::Off || push.has_tree()) {
+        if source == Source::Client {
             self.submissions.items.push(Item { entry, sender: None, is_stale: false });
         }
     }
 
     pub fn deadline(&self, context: &Context) -> Option<Instant> {
-        let shadow = self.shadows.front().map(|(at, _)| *at + context.config.batch_interval);
-        [&self.everything, &self.submissions].into_iter().filter_map(|batch| batch.due_at(context)).chain(shadow).min()
+        [&self.everything, &self.submissions].into_iter().filter_map(|batch| batch.due_at(context)).min()
     }
 
     /// Sends the batches that are due.
     pub fn flush(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) {
-        while let Some((_, item)) = self.shadows.pop_front_if(|(at, _)| *at <= context.now) {
-            if item.sender.is_none() {
-                self.submissions.items.push(Item { ..item });
-            }
-            self.everything.items.push(item);
-        }
         while let Some(items) = self.everything.take_if_due(context) {
-            for &link in self.subscribers.difference(&self.pushed_to) {
+            for &link in &self.subscribers {
                 self.told.entry(link).or_default().announce(context, links, link, &items);
             }
         }
@@ -214,8 +181,7 @@ impl Batch {
 impl Told {
     fn announce(&mut self, context: &mut Context, links: &Links, link: LinkId, items: &Arc<[Item]>) {
         let Some(peer) = links.get(link) else { return };
-        // Shadows put a batch out of order, so with pushes the rare repeat is put up with.
-        let told_before = if context.config.push == Push::Off { self.next_position } else { 0 };
+        let told_before = self.next_position;
         self.next_position = items.last().map_or(0, |last| last.entry.position + 1).max(told_before);
         let is_news = |item: &Item| item.entry.position >= told_before && item.sender != Some(link);
         let news = |is_stale: bool| {

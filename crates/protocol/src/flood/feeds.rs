@@ -73,10 +73,6 @@ impl Feeds {
         self.slots.iter().flat_map(|slot| &slot.feed).map(|feed| feed.link)
     }
 
-    pub fn near(&self) -> Option<LinkId> {
-        self.slots.first()?.feed.as_ref().map(|feed| feed.link)
-    }
-
     pub fn is_feed(&self, link: LinkId) -> bool {
         self.slot_of(link).is_some()
     }

@@ -20,8 +20,6 @@ pub(crate) enum Source {
     Client,
     /// A peer announced it.
     Flood(LinkId),
-    /// A peer sent it unasked.
-    Push(LinkId),
     /// It was asked for by its full ID, or was among the few that a trade found.
     Repair(LinkId),
     /// It was among the many that a trade found.
@@ -32,7 +30,7 @@ impl Source {
     pub fn link(self) -> Option<LinkId> {
         match self {
             Self::Client => None,
-            Self::Flood(link) | Self::Push(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
+            Self::Flood(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
         }
     }
 }

@@ -1,11 +1,9 @@
 //! The whole protocol behind four calls. It hands each event to the machines that it concerns.
 
-mod push;
 mod receive;
 
-use std::collections::VecDeque;
 use std::time::Duration;
-use tidewire_transaction::{Entry, TransactionId};
+use tidewire_transaction::TransactionId;
 
 use crate::context::Violation;
 use crate::downloads::Purpose;
@@ -15,12 +13,11 @@ use crate::intake::{Admission, Intake};
 use crate::links::Terms;
 use crate::node::Node;
 use crate::pressure::Pressure;
-use crate::push::{HEAD_START, Pushes, Treachery, Tree};
 use crate::repair::{Bounds, Probes, Responder, Seeker};
 use crate::wire::{Audience, Probe};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Push,
-    Remembered, Status, parents,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
+    Status, parents,
 };
 
 /// How often timers are looked at. Only announcements keep finer time.
@@ -45,23 +42,11 @@ pub struct Relay<P> {
     probes: Probes,
     seeker: Seeker,
     responder: Responder,
-    tree: Tree,
-    /// For the tree's neighbours, or the subscribers that asked.
-    pushes: Pushes,
-    /// What clients submitted here, for the first hop.
-    launches: Pushes,
-    /// The feed that has been asked to push.
-    pusher: Option<LinkId>,
-    /// What a traitor is holding up.
-    delayed: VecDeque<(Instant, Entry, Option<LinkId>)>,
 }
 
 impl<P: Pool> Relay<P> {
     /// A node with no links yet. Salts and every random choice come from `seed`, so keep it secret and use it once.
-    pub fn new(mut config: Config, key: NodeKey, seed: [u8; 32], pool: P, now: Now) -> Self {
-        if config.push == Push::Edges && !config.listens {
-            config.feeds = config.feeds.min(1);
-        }
+    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], pool: P, now: Now) -> Self {
         let mut node = Node::new(config, key, seed, pool, now);
         Self {
             tick_at: now.instant,
@@ -74,11 +59,6 @@ impl<P: Pool> Relay<P> {
             probes: Probes::default(),
             seeker: Seeker::new(now.instant),
             responder: Responder::default(),
-            tree: Tree::default(),
-            pushes: Pushes::default(),
-            launches: Pushes::default(),
-            pusher: None,
-            delayed: VecDeque::new(),
             node,
         }
     }
@@ -88,9 +68,6 @@ impl<P: Pool> Relay<P> {
         let gap = self.node.clock.advance(now, &self.node.context.config.lifetime);
         self.node.context.now = self.node.clock.running();
         self.probes.ran_after(gap, self.node.context.now + self.settling.delay());
-        if gap > HEAD_START {
-            self.tree.leave(&mut self.node.context);
-        }
         if self.tick_at <= self.node.context.now {
             self.tick();
         }
@@ -134,7 +111,6 @@ impl<P: Pool> Relay<P> {
         self.seeker.pursue(&mut self.node);
         // Only at a deadline, so that all of a client's batch goes into one announcement.
         if is_tick {
-            self.flush_pushes();
             self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads);
         }
     }
@@ -146,9 +122,7 @@ impl<P: Pool> Relay<P> {
 
     /// When to send [`Input::Tick`]. It changes with every input, and may have passed already.
     pub fn deadline(&self) -> Instant {
-        let context = &self.node.context;
-        let due = [self.announcer.deadline(context), self.pushes.deadline(context), self.launches.deadline(context)];
-        let announce_at = due.into_iter().flatten().min();
+        let announce_at = self.announcer.deadline(&self.node.context);
         self.node
             .clock
             .for_driver(announce_at.map_or(self.tick_at, |at| at.min(self.tick_at)).max(self.node.context.now))
@@ -230,7 +204,6 @@ impl<P: Pool> Relay<P> {
         self.request_lost_parents(self.node.holdings.parked.roots().collect());
         let (bounds, audience) = (self.bounds(), self.audience());
         self.probes.send_due(&mut self.node, bounds, audience);
-        self.tick_push();
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
         }
@@ -255,25 +228,7 @@ impl<P: Pool> Relay<P> {
         let flood_ends_at = self.node.context.now + self.settling.delay() + Duration::from_secs(1);
         for Admission { entry, source } in self.intake.admitted.drain(..) {
             let age_ms = now_ms.checked_sub(entry.id.created_ms);
-            let push = self.node.context.config.push;
-            let is_on_tree = push.has_tree()
-                && (matches!(source, Source::Push(_)) || source == Source::Client && self.tree.is_timely(now_ms));
-            let is_withheld = self.node.context.config.treachery.is_some() && source != Source::Client;
-            let is_flooding = matches!(source, Source::Client | Source::Flood(_) | Source::Push(_));
-            if !is_withheld && (is_on_tree || is_flooding && matches!(push, Push::Edges | Push::Feed)) {
-                self.pushes.add(entry, source.link());
-            }
-            if is_withheld && self.node.context.config.treachery == Some(Treachery::Delays) && push.has_tree() {
-                self.delayed.push_back((self.node.context.now + HEAD_START, entry, source.link()));
-            }
-            if source == Source::Client && push != Push::Off && !push.has_tree() {
-                self.launches.add(entry, None);
-            }
-            if !is_withheld && !is_on_tree {
-                self.announcer.admitted(entry, source, age_ms.map(Duration::from_millis), push);
-            } else if !is_withheld && push == Push::ShadowedTree {
-                self.announcer.shadow(entry, source, self.node.context.now + HEAD_START);
-            }
+            self.announcer.admitted(entry, source, age_ms.map(Duration::from_millis));
             self.settling.admitted();
             match source {
                 Source::Client => {
@@ -285,18 +240,12 @@ impl<P: Pool> Relay<P> {
                         self.settling.fed(age_ms);
                     }
                 }
-                Source::Push(_) => {
-                    let head_start = if push == Push::ShadowedTree { HEAD_START } else { Duration::ZERO };
-                    age_ms.into_iter().for_each(|age_ms| self.settling.fed(age_ms + head_start.as_millis() as u64));
-                }
                 Source::CatchUp(_) => self.probes.caught_up_on_some(self.node.context.now),
                 _ => {}
             }
+            let is_flooding = matches!(source, Source::Client | Source::Flood(_));
             if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
-                self.tree.supplied(is_on_tree);
-                if !is_on_tree || push == Push::ShadowedTree {
-                    self.feeds.supplied();
-                }
+                self.feeds.supplied();
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(self.node.context.now, is_latecomer);
@@ -324,7 +273,6 @@ impl<P: Pool> Relay<P> {
         self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
         self.node.uploads.link_down(link);
         self.feeds.link_down(link);
-        self.tree.pruned(link);
         self.announcer.link_down(link);
         self.requester.link_down(link);
         self.probes.link_down(link);

@@ -52,15 +52,8 @@ impl<P: Pool> Relay<P> {
             Message::Bodies { lane, ends_request, transactions } => {
                 let bytes: usize = transactions.iter().map(Transaction::size).sum();
                 node.context.counters.receive(Traffic::Framing, size - bytes);
-                match lane {
-                    Lane::Pushed => self.receive_push(link, &transactions)?,
-                    _ => self.receive_bodies(link, lane, &transactions, ends_request)?,
-                }
+                self.receive_bodies(link, lane, &transactions, ends_request)?;
             }
-            Message::Route(route) => self.tree.heard_route(&mut node.context, &node.links, link, route),
-            Message::Graft(route) => self.receive_graft(link, route),
-            Message::Adopt(route) => self.tree.adopted(&mut node.context, &node.links, link, route),
-            Message::Prune => self.tree.pruned(link),
             Message::Ask { exchange, question } => self.responder.ask(node, asker, exchange, question)?,
             Message::Reply { exchange, answer } => self.seeker.answered(node, link, exchange, answer, size)?,
         }
@@ -103,7 +96,7 @@ impl<P: Pool> Relay<P> {
         let purpose = node.downloads.parcel(node.context.now, link, lane, transactions, &short_ids)?;
         let (source, event) = match (purpose, lane) {
             (Purpose::Flood, _) => (Source::Flood(link), Event::Flooded),
-            (_, Lane::Live | Lane::Pushed) => (Source::Repair(link), Event::Repaired),
+            (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
             (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
         };
         if purpose == Purpose::Flood {

@@ -10,7 +10,7 @@ use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 use super::bits::{BitReader, LENGTH_BITS, gap_bits};
 use super::{
     ADDRESSES_MAX, Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX,
-    Message, Naming, Probe, Question, Route, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, form, tag,
+    Message, Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, form, tag,
 };
 use crate::{Address, Salt, ShortId, Stretch};
 
@@ -76,13 +76,6 @@ impl Reader {
             tag::WANT => Message::Want(self.short_ids()?),
             tag::WANT_EXACTLY => Message::WantExactly(self.full_ids()?),
             tag::MENTION => Message::Mention(self.full_ids()?),
-            tag::ROUTE => Message::Route(self.route()?),
-            tag::GRAFT => Message::Graft(self.route()?),
-            tag::ADOPT => Message::Adopt(self.route()?),
-            tag::PRUNE => Message::Prune,
-            tag::PUSHED => {
-                Message::Bodies { lane: Lane::Pushed, ends_request: true, transactions: self.transactions()? }
-            }
             tag::CANCEL => Message::Cancel(self.lane()?),
             tag @ tag::BODIES..=tag::BODIES_LAST => Message::Bodies {
                 lane: if tag & 2 == 0 { Lane::Live } else { Lane::Bulk },
@@ -93,11 +86,6 @@ impl Reader {
             tag @ tag::PARTS..=tag::REFUSAL => Message::Reply { exchange: self.exchange()?, answer: self.answer(tag)? },
             tag => return Err(WireError::UnknownType(tag)),
         })
-    }
-
-    fn route(&mut self) -> Result<Route> {
-        let room = self.byte().map(|bits| [bits & 1 != 0, bits & 2 != 0])?;
-        Ok(Route { root: self.number()?, beat: self.number()?, distance_ms: self.count()?, room })
     }
 
     fn greeting(&mut self) -> Result<Message> {

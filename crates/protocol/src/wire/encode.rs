@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use super::bits::{BitWriter, LENGTH_BITS, gap_bits};
-use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, Route, VERSION, form, tag};
+use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERSION, form, tag};
 use crate::address::Form;
 use crate::{Address, ShortId, Stretch};
 
@@ -98,14 +98,6 @@ trait Writer {
                 self.full_ids(ids);
             }
             Message::Cancel(lane) => self.bytes(&[tag::CANCEL, *lane as u8]),
-            Message::Route(route) => self.route(tag::ROUTE, route),
-            Message::Graft(route) => self.route(tag::GRAFT, route),
-            Message::Adopt(route) => self.route(tag::ADOPT, route),
-            Message::Prune => self.byte(tag::PRUNE),
-            Message::Bodies { lane: Lane::Pushed, transactions, .. } => {
-                self.byte(tag::PUSHED);
-                self.transactions(transactions);
-            }
             Message::Bodies { lane, ends_request, transactions } => {
                 self.byte(tag::BODIES + u8::from(*ends_request) + 2 * u8::from(*lane == Lane::Bulk));
                 self.transactions(transactions);
@@ -113,11 +105,6 @@ trait Writer {
             Message::Ask { exchange, question } => self.question(exchange.0.to_le_bytes(), question),
             Message::Reply { exchange, answer } => self.answer(exchange.0.to_le_bytes(), answer),
         }
-    }
-
-    fn route(&mut self, tag: u8, route: &Route) {
-        self.bytes(&[tag, u8::from(route.room[0]) | u8::from(route.room[1]) << 1]);
-        [route.root, route.beat, route.distance_ms].into_iter().for_each(|number| self.number(number));
     }
 
     fn hello(&mut self, hello: &Hello) {

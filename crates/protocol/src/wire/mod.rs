@@ -67,32 +67,6 @@ pub enum Message {
     Ask { exchange: ExchangeId, question: Question },
     /// A step of an exchange, from the other.
     Reply { exchange: ExchangeId, answer: Answer },
-    /// My way to the root of the tree.
-    Route(Route),
-    /// Push to me. This is the route that I have so far.
-    Graft(Route),
-    /// You are my child, and this is my route. The child confirms by sending it back.
-    Adopt(Route),
-    /// This link is no part of the tree.
-    Prune,
-}
-
-/// A node's place in the tree that bodies are pushed along.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Route {
-    /// Names the tree. The older it is, the lower.
-    pub root: u64,
-    /// The root's last beat that has come this far.
-    pub beat: u64,
-    /// How long a beat takes to come.
-    pub distance_ms: u64,
-    /// Whether the node would take another child that does not listen, and one that does.
-    pub room: [bool; 2],
-}
-
-impl Route {
-    /// Worse than any other.
-    pub const NONE: Self = Self { root: u64::MAX, beat: 0, distance_ms: 0, room: [false; 2] };
 }
 
 /// The terms of a link.
@@ -170,8 +144,6 @@ pub enum Lane {
     Live,
     /// Catching up.
     Bulk,
-    /// Bodies that answer no request.
-    Pushed,
 }
 
 /// The asking node's name for an exchange.
@@ -270,11 +242,6 @@ mod tag {
     pub const NEED_SYNDROMES: u8 = 25;
     pub const OFFER: u8 = 26;
     pub const REFUSAL: u8 = 27;
-    pub const PUSHED: u8 = 100;
-    pub const ROUTE: u8 = 101;
-    pub const GRAFT: u8 = 102;
-    pub const ADOPT: u8 = 103;
-    pub const PRUNE: u8 = 104;
     pub const ADDRESSES: u8 = 28;
 }
 
@@ -296,7 +263,6 @@ impl Message {
             Self::Hello(_) | Self::OtherVersion(_) => Traffic::Control,
             Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::Decline => Traffic::Control,
             Self::Addresses(_) => Traffic::Addresses,
-            Self::Route(_) | Self::Graft(_) | Self::Adopt(_) | Self::Prune => Traffic::Control,
             Self::Probe(_) => Traffic::Probes,
             Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
             Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,
