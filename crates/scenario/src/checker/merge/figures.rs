@@ -65,7 +65,7 @@ impl Merge<'_> {
         all.strains = self.reasons("strained in a heal", |own| &own.strains);
         for (name, values) in gauges {
             let Spread { p50, max, .. } = Spread::of(values);
-            all.driver.extend([(name.clone(), p50), (format!("{name}, at worst"), max)]);
+            all.driver.extend([(name.clone(), p50), (format!("worst: {name}"), max)]);
         }
         all.driver.extend(self.clock_error_ms().map(|ms| ("clock error, ms".into(), ms)));
         all
