@@ -38,9 +38,9 @@ impl Merge<'_> {
         report.heals.iter_mut().filter(|heal| !heal.kind.is_partition()).for_each(|heal| heal.storm = None);
         let doubts = self.doubts(&report, costs.is_some());
         report.costs = costs.unwrap_or_default();
-        report.costs.headers = self.header_share().and_then(|share| {
+        report.costs.headers = self.header_share().map(|share| {
             let mean_size = self.bytes_made() as f64 / checker.entries.count() as f64;
-            Some(share * (mean_size + report.costs.all.overhead?))
+            share * (mean_size + report.costs.all.overhead.unwrap_or(0.0))
         });
         report.overloads.extend(doubts.iter().cloned());
         measurements.overloads.extend(doubts);
@@ -85,7 +85,12 @@ impl Merge<'_> {
     fn doubts(&self, report: &Report, are_bytes_known: bool) -> Vec<String> {
         let (limits, timed) = (&self.fleet.scenario.limits, report.time_to_last_node.count);
         let are_bytes_judged = limits.overhead.or(limits.storm).is_some() || limits.memory.is_some();
+        let mut holdings = self.records.iter().flat_map(|record| &record.ending.holdings);
         let doubts = [
+            (
+                holdings.any(|holding| holding.lacking.is_none() && holding.count >= report.accepted),
+                "some nodes hold enough transactions, but too much of the load is unsent to say which".into(),
+            ),
             (are_bytes_judged && !are_bytes_known, "a machine's counts are lost, so costs cannot be judged".into()),
             (self.fleet.sample() > 1 && timed < SAMPLED_MIN, format!("only {timed} transactions were timed")),
             (
