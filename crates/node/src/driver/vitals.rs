@@ -35,7 +35,7 @@ pub(super) struct Vitals {
     pub last_failure: Option<String>,
     /// Oldest first, and never empty.
     samples: VecDeque<(Instant, Totals)>,
-    /// The last sample at which the node was not known to lack anything.
+    /// The last sample at which the node had caught up, or had nobody to catch up from.
     before_catch_up: (Instant, Totals),
     was_ever_ready: bool,
     unreadiness: Complaint,
@@ -70,7 +70,7 @@ impl Vitals {
         if !status.peers.is_empty() {
             self.last_failure = None;
         }
-        if lacking(status).is_none() {
+        if status.caught_up || status.peers.is_empty() {
             self.before_catch_up = (now, totals);
         }
 
@@ -117,17 +117,14 @@ impl Vitals {
     pub fn catch_up(&self, status: &Status, totals: Totals) -> Option<CatchUp> {
         let (since, then) = self.before_catch_up;
         let (duration_ms, fetched) = (since.elapsed().as_millis() as u64, totals.repaired - then.repaired);
-        Some(CatchUp { duration_ms, fetched, lacking: lacking(status)? })
+        let lacking = status.backlog.filter(|&lacking| !status.caught_up && (lacking, fetched) != (0, 0))?;
+        Some(CatchUp { duration_ms, fetched, lacking })
     }
 }
 
 /// The store knows better than the protocol why it has no room.
 pub(super) fn why_busy(status: &Status, shortage: Option<Shortage>) -> Option<String> {
     shortage.map(|reason| reason.to_string()).or(status.busy.map(|reason| reason.to_string()))
-}
-
-fn lacking(status: &Status) -> Option<u64> {
-    status.backlog.filter(|&backlog| backlog > 0 && !status.caught_up)
 }
 
 /// Speaks of a trouble only once it has lasted, and of its end only if it spoke of it.

@@ -140,7 +140,7 @@ impl<P: Pool> Relay<P> {
         Status {
             peers: peers.collect(),
             known_addresses: self.node.links.known_addresses(),
-            backlog: self.probes.backlog(),
+            backlog: self.probes.backlog_left(),
             caught_up: self.probes.is_caught_up(),
             busy: self.busy(),
             parked_bytes: self.node.holdings.parked.size(),

@@ -70,6 +70,8 @@ impl Bounds {
 pub(crate) struct Probes {
     links: BTreeMap<LinkId, Probing>,
     caught_up: bool,
+    /// How many transactions catching up has ever brought.
+    fetched: u64,
     eager_until: Instant,
     /// When it last had no link.
     alone_at: Instant,
@@ -84,6 +86,8 @@ struct Probing {
     early: VecDeque<Probe>,
     /// What its last probe showed this node to lack.
     backlog: Option<u64>,
+    /// What [`Probes::fetched`] was then.
+    fetched_before: u64,
 }
 
 impl Probes {
@@ -95,6 +99,7 @@ impl Probes {
     /// The node has admitted something that it will not announce.
     pub fn caught_up_on_some(&mut self, now: Instant) {
         self.eager_until = now + EAGER_FOR;
+        self.fetched += 1;
     }
 
     pub fn link_up(&mut self, link: LinkId) {
@@ -156,14 +161,23 @@ impl Probes {
     }
 
     pub fn compared(&mut self, now: Instant, link: LinkId, backlog: u64) {
-        if now >= self.outdated_until {
-            self.links.entry(link).and_modify(|probing| probing.backlog = Some(backlog));
+        if let Some(probing) = self.links.get_mut(&link).filter(|_| now >= self.outdated_until) {
+            (probing.backlog, probing.fetched_before) = (Some(backlog), self.fetched);
         }
     }
 
-    /// The median over the peers, so that neither a liar nor a laggard decides it.
-    pub fn backlog(&self) -> Option<u64> {
-        let mut backlogs: Vec<_> = self.links.values().filter_map(|probing| probing.backlog).collect();
+    /// The backlog, less what has come since the probes that showed it. Readiness waits for a probe to confirm that.
+    pub fn backlog_left(&self) -> Option<u64> {
+        self.median(|probing| Some(probing.backlog?.saturating_sub(self.fetched - probing.fetched_before)))
+    }
+
+    fn backlog(&self) -> Option<u64> {
+        self.median(|probing| probing.backlog)
+    }
+
+    /// Over the peers, so that neither a liar nor a laggard decides it.
+    fn median(&self, backlog: impl Fn(&Probing) -> Option<u64>) -> Option<u64> {
+        let mut backlogs: Vec<_> = self.links.values().filter_map(backlog).collect();
         let middle = backlogs.len() / 2;
         (!backlogs.is_empty()).then(|| *backlogs.select_nth_unstable(middle).1)
     }

@@ -186,3 +186,17 @@ fn a_node_that_waits_longer_than_its_peer_for_slices_to_settle_still_sees_its_ba
     network.run_for(seconds(10));
     assert_eq!(network.status(BOB).backlog, Some(1000));
 }
+
+#[test]
+fn the_backlog_falls_as_transactions_come_and_not_only_with_each_probe() {
+    let mut network = Network::line(1);
+    let transactions = network.load(&[ALICE], 1000, seconds(5));
+    network.run_for(seconds(10));
+    let newcomer = network.join(Config::default(), &[ALICE]);
+    let deadline_ms = network.now_ms() + 30_000;
+    while !transactions.iter().all(|transaction| network.holds(newcomer, transaction)) {
+        assert!(network.now_ms() < deadline_ms, "it never caught up");
+        network.run_for(seconds(1) / 20);
+    }
+    assert_eq!(network.status(newcomer).backlog, Some(0));
+}

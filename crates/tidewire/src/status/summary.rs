@@ -35,7 +35,7 @@ pub fn describe(api: &str, report: &Report) -> String {
 
 fn catch_up(&CatchUp { duration_ms, fetched, lacking }: &CatchUp) -> String {
     let whole = fetched.saturating_add(lacking);
-    let left = lacking.saturating_mul(duration_ms).checked_div(fetched).map(|left_ms| left_ms.max(1000));
+    let left = lacking.saturating_mul(duration_ms).checked_div(fetched).filter(|&left_ms| left_ms >= 1000);
     let left = left.map_or_else(String::new, |left_ms| format!(", about {} left", time(left_ms)));
     format!(
         "{}, {} of {} fetched in {}{left}",
