@@ -69,6 +69,10 @@ impl Node {
         let mut command = Command::new(binary);
         command.arg(subcommand).arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
         command.args(flags(addresses, settings)).args(&settings.extra_flags);
+        // Settings meant for a real node on this machine would give these its seeds, and its network our load.
+        command
+            .env_clear()
+            .envs(std::env::vars_os().filter(|(name, _)| !name.to_string_lossy().starts_with("TIDEWIRE_")));
         // In a group of its own, it does not get the Ctrl-C that is meant for us.
         command.stdin(orders).process_group(0);
         subordinate(&mut command);
