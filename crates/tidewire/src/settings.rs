@@ -11,6 +11,7 @@ mod file;
 mod listing;
 
 use anyhow::Result;
+use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, Parser};
 use std::path::PathBuf;
 
@@ -33,7 +34,7 @@ pub fn parse<A: Parser>() -> Result<(A, Listing)> {
     let declared = A::command();
     let full_set = find(&declared, FULL_SET);
     let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
-    let mut matches = command.clone().get_matches();
+    let mut matches = command.clone().try_get_matches().unwrap_or_else(|error| blame_variable(error).exit());
     let (name, chosen) = subcommand(&matches);
     let name = name.to_owned();
     let mut file = File::default();
@@ -44,6 +45,16 @@ pub fn parse<A: Parser>() -> Result<(A, Listing)> {
     }
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), listing))
+}
+
+/// Clap names the flag even when the bad value came from the environment.
+fn blame_variable(mut error: clap::Error) -> clap::Error {
+    let text = |kind| error.get(kind).map(ToString::to_string).unwrap_or_default();
+    let name = variable(text(ContextKind::InvalidArg).trim_start_matches('-').split(' ').next().unwrap_or_default());
+    if std::env::var(&name).is_ok_and(|value| value.split(',').any(|item| item == text(ContextKind::InvalidValue))) {
+        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![format!("it comes from {name}").into()]));
+    }
+    error
 }
 
 fn subcommand(matches: &ArgMatches) -> (&str, &ArgMatches) {

@@ -70,3 +70,10 @@ fn a_mistake_in_the_file_is_named_with_its_line() {
     }
     assert!(config("listen = '127.0.0.1:1'", &[], &["--advertise", "a:1"]).is_ok());
 }
+
+#[test]
+fn a_mistake_in_the_environment_is_named_with_its_variable() {
+    let error = config("", &[("TIDEWIRE_MAX_INBOUND", "many")], &[]).unwrap_err();
+    assert!(error.contains("it comes from TIDEWIRE_MAX_INBOUND"), "{error}");
+    assert!(!config("", &[("TIDEWIRE_FEEDS", "1")], &["--feeds", "many"]).unwrap_err().contains("TIDEWIRE_"));
+}
