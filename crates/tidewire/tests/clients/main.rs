@@ -4,5 +4,6 @@
 
 mod following;
 mod node;
+mod operating;
 mod pipes;
 mod submitting;

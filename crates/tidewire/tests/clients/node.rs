@@ -87,6 +87,10 @@ impl Node {
         format!("{}:17401", self.ip)
     }
 
+    pub fn folder(&self) -> &std::path::Path {
+        self.folder.path()
+    }
+
     pub fn client(&self) -> Client {
         Client::new(&self.api()).unwrap()
     }

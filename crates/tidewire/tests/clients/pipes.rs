@@ -3,7 +3,7 @@ use std::process::Command;
 use crate::node::{DEADLINE, Node};
 
 /// Runs a script with `tidewire` on its path. Returns the exit status, standard output and standard error.
-fn shell(api: &str, script: &str) -> (i32, String, String) {
+pub fn shell(api: &str, script: &str) -> (i32, String, String) {
     let folder = tempfile::tempdir().unwrap();
     let programs = std::path::Path::new(env!("CARGO_BIN_EXE_tidewire")).parent().unwrap();
     let mut command = Command::new("timeout");
@@ -15,7 +15,7 @@ fn shell(api: &str, script: &str) -> (i32, String, String) {
 }
 
 #[track_caller]
-fn succeed(node: &Node, script: &str) -> String {
+pub fn succeed(node: &Node, script: &str) -> String {
     let (status, output, errors) = shell(&node.api(), script);
     assert_eq!(status, 0, "{errors}");
     output
