@@ -42,7 +42,7 @@ pub struct Flags {
 
 #[derive(Args)]
 pub struct DataDir {
-    /// Where the node keeps everything [default: "tidewire" in the user's data folder]
+    /// Where the node keeps everything [default: tidewire in $XDG_DATA_HOME or ~/.local/share]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
 }
@@ -184,7 +184,9 @@ impl Flags {
 
 impl DataDir {
     pub fn path(self) -> Result<PathBuf> {
-        let path = self.data_dir.or_else(|| Some(dirs::data_local_dir()?.join("tidewire")));
+        let chosen = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
+        let users = chosen.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
+        let path = self.data_dir.or(users.map(|folder| folder.join("tidewire")));
         path.context("this user has no data folder; name one with --data-dir")
     }
 }
