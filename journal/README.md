@@ -25,6 +25,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
+| [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [cpu](cpu.md) | Where the time goes |
 
 | Testing | |

@@ -1,0 +1,111 @@
+# Prometheus alerts for Tidewire. Each names its section of the runbook.
+
+groups:
+  - name: tidewire
+    rules:
+      - alert: TidewireDown
+        expr: up{job="tidewire"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: TidewireRestarting
+        expr: resets(tidewire_uptime_seconds[30m]) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: TidewireBusy
+        expr: avg_over_time(tidewire_busy[5m]) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is turning clients away most of the time"
+          runbook: docs/runbook.md#a-node-is-busy
+
+      - alert: TidewireNotReady
+        expr: tidewire_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready"
+          runbook: docs/runbook.md#a-node-is-not-ready
+
+      - alert: TidewireRefusingSubmissions
+        expr: |
+          sum without (code) (rate(tidewire_submissions_total{code="busy"}[5m]))
+            / sum without (code) (rate(tidewire_submissions_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers busy to {{ $value | humanizePercentage }} of submissions"
+          runbook: docs/runbook.md#a-node-is-busy
+
+      # Not the 99th percentile, which children that wait for their parents would decide.
+      - alert: TidewireSlowAnswers
+        expr: histogram_quantile(0.9, rate(tidewire_submission_duration_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps a tenth of its clients waiting for over half a second"
+          runbook: docs/runbook.md#a-node-is-busy
+
+      # Clients are refused from about 0.9.
+      - alert: TidewirePoolNearlyFull
+        expr: tidewire_pool_disk_bytes / tidewire_pool_max_disk_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool of {{ $labels.instance }} has nearly reached max-pool-size"
+          runbook: docs/runbook.md#a-full-disk
+
+      # Damage that is found while starting is counted before the first scrape, and shows as no increase.
+      - alert: TidewireDamage
+        expr: |
+          tidewire_pool_damage_total > 0
+            and (increase(tidewire_pool_damage_total[1h]) > 0 or tidewire_uptime_seconds < 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage on its disk"
+          runbook: docs/runbook.md#damage
+
+      - alert: TidewireWrongClock
+        expr: abs(tidewire_clock_ahead_seconds) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its peers'"
+          runbook: docs/runbook.md#a-wrong-clock
+
+      - alert: TidewireFewPeers
+        expr: tidewire_peers{direction="outbound"} < tidewire_max_peers{direction="outbound"} / 2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under half of its outbound links"
+          runbook: docs/runbook.md#too-few-peers
+
+      # A node whose peers all withhold looks healthy to itself. This needs three nodes or more.
+      - alert: TidewireCutOff
+        expr: |
+          rate(tidewire_admitted_transactions_total[5m])
+            < on (job) group_left () (quantile by (job) (0.5, rate(tidewire_admitted_transactions_total[5m])) > 1) / 2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears under half of what your other nodes do"
+          runbook: docs/runbook.md#too-few-peers
+
+      # It is about 8 B at the peak. In light traffic the links' own cost outweighs it.
+      - alert: TidewireHighOverhead
+        expr: |
+          sum without (kind) (rate(tidewire_peer_received_bytes_total{kind!="transactions"}[5m]))
+            / (rate(tidewire_admitted_transactions_total[5m]) > 1000) > 40
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives {{ $value | humanize }} B of overhead for each transaction"
+          runbook: docs/runbook.md#high-overhead

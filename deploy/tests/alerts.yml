@@ -1,0 +1,55 @@
+# For `promtool test rules`: the alerts whose causes take too long to stage on real nodes. check.py stages the others.
+
+rule_files: [../alerts.yml]
+
+tests:
+  - name: three restarts are an alert, and one upgrade is none
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_uptime_seconds{instance="flapping"}', values: 600 30 90 20 80 10 70}
+      - {series: 'tidewire_uptime_seconds{instance="upgraded"}', values: 600 30+60x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="TidewireRestarting", instance="flapping"}', value: 1}]
+
+  - name: overhead counts only in heavy traffic
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_admitted_transactions_total{job="heavy", instance="wasteful"}', values: 0+420000x40}
+      - {series: 'tidewire_peer_received_bytes_total{job="heavy", instance="wasteful", kind="duplicates"}', values: 0+21000000x40}
+      - {series: 'tidewire_admitted_transactions_total{job="heavy", instance="thrifty"}', values: 0+420000x40}
+      - {series: 'tidewire_peer_received_bytes_total{job="heavy", instance="thrifty", kind="probes"}', values: 0+3360000x40}
+      - {series: 'tidewire_peer_received_bytes_total{job="heavy", instance="thrifty", kind="transactions"}', values: 0+168000000x40}
+      - {series: 'tidewire_admitted_transactions_total{job="light", instance="idle"}', values: 0+60x40}
+      - {series: 'tidewire_peer_received_bytes_total{job="light", instance="idle", kind="probes"}', values: 0+60000x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="TidewireHighOverhead", instance="wasteful"}', value: 1}]
+
+  - name: a fifth of the answers being slow is an alert, and a fiftieth is none
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="slow", le="0.5"}', values: 0+80x20}
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="slow", le="1"}', values: 0+100x20}
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="slow", le="+Inf"}', values: 0+100x20}
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="fast", le="0.5"}', values: 0+98x20}
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="fast", le="1"}', values: 0+100x20}
+      - {series: 'tidewire_submission_duration_seconds_bucket{instance="fast", le="+Inf"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="TidewireSlowAnswers", instance="slow"}', value: 1}]
+
+  - name: damage is an alert for an hour
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_pool_damage_total{instance="lately"}', values: 0x60 1x30}
+      - {series: 'tidewire_pool_damage_total{instance="long ago"}', values: 1x90}
+      - {series: 'tidewire_uptime_seconds{instance="lately"}', values: 0+60x90}
+      - {series: 'tidewire_uptime_seconds{instance="long ago"}', values: 0+60x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{labels: '{alertname="TidewireDamage", instance="lately"}', value: 1}]
