@@ -66,6 +66,10 @@ impl Pool for MemoryPool {
         self.held.range(Stretch::of_slice(slice.max(self.hidden_before)).ids().start..).next().map(|(id, _)| id.slice())
     }
 
+    fn count(&mut self, slice: Slice) -> u64 {
+        self.in_slice(slice).count() as u64
+    }
+
     fn summary(&mut self, slice: Slice) -> Summary {
         let mut hashes: Vec<_> = self.in_slice(slice).map(|(id, _)| &id.hash).collect();
         hashes.sort_unstable();

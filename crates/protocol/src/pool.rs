@@ -20,6 +20,9 @@ pub trait Pool {
     /// The first slice, from this one on, that holds anything.
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice>;
 
+    /// How many transactions one slice holds. Cheap, even if the slice has just changed.
+    fn count(&mut self, slice: Slice) -> u64;
+
     /// [`Summary::of_slice`] of everything held in one slice.
     fn summary(&mut self, slice: Slice) -> Summary;
 

@@ -146,6 +146,10 @@ impl Pool for LeanPool {
         shelves.find(|&shelf| self.counts[shelf] > 0).map(|shelf| self.catalog.shelves[shelf].slice)
     }
 
+    fn count(&mut self, slice: Slice) -> u64 {
+        self.catalog.shelf_of(slice).map_or(0, |shelf| self.counts[shelf].into())
+    }
+
     fn summary(&mut self, slice: Slice) -> Summary {
         let Some(shelf) = self.catalog.shelf_of(slice) else { return Summary::of_slice([]) };
         let mut known = std::iter::once(&self.catalog.shelves[shelf].summary).chain(self.summaries.get(&shelf));

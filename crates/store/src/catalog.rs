@@ -217,6 +217,10 @@ impl Catalog {
         self.slices.range(slice.max(self.floor)..).next().map(|(slice, _)| *slice)
     }
 
+    pub fn count(&self, slice: Slice) -> u64 {
+        self.visible(slice).map_or(0, Contents::count)
+    }
+
     pub fn summary(&self, slice: Slice) -> Option<Summary> {
         let contents = self.visible(slice)?;
         contents.summary.filter(|summary| summary.count == contents.count())

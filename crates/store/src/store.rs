@@ -93,6 +93,11 @@ impl Store {
         self.shared.catalog().first_slice_from(slice)
     }
 
+    /// How many transactions one slice holds, without reading or hashing them.
+    pub fn count(&self, slice: Slice) -> u64 {
+        self.shared.catalog().count(slice)
+    }
+
     /// [`Summary::of_slice`] of everything held in one slice. It is kept, across restarts too, until the slice changes.
     pub fn summary(&self, slice: Slice) -> Summary {
         self.shared.summary(slice)

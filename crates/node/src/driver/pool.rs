@@ -99,6 +99,10 @@ impl Pool for DiskPool {
         self.store.first_slice_from(slice)
     }
 
+    fn count(&mut self, slice: Slice) -> u64 {
+        self.store.count(slice)
+    }
+
     fn summary(&mut self, slice: Slice) -> Summary {
         self.store.summary(slice)
     }

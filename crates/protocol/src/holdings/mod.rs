@@ -14,6 +14,9 @@ use latecomers::Latecomers;
 use tree::Tree;
 pub(crate) use waiting::Waiting;
 
+/// A peer that counts this many fewer, beyond the latecomers that it may be leaving out, does not hold the same.
+const SHORTFALL_TELLING: u64 = 1024;
+
 /// How a transaction reached this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -144,7 +147,11 @@ impl<P: Pool> Holdings<P> {
 
     /// How many transactions the node has in a stretch, admitted or parked.
     pub fn count(&mut self, stretch: Stretch) -> u64 {
-        self.tree.summary(&mut self.pool, stretch).count + self.parked.ids_in(stretch).count() as u64
+        self.admitted_count(stretch) + self.parked.ids_in(stretch).count() as u64
+    }
+
+    pub fn admitted_count(&mut self, stretch: Stretch) -> u64 {
+        self.tree.count(&mut self.pool, stretch)
     }
 
     /// How a peer's claim about a stretch differs from what this node has, or `None` if there is nothing to gain.
@@ -152,18 +159,19 @@ impl<P: Pool> Holdings<P> {
         if claim.count == 0 {
             return None;
         }
-        let own = self.tree.summary(&mut self.pool, stretch);
-        (salt.hash(&own.digest) != claim.fingerprint).then(|| Gap {
-            theirs: claim.count,
-            ours: own.count + self.parked.ids_in(stretch).count() as u64,
-            held_back: self.latecomers.count_in(stretch),
-        })
+        let (admitted, held_back) = (self.admitted_count(stretch), self.latecomers.count_in(stretch));
+        // In a catch-up the counts tell, and hashing slices that are still filling would be a fifth of the work.
+        let may_agree = claim.count <= admitted && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING;
+        if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
+            return None;
+        }
+        Some(Gap { theirs: claim.count, ours: admitted + self.parked.ids_in(stretch).count() as u64, held_back })
     }
 }
 
 /// What is admitted in a stretch.
 pub(crate) struct Overview {
-    pub admitted: u64,
+    admitted: u64,
     held_back: u64,
     digest: [u8; 32],
 }

@@ -45,7 +45,7 @@ impl Tree {
     }
 
     pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Summary {
-        if let Some(&(_, summary)) = self.answers.iter().find(|(asked, _)| *asked == stretch) {
+        if let Some(summary) = self.answer(stretch) {
             return summary;
         }
         self.stale = None;
@@ -57,20 +57,39 @@ impl Tree {
         summary
     }
 
+    /// The count of a [summary](Self::summary), without hashing anew what has changed.
+    pub fn count(&self, pool: &mut impl Pool, stretch: Stretch) -> u64 {
+        self.answer(stretch).map_or_else(|| self.add_up(pool, stretch, TOP), |summary| summary.count)
+    }
+
+    fn answer(&self, stretch: Stretch) -> Option<Summary> {
+        self.answers.iter().find(|(asked, _)| *asked == stretch).map(|&(_, summary)| summary)
+    }
+
     /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.
     fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Summary {
-        let (mut count, mut hasher, mut from) = (0, Sha256::new(), stretch.start);
-        while let Some(slice) = pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
-            let fits = |node: Stretch| stretch.start <= node.start && node.end <= stretch.end;
-            let level = (1..=highest).rfind(|&level| fits(node_around(slice, level))).unwrap_or(0);
-            let node = node_around(slice, level);
+        let (mut count, mut hasher, mut rest) = (0, Sha256::new(), stretch);
+        while let Some((node, level)) = take_node(pool, &mut rest, highest) {
             let summary = self.node(pool, node, level);
             count += summary.count;
             hasher.update([level as u8]);
             hasher.update(summary.digest);
-            from = node.end;
         }
         Summary { count, digest: hasher.finalize().into() }
+    }
+
+    fn add_up(&self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> u64 {
+        let (mut count, mut rest) = (0, stretch);
+        while let Some((node, level)) = take_node(pool, &mut rest, highest) {
+            count += match level.checked_sub(1) {
+                None => pool.count(node.start),
+                Some(below) => match self.levels[below].get(&node.start) {
+                    Some(summary) => summary.count,
+                    None => self.add_up(pool, node, below),
+                },
+            };
+        }
+        count
     }
 
     fn node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Summary {
@@ -84,6 +103,16 @@ impl Tree {
         self.levels[level - 1].insert(node.start, summary);
         summary
     }
+}
+
+/// Cuts off the front of a stretch the largest node, up to level `highest`, around the first slice that holds anything.
+fn take_node(pool: &mut impl Pool, stretch: &mut Stretch, highest: usize) -> Option<(Stretch, usize)> {
+    let slice = pool.first_slice_from(stretch.start).filter(|&slice| slice < stretch.end)?;
+    let fits = |node: Stretch| stretch.start <= node.start && node.end <= stretch.end;
+    let level = (1..=highest).rfind(|&level| fits(node_around(slice, level))).unwrap_or(0);
+    let node = node_around(slice, level);
+    stretch.start = node.end;
+    Some((node, level))
 }
 
 fn node_around(slice: Slice, level: usize) -> Stretch {
@@ -128,6 +157,7 @@ mod tests {
                 for stretch in [(0, 1 << 16), (one.min(other), one.max(other) + 1)] {
                     let stretch = Stretch { start: Slice(stretch.0), end: Slice(stretch.1) };
                     let inside = pool.admitted().iter().filter(|held| stretch.contains(held.id().slice())).count();
+                    prop_assert_eq!(tree.count(&mut pool, stretch), inside as u64);
                     let summary = tree.summary(&mut pool, stretch);
                     prop_assert_eq!(summary, Tree::default().summary(&mut pool, stretch));
                     prop_assert_eq!(summary.count, inside as u64);

@@ -143,10 +143,10 @@ impl Responder {
         salt: Salt,
         description: Description,
     ) -> Step {
-        let overview = node.holdings.overview(stretch);
-        let is_backlog = overview.admitted.saturating_sub(description.count) > BACKLOG_MIN as u64;
+        let admitted = node.holdings.admitted_count(stretch);
+        let is_backlog = admitted.saturating_sub(description.count) > BACKLOG_MIN as u64;
         // The stretch may have grown since it was claimed, but a far larger one should have been surveyed first.
-        let is_too_wide = stretch.width() > 1 && overview.admitted > 2 * SHORT_IDS_MAX as u64;
+        let is_too_wide = stretch.width() > 1 && admitted > 2 * SHORT_IDS_MAX as u64;
         // An asker that timed out has forgotten trades that are still remembered here.
         let open = self.trades.range((asker.link, ExchangeId(0))..=(asker.link, ExchangeId(u16::MAX))).count();
         if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(node, asker) {
@@ -157,8 +157,11 @@ impl Responder {
         let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
-        let snapshot =
-            Snapshot { claim: overview.claim(&asker.fingerprint_salt), offerable, their_count: description.count };
+        let snapshot = Snapshot {
+            claim: node.holdings.overview(stretch).claim(&asker.fingerprint_salt),
+            offerable,
+            their_count: description.count,
+        };
         self.charge(asker.link, node.context.now, description.syndromes.len() as f64 * WORK_PER_SYNDROME);
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
         proceed(node, asker, snapshot, Box::new(decoder), progress)
