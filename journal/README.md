@@ -26,10 +26,12 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
+| [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [cpu](cpu.md) | Where the time goes |
 
 | Testing | |
 |---|---|
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
 | [fleet](fleet.md) | One verdict from many machines that never compare notes |
+| [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [simulator](simulator.md), [baselines](baselines.md), [bugs-found-by-search](bugs-found-by-search.md) | The same protocol in virtual time |

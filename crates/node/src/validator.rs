@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tidewire_transaction::Transaction;
 use tokio::sync::{Semaphore, oneshot};
 
-/// Transactions that a worker takes at once: enough for a batch of signatures to pay, and about a millisecond of work.
+/// Transactions that a worker takes at once: enough for a batch of signatures to pay, and only a few milliseconds of work.
 const CHUNK_SIZE: usize = 64;
 /// Two full batches, so that one is ready when the other is done.
 const CLIENTS_SHARE: usize = 2000;
