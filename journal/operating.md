@@ -31,7 +31,7 @@ Four listeners on loopback, dev profile, on a machine that was busy with other w
 
 | Drill | How | What happened |
 |---|---|---|
-| Upgrade | Restart each in turn, while `tidewire submit` sends 1,000 tx/s with all four as `--api` | Each was ready again in 2.6 to 2.7 s. All 30,000 were accepted, and the digests agreed. Old and new were the same build, there being no earlier release |
+| Upgrade | Restart each in turn with a newer build, while `tidewire submit` sends 1,000 tx/s with all four as `--api` | Each was ready again in 2.8 to 7.0 s, and one was then put back. All 30,000 were accepted, and the digests agreed. Old and new were a few commits apart, there being no earlier release |
 | Full disk | A tmpfs, filled under a running node | `busy`, with the reason. It could be restarted while full, and was ready within 2 s of room being made |
 | Damage | 8 KiB of noise in a sealed segment | `verify` counted 20 lost, and so did the node. It had them back within a second of reading its pool |
 | A large pool | `verify` after `cargo run --example fill -- DIR/pool --count 5000000` | 2.2 GiB in 7.3 s, from memory |
