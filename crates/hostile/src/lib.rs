@@ -16,7 +16,7 @@ mod stage;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewire_protocol::wire::Audience;
+use tidewire_protocol::wire::{ADDRESSES_MAX, Audience};
 use tidewire_protocol::{Config, Input, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
@@ -135,7 +135,15 @@ impl Attacker {
     fn overhear(&mut self, mut output: Output) {
         let stage = &mut self.stage;
         match &mut output {
-            Output::Send { message: Message::Hello(hello), .. } => hello.audience = boast(stage.role.way),
+            Output::Send { message: Message::Hello(hello), .. } => {
+                hello.audience = boast(stage.role.way);
+                if stage.role.way == Way::Addresses {
+                    hello.advertised = Some(stage.make_up_address());
+                }
+            }
+            Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
+                *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
+            }
             Output::Send { message: Message::Probe(probe), .. } => probe.audience = boast(stage.role.way),
             &mut Output::Close { link, .. } => stage.forget(link),
             _ => {}

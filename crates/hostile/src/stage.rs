@@ -4,6 +4,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 use tidewire_protocol::wire::{Hello, Naming};
 use tidewire_protocol::{Address, CloseReason, Connection, Input, Instant, LinkId, Message, NodeKey, Now, Output};
@@ -76,6 +77,17 @@ impl Stage {
     /// Up to so many of the [peers](Self::peers), at random.
     pub fn draw_peers(&mut self, count: usize) -> Vec<(LinkId, Naming)> {
         self.peers().collect::<Vec<_>>().into_iter().choose_multiple(&mut self.random, count)
+    }
+
+    /// In any of 25,000 ranges. Both the simulator and the test network lose every dial to a place that they do not know.
+    pub fn make_up_address(&mut self) -> Address {
+        let ip = Ipv4Addr::new(
+            self.random.random_range(128..=223),
+            self.random.random(),
+            self.random.random(),
+            self.random.random(),
+        );
+        SocketAddr::from((ip, self.random.random_range(1..=u16::MAX))).into()
     }
 
     pub fn connected(&mut self, mut connection: Connection) {

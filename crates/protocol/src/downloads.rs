@@ -7,6 +7,9 @@
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
 //! trickles can therefore delay a transaction by one spell of patience, and no more.
+//!
+//! A peer that announces what does not exist takes up room here. Each rank may fill only its share of the table, and
+//! beyond that a peer has just its own credit.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +18,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::context::{Context, HashMap, Violation};
 use crate::links::Links;
+use crate::standing::Rank;
 use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
 use crate::wire::{ExchangeId, Lane, Naming, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, ShortId};
@@ -23,8 +27,8 @@ use crate::{Event, Instant, LinkId, Message, ShortId};
 const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
-/// Transactions on their way from all peers together. They cost 80 B each.
-const DOWNLOADS_MAX: usize = 4 * REQUESTED_MAX;
+/// For each rank, how many transactions may be on their way from all peers together. They cost 80 B each.
+const DOWNLOADS_MAX: [usize; Rank::COUNT] = [16_384, 32_768, 65_536, 98_304, 262_144];
 
 /// Why something was requested.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,7 +54,7 @@ struct Download {
     serial: u64,
     /// The peer whose announcement it answers.
     announcer: LinkId,
-    /// Another peer that has it.
+    /// Another peer that has it: the first to say so, or the last proven one.
     fallback: LinkId,
 }
 
@@ -65,9 +69,12 @@ struct Queue {
 pub(crate) struct Request {
     link: LinkId,
     serial: u64,
+    rank: Rank,
     purpose: Purpose,
-    /// Emptied if the request is given up. It stays in its queue, since the peer will still end it.
+    /// In order, once it is sent.
     short_ids: Vec<ShortId>,
+    /// It stays in its queue all the same, since the peer will still end it.
+    is_given_up: bool,
     /// How many more bodies the peer may send for it.
     expected: usize,
     /// How many of its claims still stand.
@@ -104,22 +111,39 @@ impl Downloads {
         oldest.map_or(Duration::ZERO, |request| now - request.sent_at)
     }
 
-    /// Starts a request for up to `count` transactions, unless the peer or this node has too many open already.
-    pub fn begin(&mut self, now: Instant, link: LinkId, purpose: Purpose, count: usize) -> Option<Request> {
+    /// How many requests a peer has open, and how many transactions it may yet send for them.
+    pub fn owed(&self, link: LinkId) -> (usize, usize) {
         let open = self.lanes.range((link, Lane::Live)..=(link, Lane::Bulk)).flat_map(|(_, queue)| &queue.requests);
-        let (requests, expected) = open.fold((0, count), |(requests, sum), open| (requests + 1, sum + open.expected));
+        open.fold((0, 0), |(requests, sum), open| (requests + 1, sum + open.expected))
+    }
+
+    /// Starts a request for up to `count` transactions, unless the peer or this node has too many open already.
+    pub fn begin(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        link: LinkId,
+        purpose: Purpose,
+        count: usize,
+    ) -> Option<Request> {
+        let (peer, (requests, owed)) = (links.get(link)?, self.owed(link));
+        let (rank, owed) = (peer.rank(now), owed + count);
+        // What a peer still owes of requests that were given up is in no table, but has to be remembered too.
+        let share = DOWNLOADS_MAX[rank as usize];
+        let has_room = self.claims.len() + count <= share && owed <= share
+            || self.claims.len() + count <= DOWNLOADS_MAX[Rank::Proven as usize] && owed <= peer.standing.credit(now);
         self.next_serial += 1;
-        (requests < REQUESTS_MAX && expected <= REQUESTED_MAX && self.claims.len() + count <= DOWNLOADS_MAX).then(
-            || Request {
-                link,
-                serial: self.next_serial,
-                purpose,
-                short_ids: vec![],
-                expected: 0,
-                claimed: 0,
-                sent_at: now,
-            },
-        )
+        (requests < REQUESTS_MAX && owed <= REQUESTED_MAX && has_room).then(|| Request {
+            link,
+            serial: self.next_serial,
+            rank,
+            purpose,
+            short_ids: vec![],
+            is_given_up: false,
+            expected: 0,
+            claimed: 0,
+            sent_at: now,
+        })
     }
 
     /// Adds a transaction to the request and returns true, unless it is on its way already.
@@ -132,7 +156,7 @@ impl Downloads {
         let won = download.serial == request.serial || announcer != LinkId::NOBODY && download.announcer == announcer;
         if won {
             request.short_ids.push(short_id);
-        } else if download.fallback == LinkId::NOBODY {
+        } else if download.fallback == LinkId::NOBODY || request.rank == Rank::Proven {
             download.fallback = request.link;
         }
         won
@@ -141,7 +165,7 @@ impl Downloads {
     /// Sends the message that asks for what was claimed, and starts waiting.
     pub fn send(&mut self, context: &mut Context, mut request: Request, lane: Lane, message: Message) {
         let queue = self.lanes.entry((request.link, lane)).or_default();
-
+        request.short_ids.sort_unstable();
         queue.content_until.get_or_insert(context.now);
         (request.expected, request.claimed) = (request.len(), request.len());
         context.send(request.link, message);
@@ -152,11 +176,12 @@ impl Downloads {
     pub fn request_named(
         &mut self,
         context: &mut Context,
+        links: &Links,
         naming: Naming,
         link: LinkId,
         mut ids: Vec<TransactionId>,
     ) -> usize {
-        let Some(mut request) = self.begin(context.now, link, Purpose::Named, ids.len()) else { return 0 };
+        let Some(mut request) = self.begin(context.now, links, link, Purpose::Named, ids.len()) else { return 0 };
         ids.sort_unstable();
         ids.dedup();
         ids.retain(|id| self.claim(&mut request, naming.short_id(id)));
@@ -185,15 +210,20 @@ impl Downloads {
         queue.content_until = queue.content_until.map(|until| (until + earned).min(now));
         for short_id in short_ids {
             let download = self.claims.remove(&short_id.packed());
-            request.claimed -= usize::from(download.is_some_and(|download| download.serial == request.serial));
+            if download.is_some_and(|download| download.serial == request.serial) {
+                request.claimed -= 1;
+            } else if request.short_ids.binary_search(short_id).is_err() {
+                return Err(Violation("another transaction than was requested"));
+            }
         }
         Ok(request.purpose)
     }
 
-    /// The peer has sent all that it will for the lane's oldest request.
-    pub fn end_request(&mut self, context: &mut Context, links: &Links, link: LinkId, lane: Lane) {
-        let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return };
-        let ended = queue.requests.pop_front();
+    /// The peer has sent all that it will for the lane's oldest request. Returns whether that was at least half.
+    pub fn end_request(&mut self, context: &mut Context, links: &Links, link: LinkId, lane: Lane) -> bool {
+        let Some(queue) = self.lanes.get_mut(&(link, lane)) else { return true };
+        let ended = queue.requests.pop_front().filter(|request| !request.is_given_up);
+        let is_honoured = ended.as_ref().is_none_or(|request| 2 * request.expected <= request.len());
         queue.content_until = queue.content_until.map(|_| context.now);
         if queue.requests.is_empty() {
             self.lanes.remove(&(link, lane));
@@ -203,22 +233,24 @@ impl Downloads {
             links,
             ended.filter(|request| request.claimed > 0).map(|request| (request.serial, request.short_ids)),
         );
+        is_honoured
     }
 
     /// Gives up on the peers that are too slow, and returns them with the purposes of what they owed.
     pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<(LinkId, Purpose)> {
         let (mut stalled, mut given_up) = (Vec::new(), Vec::new());
         for (&(link, lane), queue) in &mut self.lanes {
-            let oldest = queue.requests.iter().find(|request| !request.is_empty());
+            let oldest = queue.requests.iter().find(|request| !request.is_empty() && !request.is_given_up);
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
             let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
             if is_late || is_stale && !links.is_congested {
                 queue.content_until = None;
                 context.counters.count(Event::DownloadStalled, 1);
                 context.send(link, Message::Cancel(lane));
-                for request in &mut queue.requests {
+                for request in queue.requests.iter_mut().filter(|request| !request.is_given_up) {
+                    request.is_given_up = true;
                     stalled.push((link, request.purpose));
-                    given_up.push((request.serial, std::mem::take(&mut request.short_ids)));
+                    given_up.push((request.serial, request.short_ids.clone()));
                 }
             }
         }
@@ -252,7 +284,9 @@ impl Downloads {
         for (link, mut wanted) in by_link.into_iter().filter(|&(link, _)| links.get(link).is_some()) {
             wanted.sort_unstable();
             for wanted in wanted.chunks(SHORT_IDS_MAX) {
-                let Some(mut request) = self.begin(context.now, link, Purpose::Fallback, wanted.len()) else { break };
+                let Some(mut request) = self.begin(context.now, links, link, Purpose::Fallback, wanted.len()) else {
+                    break;
+                };
                 let claimed = wanted.iter().copied().filter(|&short_id| self.claim(&mut request, short_id)).collect();
                 self.send(context, request, Lane::Live, Message::Want(claimed));
             }

@@ -110,7 +110,7 @@ impl Intake {
     }
 
     /// Answers the clients that have waited long enough, and frees the parked children whose parent has expired.
-    pub fn sweep(&mut self, node: &mut Node<impl Pool>) {
+    pub fn sweep(&mut self, node: &mut Node<impl Pool>, is_feed: impl Fn(LinkId) -> bool) {
         let now = node.context.now;
         for id in self.submissions.older_than(SUBMISSION_WAIT, now) {
             let Some(child) = self.submissions.remove(&id) else { continue };
@@ -124,7 +124,7 @@ impl Intake {
         while let Some(parent) = node.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
             self.release_descendants(node, parent);
         }
-        self.crowding = node.sweep_parking();
+        self.crowding = node.sweep_parking(is_feed);
     }
 
     fn admit_with_descendants(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {

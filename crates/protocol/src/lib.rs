@@ -15,6 +15,8 @@
 //! | `uploads`   | in what order requested transactions leave                                    |
 //! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
 //! | `pressure`  | when the network is too loaded to take more from clients                      |
+//! | `standing`  | how far each peer's word is trusted                                           |
+//! | `effort`    | how much work peers may ask of the node                                       |
 //! | `parking`   | which early children are kept                                                 |
 //! | `parents`   | when a parked child's parent has to be asked for                              |
 //! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |
@@ -28,6 +30,7 @@ mod clock;
 mod config;
 mod context;
 mod downloads;
+mod effort;
 mod flood;
 mod holdings;
 mod intake;
@@ -43,6 +46,7 @@ mod pressure;
 mod relay;
 mod repair;
 mod short_id;
+mod standing;
 mod status;
 mod stretch;
 mod time;

@@ -3,10 +3,12 @@
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::downloads::Downloads;
+use crate::effort::Effort;
 use crate::holdings::Holdings;
 use crate::links::Links;
+use crate::standing::Rank;
 use crate::uploads::Uploads;
-use crate::{Config, NodeKey, Now, Pool};
+use crate::{Config, Event, LinkId, NodeKey, Now, Pool};
 
 /// What a node knows: the time, its peers, what it has, and what is on its way in and out. The machines that decide what
 /// to do about it keep their own state apart, and borrow this while they act.
@@ -17,6 +19,7 @@ pub(crate) struct Node<P> {
     pub holdings: Holdings<P>,
     pub downloads: Downloads,
     pub uploads: Uploads,
+    pub effort: Effort,
 }
 
 impl<P: Pool> Node<P> {
@@ -24,6 +27,21 @@ impl<P: Pool> Node<P> {
         let (mut context, clock) = (Context::new(config, seed, now.instant), Clock::new(now));
         let (mut holdings, downloads) = (Holdings::new(&mut context, pool), Downloads::new(&mut context));
         holdings.tick(&context, &clock);
-        Self { context, clock, links: Links::new(key), holdings, downloads, uploads: Uploads::default() }
+        let effort = Effort::new(now.instant);
+        Self { effort, context, clock, links: Links::new(key), holdings, downloads, uploads: Uploads::default() }
+    }
+
+    /// Whether a peer may have the node do some work. See [`Effort::pay`].
+    pub fn charge(&mut self, link: LinkId, price: usize) -> bool {
+        let is_paid = self.effort.pay(link, self.context.now, price);
+        self.context.counters.count(Event::WorkRefused, usize::from(!is_paid));
+        is_paid
+    }
+
+    /// A peer has failed to back up its word.
+    pub fn let_down(&mut self, link: LinkId) {
+        let now = self.context.now;
+        self.context.counters.count(Event::Letdown, usize::from(self.links.rank(link, now) != Rank::Doubted));
+        self.links.judge(link, |standing| standing.let_down(now));
     }
 }

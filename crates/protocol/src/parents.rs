@@ -59,7 +59,7 @@ pub(crate) fn request_lost(
         }
     }
     for (link, parents) in wanted {
-        let count = node.downloads.request_named(&mut node.context, node.holdings.naming, link, parents);
+        let count = node.downloads.request_named(&mut node.context, &node.links, node.holdings.naming, link, parents);
         node.context.counters.count(Event::ParentRequested, count);
     }
     failed

@@ -14,8 +14,10 @@ use crate::{Event, LinkId, Pool};
 
 /// Memory for parked transactions: 6 s of the peak.
 const PARKED_SIZE_MAX: usize = 32 << 20;
-/// Beyond this a peer's announcements are ignored.
-const PARKED_SHARE: usize = PARKED_SIZE_MAX / 4;
+/// Beyond this a feed's announcements are ignored.
+const FEED_SHARE: usize = PARKED_SIZE_MAX / 4;
+/// And any other peer's. All of them together can just fill the room.
+const UNASKED_SHARE: usize = 192 << 10;
 /// Twice as long as a heal may take. A child gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
@@ -31,11 +33,12 @@ impl<P: Pool> Node<P> {
     }
 
     /// Drops the children that have waited too long. Returns the peers whose announcements have filled their share.
-    pub fn sweep_parking(&mut self) -> BTreeSet<LinkId> {
+    pub fn sweep_parking(&mut self, is_feed: impl Fn(LinkId) -> bool) -> BTreeSet<LinkId> {
         let clock_error = Duration::from_millis(self.context.config.lifetime.max_clock_error_ms);
         self.drop_parked(self.holdings.parked.older_than(PARKED_AGE_MAX + clock_error, self.context.now));
-        let shares = self.parked_shares(|source| matches!(source, Source::Flood(_)));
-        shares.into_iter().filter(|&(_, size)| size > PARKED_SHARE).map(|(link, _)| link).collect()
+        let shares = self.parked_shares(|source| !matches!(source, Source::CatchUp(_)));
+        let share = |link| if is_feed(link) { FEED_SHARE } else { UNASKED_SHARE };
+        shares.into_iter().filter(|&(link, size)| size > share(link)).map(|(link, _)| link).collect()
     }
 
     /// Whether catching up must now go strictly oldest first.

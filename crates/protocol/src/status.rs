@@ -115,6 +115,8 @@ pub enum Event {
     DownloadStalled,
     AnnouncementSkipped,
     FeedReplaced,
+    Letdown,
+    WorkRefused,
     Survey,
     Trade,
     TradeFruitless,
@@ -127,7 +129,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -136,6 +138,8 @@ impl Event {
         Self::DownloadStalled,
         Self::AnnouncementSkipped,
         Self::FeedReplaced,
+        Self::Letdown,
+        Self::WorkRefused,
         Self::Survey,
         Self::Trade,
         Self::TradeFruitless,
@@ -157,6 +161,8 @@ impl Event {
             Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
             Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
             Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
+            Self::Letdown => ("letdowns", "Times a peer lost its standing by failing to send what it said it had"),
+            Self::WorkRefused => ("refused_work", "Messages ignored or refused because a peer had asked for too much"),
             Self::Survey => ("surveys", "Surveys started, to find where a peer's pool differs"),
             Self::Trade => ("trades", "Trades started, to find what a peer has in one stretch of time"),
             Self::TradeFruitless => ("fruitless_trades", "Trades that brought nothing"),

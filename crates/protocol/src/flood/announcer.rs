@@ -18,6 +18,11 @@ use crate::{Instant, LinkId, Message};
 /// Beyond this many subscribers, only those with nowhere else to go are taken. Where 30% of the nodes listen the mean is
 /// 6.7, and no listener then uploads more than three times the mean.
 const SUBSCRIBERS_FAIR: usize = 9;
+/// A subscriber that requests less than one in so many of its announcements is *idle*. It costs next to nothing, so it
+/// keeps no other out: attackers could otherwise take every place for free.
+const IDLE_RATIO: usize = 16;
+/// That is judged by about the last so many short IDs.
+const IDLE_EVIDENCE: usize = 1024;
 /// A batch with fewer transactions than this is mostly framing, so it waits three intervals for more.
 const BATCH_WORTHWHILE: usize = 48;
 /// A batch leaves at once when it reaches this size.
@@ -61,6 +66,9 @@ struct Told {
     /// Nothing admitted before this is announced again, since a repeated short ID means a twin. A submission is in both
     /// batches, and a peer can move from the audience of one to that of the other.
     next_position: u64,
+    /// Short IDs announced lately, and requested.
+    announced: usize,
+    taken: usize,
 }
 
 struct Announcement {
@@ -73,9 +81,14 @@ struct Announcement {
 impl Announcer {
     /// Takes a subscriber on, if there is room.
     pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool) {
-        let count = self.subscribers.len();
-        if count < context.config.max_subscribers && (insists || count < SUBSCRIBERS_FAIR) {
-            self.subscribers.insert(link);
+        let (active, room) = (self.active_subscribers(), context.config.max_subscribers);
+        if active < room && (insists || active < SUBSCRIBERS_FAIR) && !self.is_subscriber(link) {
+            let idle = self.subscribers.iter().copied().find(|&other| self.is_idle(other) && !self.is_idle(link));
+            if let Some(idle) = idle.filter(|_| self.subscribers.len() >= room) {
+                self.subscribers.remove(&idle);
+                context.send(idle, Message::Decline);
+            }
+            self.subscribers.extend((self.subscribers.len() < room).then_some(link));
         }
         context.send(link, if self.is_subscriber(link) { Message::Confirm } else { Message::Decline });
     }
@@ -90,7 +103,17 @@ impl Announcer {
 
     pub fn audience(&self, links: &Links, is_strained: bool) -> Audience {
         let spreads = self.subscribers.iter().any(|&link| links.get(link).is_some_and(|peer| peer.hello.listens));
-        Audience { subscribers: self.subscribers.len().min(u8::MAX.into()) as u8, spreads, is_strained }
+        Audience { subscribers: self.active_subscribers().min(u8::MAX.into()) as u8, spreads, is_strained }
+    }
+
+    fn active_subscribers(&self) -> usize {
+        self.subscribers.iter().filter(|&&link| !self.is_idle(link)).count()
+    }
+
+    fn is_idle(&self, link: LinkId) -> bool {
+        self.told
+            .get(&link)
+            .is_some_and(|told| told.announced >= IDLE_EVIDENCE && told.taken * IDLE_RATIO < told.announced)
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -145,7 +168,8 @@ impl Announcer {
         let at = usize::try_from(at).ok().filter(|&at| at < told.recent.len());
         let at = at.ok_or(Violation("a request for an announcement that was never made"))?;
         let Announcement { batch, places, .. } = &told.recent[at];
-        let entries = selection.apply(places.iter()).map(|&place| batch[usize::from(place)].entry).collect();
+        let entries: Vec<_> = selection.apply(places.iter()).map(|&place| batch[usize::from(place)].entry).collect();
+        told.taken += entries.len();
         told.recent.drain(..=at);
         told.forgotten = 0;
         Ok(entries)
@@ -192,6 +216,10 @@ impl Told {
         stale.chunks(FULL_IDS_MAX).for_each(|ids| context.send(link, Message::Mention(ids.to_vec())));
         let named = news(false).map(|(place, entry)| (peer.hello.naming.short_id(&entry.id), place as u16));
         let (short_ids, places) = in_wire_order(named);
+        self.announced += short_ids.len();
+        if self.announced > 16 * IDLE_EVIDENCE {
+            (self.announced, self.taken) = (self.announced / 2, self.taken / 2);
+        }
         if !short_ids.is_empty() {
             self.recent.push_back(Announcement { sent_at: context.now, batch: items.clone(), places });
             context.send(link, Message::Announce(short_ids));

@@ -60,6 +60,8 @@ struct Feed {
     announced: u64,
     /// Fresh transactions that any peer supplied.
     expected: u64,
+    /// Those of them that no feed had announced. Unlike what it announces, a feed cannot fake this.
+    missed: u64,
     poor_reviews: u8,
 }
 
@@ -82,8 +84,11 @@ impl Feeds {
     }
 
     /// A peer supplied a transaction that every good feed has announced, or is about to.
-    pub fn supplied(&mut self) {
-        self.feeds().for_each(|feed| feed.expected += 1);
+    pub fn supplied(&mut self, was_announced: bool) {
+        for feed in self.feeds() {
+            feed.expected += 1;
+            feed.missed += u64::from(!was_announced);
+        }
     }
 
     pub fn link_up(&mut self, context: &mut Context, links: &Links, link: LinkId) {
@@ -189,6 +194,7 @@ impl Feeds {
         let mut candidates: Vec<_> =
             links.iter().filter(|(link, peer)| is_eligible(*link) && !is_taken(peer)).collect();
         prefer(&mut candidates, Peer::is_outbound);
+        prefer(&mut candidates, |peer| peer.standing.letdowns(context.now) == 0);
         prefer(&mut candidates, |peer| !peer.audience.is_strained);
         // Whatever silenced the last feed may have silenced others too.
         if let Some(silent_since) = silent_since {
@@ -214,6 +220,7 @@ impl Feeds {
             asked_at: context.now,
             announced: 0,
             expected: 0,
+            missed: 0,
             poor_reviews: 0,
         };
         context.send(link, Message::Subscribe { insists: self.shunned.contains_key(&link) });
@@ -248,9 +255,10 @@ impl Feed {
     /// Whether it is still good enough, given how long it has been keeping a request waiting.
     fn review(&mut self, delay: Duration) -> bool {
         if self.expected >= EVIDENCE_MIN {
-            let is_poor = delay > DELAY_MAX || self.announced * 4 < self.expected * 3;
+            let is_poor =
+                delay > DELAY_MAX || self.announced * 4 < self.expected * 3 || self.missed * 4 > self.expected;
             self.poor_reviews = if is_poor { self.poor_reviews.saturating_add(1) } else { 0 };
-            (self.announced, self.expected) = (0, 0);
+            (self.announced, self.expected, self.missed) = (0, 0, 0);
         }
         self.poor_reviews < POOR_REVIEWS_MAX
     }

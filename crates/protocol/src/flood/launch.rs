@@ -57,6 +57,7 @@ impl Launch {
             let others = links.iter().filter(|&(link, _)| is_eligible(link) && !self.chosen.contains(&Some(link)));
             let mut others: Vec<_> = others.collect();
             prefer(&mut others, Peer::is_outbound);
+            prefer(&mut others, |peer| peer.standing.letdowns(now) == 0);
             prefer(&mut others, |peer| !peer.audience.is_strained);
             prefer(&mut others, |peer| peer.audience.spreads);
             others.sort_by_key(|(_, peer)| peer.link.round_trip);

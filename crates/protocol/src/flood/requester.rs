@@ -3,28 +3,54 @@
 //! Short IDs are so narrow that one in a few thousand matches another transaction's. That is harmless as long as the
 //! peer that brought the first goes on to announce the second, which a feed does: a peer names each transaction once,
 //! so when it repeats a short ID it means a twin. The few twins that slip through are left to the repair.
+//!
+//! Whoever announces a transaction first is asked for it, and anyone may announce unasked. So a peer that is not a feed
+//! is taken at its word only up to its credit. The rest is *deferred*, until it has earned more or the feeds have had
+//! time to bring the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use super::recents::{REMEMBERED_FOR, Recents, Recollection};
 use crate::context::Context;
 use crate::downloads::Purpose;
+use crate::effort::price;
 use crate::holdings::Source;
 use crate::node::Node;
-use crate::wire::{Lane, Selection};
-use crate::{Event, LinkId, Message, Pool, ShortId};
+use crate::wire::{Lane, SHORT_IDS_MAX, Selection};
+use crate::{Event, Instant, LinkId, Message, Pool, ShortId};
+
+/// Less than the delay that the announcer would take for a clogged uplink.
+const DEFERRAL: Duration = Duration::from_millis(400);
+/// The announcements that may be deferred on one link, and the short IDs in them.
+const DEFERRED_MAX: (usize, usize) = (64, SHORT_IDS_MAX);
 
 pub(crate) struct Requester {
     recents: Recents,
-    /// For each link, the announcements that have needed no answer since the last that did.
-    skipped: BTreeMap<LinkId, u64>,
+    links: BTreeMap<LinkId, Unanswered>,
+}
+
+/// A peer's announcements since the last that was answered.
+#[derive(Default)]
+struct Unanswered {
+    /// Those that needed no answer, or got none.
+    skipped: u64,
+    /// Those after them, with when each came.
+    deferred: VecDeque<(Instant, Vec<ShortId>)>,
+}
+
+/// How an announcement is heard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Hearing {
+    Feed,
+    Unasked,
+    NoRoom,
 }
 
 impl Requester {
     pub fn new(context: &mut Context) -> Self {
-        Self { recents: Recents::new(context.new_hasher(), context.now), skipped: BTreeMap::new() }
+        Self { recents: Recents::new(context.new_hasher(), context.now), links: BTreeMap::new() }
     }
 
     /// The node has got a transaction. Returns whether it has lately had another, or the same, by that name.
@@ -41,13 +67,56 @@ impl Requester {
         !is_history && self.recents.add(short_id, announcer, node.context.now)
     }
 
-    /// Requests what is new in an announcement. Without room, that is left to the repair.
-    pub fn announced(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId], has_room: bool) {
-        let Node { context, holdings, downloads, .. } = node;
-        let skipped = self.skipped.entry(link).or_default();
-        let Some(mut request) =
-            downloads.begin(context.now, link, Purpose::Flood, short_ids.len()).filter(|_| has_room)
-        else {
+    /// Takes an announcement. What there is no room for is left to the repair.
+    pub fn announced(
+        &mut self,
+        node: &mut Node<impl Pool>,
+        link: LinkId,
+        mut short_ids: Vec<ShortId>,
+        hearing: Hearing,
+    ) {
+        let is_welcome = match hearing {
+            Hearing::Feed => true,
+            Hearing::Unasked => node.charge(link, short_ids.len() * price::SHORT_ID),
+            Hearing::NoRoom => false,
+        };
+        if !is_welcome {
+            node.context.counters.count(Event::AnnouncementSkipped, std::mem::take(&mut short_ids).len());
+        }
+        let Unanswered { skipped, deferred } = self.links.entry(link).or_default();
+        deferred.push_back((node.context.now, short_ids));
+        while deferred.len() > DEFERRED_MAX.0 || deferred.iter().map(|(_, it)| it.len()).sum::<usize>() > DEFERRED_MAX.1
+        {
+            node.context.counters.count(Event::AnnouncementSkipped, deferred.pop_front().map_or(0, |(_, it)| it.len()));
+            *skipped += 1;
+        }
+        self.answer_due(node, link, hearing == Hearing::Feed);
+    }
+
+    pub fn tick(&mut self, node: &mut Node<impl Pool>) {
+        let waiting = self.links.iter().filter(|(_, unanswered)| !unanswered.deferred.is_empty());
+        for link in waiting.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.answer_due(node, link, false);
+        }
+    }
+
+    fn answer_due(&mut self, node: &mut Node<impl Pool>, link: LinkId, is_feed: bool) {
+        let now = node.context.now;
+        let credit = node.links.get(link).map_or(0, |peer| peer.standing.credit(now));
+        while let Some((_, short_ids)) = self.links.get_mut(&link).and_then(|unanswered| {
+            unanswered.deferred.pop_front_if(|(since, short_ids)| {
+                is_feed || now - *since >= DEFERRAL || node.downloads.owed(link).1 + short_ids.len() <= credit
+            })
+        }) {
+            self.answer(node, link, &short_ids);
+        }
+    }
+
+    /// Requests what is new in an announcement.
+    fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId]) {
+        let Node { context, links, holdings, downloads, .. } = node;
+        let skipped = &mut self.links.entry(link).or_default().skipped;
+        let Some(mut request) = downloads.begin(context.now, links, link, Purpose::Flood, short_ids.len()) else {
             context.counters.count(Event::AnnouncementSkipped, short_ids.len());
             *skipped += 1;
             return;
@@ -68,12 +137,15 @@ impl Requester {
 
     /// Requests what the node lacks of a mention.
     pub fn mentioned(&self, node: &mut Node<impl Pool>, link: LinkId, mut ids: Vec<TransactionId>) {
+        if !node.charge(link, ids.len() * price::LOOK_UP) {
+            return;
+        }
         let holdings = &mut node.holdings;
         ids.retain(|id| !holdings.is_full() && holdings.span().contains(id.slice()) && !holdings.has(id));
-        node.downloads.request_named(&mut node.context, holdings.naming, link, ids);
+        node.downloads.request_named(&mut node.context, &node.links, holdings.naming, link, ids);
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.skipped.remove(&link);
+        self.links.remove(&link);
     }
 }

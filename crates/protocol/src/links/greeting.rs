@@ -12,6 +12,7 @@ use super::remembered::Trust;
 use super::{Link, Links, Peer};
 use crate::address::{Range, is_local};
 use crate::context::{Context, Violation};
+use crate::standing::Standing;
 use crate::wire::{Audience, Hello, Naming};
 use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, Output};
 
@@ -134,7 +135,7 @@ impl Links {
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
         let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
-        self.peers.insert(id, Peer { link, audience: hello.audience, hello });
+        self.peers.insert(id, Peer { link, audience: hello.audience, hello, standing: Standing::new(context.now) });
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
     }
@@ -157,7 +158,10 @@ impl Links {
                 if !link.greets_first {
                     context.send(id, Message::Hello(hello(context, &link, terms)));
                 }
-                self.peers.insert(id, Peer { link, audience: theirs.audience, hello: theirs });
+                self.peers.insert(
+                    id,
+                    Peer { link, audience: theirs.audience, hello: theirs, standing: Standing::new(context.now) },
+                );
                 displaced
             }
             Err(reason) => {

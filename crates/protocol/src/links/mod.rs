@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use crate::address::Range;
 use crate::context::Context;
+use crate::standing::{Rank, Standing};
 use crate::wire::{Audience, Hello};
 use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Salt};
 use dialer::{Dialer, Ending};
@@ -78,11 +79,16 @@ pub(crate) struct Peer {
     pub hello: Hello,
     /// As of its last probe.
     pub audience: Audience,
+    pub standing: Standing,
 }
 
 impl Peer {
     pub fn is_outbound(&self) -> bool {
         self.link.dialled.is_some()
+    }
+
+    pub fn rank(&self, now: Instant) -> Rank {
+        self.standing.rank(self.is_outbound(), now)
     }
 }
 
@@ -132,6 +138,18 @@ impl Links {
     pub fn is_lively(&self, link: LinkId, now: Instant) -> bool {
         let silence_max = self.probe_interval * 3 / 2 + Duration::from_secs(1);
         self.get(link).is_some_and(|peer| !peer.link.is_suspect && now - peer.link.heard_at <= silence_max)
+    }
+
+    /// A link that has gone has the lowest.
+    pub fn rank(&self, link: LinkId, now: Instant) -> Rank {
+        self.get(link).map_or(Rank::Doubted, |peer| peer.rank(now))
+    }
+
+    /// Changes a peer's standing.
+    pub fn judge(&mut self, link: LinkId, change: impl FnOnce(&mut Standing)) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            change(&mut peer.standing);
+        }
     }
 
     pub fn round_trip(&self, link: LinkId) -> Duration {

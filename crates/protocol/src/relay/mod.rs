@@ -14,6 +14,7 @@ use crate::links::Terms;
 use crate::node::Node;
 use crate::pressure::Pressure;
 use crate::repair::{Bounds, Probes, Responder, Seeker};
+use crate::standing::{Rank, Records};
 use crate::wire::{Audience, Probe};
 use crate::{
     Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
@@ -42,6 +43,7 @@ pub struct Relay<P> {
     probes: Probes,
     seeker: Seeker,
     responder: Responder,
+    records: Records,
 }
 
 impl<P: Pool> Relay<P> {
@@ -59,6 +61,7 @@ impl<P: Pool> Relay<P> {
             probes: Probes::default(),
             seeker: Seeker::new(now.instant),
             responder: Responder::default(),
+            records: Records::default(),
             node,
         }
     }
@@ -191,7 +194,7 @@ impl<P: Pool> Relay<P> {
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
                 Purpose::Trade(exchange) => self.seeker.stalled(&mut self.node, exchange),
-                _ => self.feeds.failed(&mut self.node.context, &self.node.links, link),
+                _ => self.let_down(link),
             }
         }
         let node = &mut self.node;
@@ -199,7 +202,8 @@ impl<P: Pool> Relay<P> {
             node.links.unanswered(link);
         }
         self.announcer.tick(now);
-        self.intake.sweep(&mut self.node);
+        self.requester.tick(&mut self.node);
+        self.intake.sweep(&mut self.node, |link| self.feeds.is_feed(link));
         self.spread_admissions();
         self.request_lost_parents(self.node.holdings.parked.roots().collect());
         let (bounds, audience) = (self.bounds(), self.audience());
@@ -245,7 +249,7 @@ impl<P: Pool> Relay<P> {
             }
             let is_flooding = matches!(source, Source::Client | Source::Flood(_));
             if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
-                self.feeds.supplied();
+                self.feeds.supplied(is_flooding);
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(self.node.context.now, is_latecomer);
@@ -257,13 +261,19 @@ impl<P: Pool> Relay<P> {
 
     fn request_lost_parents(&mut self, children: Vec<TransactionId>) {
         for link in parents::request_lost(&mut self.node, &self.seeker, children) {
-            self.seeker.distrust(self.node.context.now, link);
-            self.feeds.failed(&mut self.node.context, &self.node.links, link);
+            self.let_down(link);
         }
+    }
+
+    /// A peer has not sent what it announced, or the parents of what it sent.
+    fn let_down(&mut self, link: LinkId) {
+        self.seeker.distrust(&mut self.node, link);
+        self.feeds.failed(&mut self.node.context, &self.node.links, link);
     }
 
     /// Forgets a link. If there is a reason, it is this node that ends it.
     fn close(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        self.settle_with(link, reason);
         if !self.node.links.remove(&mut self.node.context, link, reason) {
             return;
         }
@@ -272,11 +282,26 @@ impl<P: Pool> Relay<P> {
         }
         self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
         self.node.uploads.link_down(link);
+        self.node.effort.link_down(link);
         self.feeds.link_down(link);
         self.announcer.link_down(link);
         self.requester.link_down(link);
         self.probes.link_down(link);
         self.seeker.link_down(link);
+    }
+
+    /// Sees that a peer gains nothing by leaving.
+    fn settle_with(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        let now = self.node.context.now;
+        if matches!(reason, Some(CloseReason::Violation(_))) {
+            self.node.let_down(link);
+        }
+        let Some(peer) = self.node.links.get(link) else { return };
+        peer.link.dialled.iter().for_each(|address| self.records.keep(address, peer.standing, now));
+        // It can no longer be asked for their parents, and would come back to park more.
+        if peer.rank(now) != Rank::Proven {
+            self.node.drop_parked_from(link, usize::MAX);
+        }
     }
 
     fn busy(&self) -> Option<Busy> {

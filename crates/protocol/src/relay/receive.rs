@@ -1,15 +1,22 @@
 //! Which machine each of a peer's messages goes to.
 
+use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use super::Relay;
 use crate::context::Violation;
 use crate::downloads::Purpose;
+use crate::effort::price;
+use crate::flood::Hearing;
 use crate::holdings::Source;
 use crate::intake::Receipt;
 use crate::repair::{Asker, Bounds};
+use crate::standing::Standing;
 use crate::wire::{Lane, Probe};
 use crate::{Event, LinkId, Message, Pool, Traffic};
+
+/// A peer that takes longer than this, beside the round trip, to send what it announced loses its credit.
+const PROMPT: Duration = Duration::from_millis(500);
 
 impl<P: Pool> Relay<P> {
     pub(super) fn receive(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
@@ -31,8 +38,10 @@ impl<P: Pool> Relay<P> {
             Message::Announce(short_ids) => {
                 self.feeds.announced(link, short_ids.len());
                 let has_room = !node.holdings.is_full() && !self.intake.is_crowding(link);
-                self.requester.announced(node, link, &short_ids, has_room);
+                let hearing = if self.feeds.is_feed(link) { Hearing::Feed } else { Hearing::Unasked };
+                self.requester.announced(node, link, short_ids, if has_room { hearing } else { Hearing::NoRoom });
             }
+            Message::Mention(_) if self.intake.is_crowding(link) => {}
             Message::Mention(ids) => self.requester.mentioned(node, link, ids),
             Message::Request { skipped, selection } => {
                 let now = node.context.now;
@@ -65,7 +74,10 @@ impl<P: Pool> Relay<P> {
         if let Some((unwanted, reason)) = self.node.links.greeted(&mut self.node.context, link, message, terms)? {
             self.close(unwanted, Some(reason));
         }
-        if self.node.links.get(link).is_some() {
+        if let Some(peer) = self.node.links.get_mut(link) {
+            let record = peer.link.dialled.as_ref().and_then(|address| self.records.take(address));
+            peer.standing = record.unwrap_or(peer.standing);
+            self.node.effort.link_up(link, self.node.context.now);
             self.probes.link_up(link);
             self.feeds.link_up(&mut self.node.context, &self.node.links, link);
         }
@@ -79,7 +91,9 @@ impl<P: Pool> Relay<P> {
                 self.node.clock.heard(link, Bounds::sent_no_sooner_than_ms(&probe));
             }
         }
-        if let Some(probe) = self.probes.received(link, probe, self.bounds()) {
+        if self.node.charge(link, probe.zones.len() * price::STRETCH)
+            && let Some(probe) = self.probes.received(link, probe, self.bounds())
+        {
             self.compare(link, &probe);
         }
     }
@@ -103,6 +117,9 @@ impl<P: Pool> Relay<P> {
             let (now, round_trip) = (node.context.now, node.links.round_trip(link));
             let delay = node.downloads.live_delay(link, now);
             self.pressure.received(&node.links, link, delay, now);
+            if delay > round_trip + PROMPT {
+                node.links.judge(link, Standing::was_late);
+            }
             if self.feeds.is_feed(link) {
                 self.seeker.flood_came(now, delay.saturating_sub(round_trip));
             }
@@ -128,8 +145,10 @@ impl<P: Pool> Relay<P> {
         if new > 0 {
             node.links.supplied(link, node.context.now);
         }
-        if ends_request {
-            node.downloads.end_request(&mut node.context, &node.links, link, lane);
+        node.links.judge(link, |standing| standing.delivered(new));
+        let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
+        if !is_honoured && purpose == Purpose::Flood {
+            self.let_down(link);
         }
         self.request_lost_parents(parked);
         if let Purpose::Trade(exchange) = purpose {

@@ -1,14 +1,18 @@
 //! What a node may spend on exchanges that bring nothing.
 //!
 //! Sure leads and doubtful ones are paid for apart, so that noise never holds up a transaction that is known to be
-//! missing. Both purses fill with the traffic, which makes the waste a small share of it, and with time, so that the
+//! missing. The purses fill with the traffic, which makes the waste a small share of it, and with time, so that the
 //! last miss is mended even if the traffic has stopped.
+//!
+//! Each rank of peer has its own purse for sure leads, so that liars can waste only that of their like. Peers that are
+//! doubted have no sure leads, and theirs is a small one.
 
 use std::time::Duration;
 
 use super::leads::Lead;
 use crate::Instant;
 use crate::allowance::Allowance;
+use crate::standing::Rank;
 
 /// Sure leads are rare while all is well, and urgent when it is not.
 const SURE_CAP: f64 = 64_000.0;
@@ -33,32 +37,41 @@ const TRANSPORT_BYTES: f64 = 40.0;
 /// A trade hashes all of its stretch at both ends. Charging for that too bounds the CPU that noise can cost.
 const HASHES_PER_BYTE: f64 = 16.0;
 
-/// Both purses, in bytes.
+/// The purses, in bytes.
 pub(super) struct Budget {
-    sure: Allowance,
+    by_rank: [Allowance; Rank::COUNT],
     doubtful: Allowance,
+    /// What the sure purses have earned since they were last looked at.
+    admissions: f64,
     alert_until: Instant,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
         Self {
-            sure: Allowance::new(SURE_CAP, SURE_PER_SECOND, now),
+            by_rank: std::array::from_fn(|rank| match rank == Rank::Doubted as usize {
+                true => Allowance::new(DOUBTFUL_CAP, DOUBTFUL_PER_SECOND, now),
+                false => Allowance::new(SURE_CAP, SURE_PER_SECOND, now),
+            }),
+            admissions: 0.0,
             doubtful: Allowance::new(DOUBTFUL_CAP, DOUBTFUL_PER_SECOND, now),
             alert_until: now,
         }
     }
 
-    pub fn allows_sure(&mut self, now: Instant) -> bool {
-        self.sure.level(now) > 0.0
+    pub fn allows(&mut self, lead: &Lead, now: Instant) -> bool {
+        let earned = std::mem::take(&mut self.admissions) * SURE_PER_ADMISSION;
+        self.by_rank[Rank::Stranger as usize..].iter_mut().for_each(|purse| purse.earn(earned));
+        self.purse(lead).level(now) > 0.0
     }
 
-    pub fn allows_doubtful(&mut self, now: Instant) -> bool {
-        self.doubtful.level(now) > 0.0
+    /// Whether there is anything to spend on the doubtful leads of peers that are doubted, and on those of the rest.
+    pub fn allows_doubtful(&mut self, now: Instant) -> (bool, bool) {
+        (self.by_rank[Rank::Doubted as usize].level(now) > 0.0, self.doubtful.level(now) > 0.0)
     }
 
     pub fn admitted(&mut self, now: Instant, is_latecomer: bool) {
-        self.sure.earn(SURE_PER_ADMISSION);
+        self.admissions += 1.0;
         let zeal = if now < self.alert_until { ALERT_FACTOR } else { 1.0 };
         self.doubtful.earn(if is_latecomer { zeal * DOUBTFUL_PER_LATECOMER } else { DOUBTFUL_PER_ADMISSION });
     }
@@ -70,7 +83,14 @@ impl Budget {
         }
         let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
         let reward = if gained > 0 && !lead.is_sure { DOUBTFUL_PER_FIND } else { 0.0 };
-        let purse = if lead.is_sure { &mut self.sure } else { &mut self.doubtful };
-        purse.earn(gained as f64 * REFUND_PER_GAIN + reward - bytes as f64 - TRANSPORT_BYTES - hashing);
+        self.purse(lead).earn(gained as f64 * REFUND_PER_GAIN + reward - bytes as f64 - TRANSPORT_BYTES - hashing);
+    }
+
+    fn purse(&mut self, lead: &Lead) -> &mut Allowance {
+        if lead.is_sure || lead.rank == Rank::Doubted {
+            &mut self.by_rank[lead.rank as usize]
+        } else {
+            &mut self.doubtful
+        }
     }
 }

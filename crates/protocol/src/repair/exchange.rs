@@ -13,6 +13,7 @@ use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch};
 pub(super) struct Exchange {
     id: ExchangeId,
     pub lead: Lead,
+    pub started_at: Instant,
     /// The bytes of its messages in both directions, transactions aside.
     pub spent: usize,
     /// The new transactions that it has brought.
@@ -62,7 +63,7 @@ impl Exchange {
             context.counters.count(Event::Survey, 1);
             (Stage::Surveying, Question::Survey(stretch))
         };
-        let mut exchange = Self { id, lead, spent: 0, gained: 0, deadline: None, stage };
+        let mut exchange = Self { id, lead, started_at: node.context.now, spent: 0, gained: 0, deadline: None, stage };
         exchange.ask(node, question);
         exchange
     }
@@ -115,7 +116,8 @@ impl Exchange {
             return Ok(Some(Ending::Traded { claim, coming: 0 }));
         }
         let (now, naming) = (node.context.now, node.holdings.naming);
-        let Some(mut request) = node.downloads.begin(now, self.lead.link, Purpose::Trade(self.id), offered.len())
+        let Some(mut request) =
+            node.downloads.begin(now, &node.links, self.lead.link, Purpose::Trade(self.id), offered.len())
         else {
             return Ok(Some(Ending::Refused));
         };

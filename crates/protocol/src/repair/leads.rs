@@ -8,6 +8,7 @@ use tidewire_transaction::Slice;
 
 use crate::context::Context;
 use crate::holdings::Gap;
+use crate::standing::Rank;
 use crate::wire::{Claim, SHORT_IDS_MAX, Zone};
 use crate::{Instant, LinkId, Stretch};
 
@@ -27,6 +28,10 @@ const GAIN_LARGE: u64 = 8;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Lead {
     pub link: LinkId,
+    /// The peer's, when the lead was found.
+    pub rank: Rank,
+    /// Since when its record has been clean.
+    pub clean_since: Instant,
     pub stretch: Stretch,
     pub claim: Claim,
     pub gap: Gap,
@@ -62,6 +67,11 @@ impl Lead {
     /// How many transactions a trade is sure to bring.
     pub fn sure_gain(&self) -> u64 {
         if self.is_sure && self.calls_for_trade() { self.gap.lacking().min(SHORT_IDS_MAX as u64) } else { 0 }
+    }
+
+    /// Whether it is sure, and on more than a stranger's word.
+    pub fn is_credible(&self) -> bool {
+        self.is_sure && self.rank > Rank::Stranger
     }
 
     pub fn is_large_trade(&self) -> bool {
@@ -116,7 +126,7 @@ impl Leads {
         let nearest = self.peers.values().filter_map(|leads| leads.range(..=slice).next_back());
         nearest
             .into_iter()
-            .any(|(_, lead)| lead.stretch.contains(slice) && lead.is_sure && lead.gap.lacking() >= GAIN_LARGE)
+            .any(|(_, lead)| lead.stretch.contains(slice) && lead.is_credible() && lead.gap.lacking() >= GAIN_LARGE)
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -131,12 +141,16 @@ impl Leads {
     /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood has
     /// just missed does not wait behind a backlog.
     ///
+    /// But rank comes before all that. And strangers take their turns by how long they have been clean, so that one who
+    /// has lied goes to the back of the queue whether it stays or comes back under a new key.
+    ///
     /// Age goes by a stretch's end, which puts a part before the whole. So one peer is followed all the way down before
     /// the next is asked the same wide question.
     pub fn sure(&self, can_park: bool) -> Vec<Lead> {
         let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
         sure.sort_by_key(|lead| {
-            (!(can_park && lead.place.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
+            let turn = (Reverse(lead.rank), (lead.rank == Rank::Stranger).then_some(lead.clean_since));
+            (turn, !(can_park && lead.place.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
         });
         sure
     }

@@ -4,14 +4,15 @@
 //! long time. So it serves history to a few peers at a time and refuses the rest, who soon find it at those few.
 
 use rand::Rng;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
 use super::difference::{Decoder, Elements, Progress};
 use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
-use crate::allowance::Allowance;
 use crate::context::Violation;
+use crate::effort::price;
 use crate::node::Node;
 use crate::short_id::in_wire_order;
 use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Naming, Question, SHORT_IDS_MAX};
@@ -23,17 +24,12 @@ const CATCHING_UP_MAX: usize = 8;
 const BACKLOG_MIN: usize = 1024;
 /// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The entries that one peer may have this node look through in a second: about 2% of a core.
-const WORK_PER_SECOND: f64 = 400_000.0;
-/// What a survey's part, a slice that may have to be read from disk, and a syndrome to decode count as, in entries.
-const WORK_PER_PART: f64 = 50.0;
-const WORK_PER_SYNDROME: f64 = 100.0;
+/// The entries that all open trades together may hold, in 16 MB. Beyond it, the peer that holds most loses a trade.
+const HELD_MAX: usize = 262_144;
 
 #[derive(Default)]
 pub(crate) struct Responder {
     trades: BTreeMap<(LinkId, ExchangeId), (Instant, Trade)>,
-    /// Only peers that have asked for something lately.
-    work: BTreeMap<LinkId, Allowance>,
 }
 
 /// A trade that waits for the asker.
@@ -76,20 +72,22 @@ impl Responder {
                 }
                 return node.uploads.serve(&mut node.context, asker.link, lane, taken);
             }
-            (Question::Survey(stretch), _) if self.has_allowance(asker.link, node.context.now) => {
-                (self.survey(node, asker, stretch), None)
+            (Question::Survey(stretch), _) if node.charge(asker.link, stretch.parts().len() * price::STRETCH) => {
+                (survey(node, asker, stretch), None)
             }
-            (Question::Trade { stretch, salt, description }, _) if self.has_allowance(asker.link, node.context.now) => {
+            (Question::Trade { stretch, salt, description }, _) if node.charge(asker.link, price::STRETCH) => {
                 self.open(node, asker, stretch, salt, description)
             }
-            (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder))) => {
-                self.charge(asker.link, node.context.now, syndromes.len() as f64 * WORK_PER_SYNDROME);
+            (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder)))
+                if node.charge(asker.link, syndromes.len() * price::SYNDROME) =>
+            {
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
                 proceed(node, asker, snapshot, decoder, progress)
             }
             _ => (Answer::Refusal, None),
         };
         self.trades.extend(next.map(|trade| ((asker.link, exchange), (node.context.now, trade))));
+        self.make_room();
         node.context.send(asker.link, Message::Reply { exchange, answer });
         Ok(())
     }
@@ -105,11 +103,12 @@ impl Responder {
         wanted.sort_unstable();
         let mut found = Vec::new();
         for group in wanted.chunk_by(|one, next| one.0 == next.0) {
-            if !self.has_allowance(link, node.context.now) {
+            let slice = Stretch::of_slice(group[0].0);
+            let size = node.charge(link, price::STRETCH).then(|| node.holdings.admitted_count(slice) as usize);
+            if !size.is_some_and(|size| node.charge(link, size)) {
                 break;
             }
-            let entries = node.holdings.entries(Stretch::of_slice(group[0].0));
-            self.charge(link, node.context.now, WORK_PER_PART + entries.len() as f64);
+            let entries = node.holdings.entries(slice);
             // One body for each name, and the latest if two share it: that is the one which was announced lately.
             let mut matches = vec![None::<Entry>; group.len()];
             for entry in entries {
@@ -126,13 +125,6 @@ impl Responder {
 
     pub fn tick(&mut self, now: Instant) {
         self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
-        self.work.retain(|_, work| work.level(now) < 1.0);
-    }
-
-    fn survey(&mut self, node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer {
-        self.charge(asker.link, node.context.now, stretch.parts().len() as f64 * WORK_PER_PART);
-        let salt = &asker.fingerprint_salt;
-        Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
     }
 
     fn open(
@@ -152,8 +144,10 @@ impl Responder {
         if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(node, asker) {
             return (Answer::Refusal, None);
         }
+        if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
+            return (Answer::Refusal, None);
+        }
         let entries = node.holdings.entries(stretch);
-        self.charge(asker.link, node.context.now, WORK_PER_PART + entries.len() as f64);
         let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
@@ -162,7 +156,6 @@ impl Responder {
             offerable,
             their_count: description.count,
         };
-        self.charge(asker.link, node.context.now, description.syndromes.len() as f64 * WORK_PER_SYNDROME);
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
         proceed(node, asker, snapshot, Box::new(decoder), progress)
     }
@@ -177,18 +170,34 @@ impl Responder {
         served.len() < CATCHING_UP_MAX || served.contains(&asker.link)
     }
 
-    fn has_allowance(&mut self, link: LinkId, now: Instant) -> bool {
-        self.work.get_mut(&link).is_none_or(|work| work.level(now) > 0.0)
+    /// One trade is let be even if it is too large by itself, or a stuffed slice could never be repaired.
+    fn make_room(&mut self) {
+        while self.trades.len() > 1 && self.trades.values().map(|(_, trade)| trade.len()).sum::<usize>() > HELD_MAX {
+            let mut held = BTreeMap::<LinkId, usize>::new();
+            self.trades.iter().for_each(|(&(link, _), (_, trade))| *held.entry(link).or_default() += trade.len());
+            let costliest = self.trades.iter().max_by_key(|&((link, _), (since, _))| (held[link], Reverse(since)));
+            let Some((&key, _)) = costliest else { return };
+            self.trades.remove(&key);
+        }
     }
+}
 
-    fn charge(&mut self, link: LinkId, now: Instant, work: f64) {
-        let full = || Allowance::new(WORK_PER_SECOND, WORK_PER_SECOND, now);
-        self.work.entry(link).or_insert_with(full).spend(work);
+impl Trade {
+    fn len(&self) -> usize {
+        match self {
+            Self::Decoding(snapshot, _) => snapshot.offerable.len(),
+            Self::Offered(offered) => offered.len(),
+        }
     }
 }
 
 /// What to answer, and what to remember if the trade goes on.
 type Step = (Answer, Option<Trade>);
+
+fn survey(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer {
+    let salt = &asker.fingerprint_salt;
+    Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
+}
 
 fn proceed(
     node: &mut Node<impl Pool>,

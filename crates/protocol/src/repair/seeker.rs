@@ -7,8 +7,8 @@
 //!   spending.
 //! - Trades that bring transactions pay for themselves, and are paced only by a **window** of transactions on their way.
 //!
-//! A peer can make a lead look sure by lying about its count. When the lead comes to nothing, its word counts for
-//! nothing for a while, and for twice as long each time.
+//! A peer can make a lead look sure by lying about its count. When the lead comes to nothing, the peer loses its standing.
+//! Until then it holds up those of its own rank and below, and those above for a moment only.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +22,7 @@ use super::searched::Searched;
 use super::window::Window;
 use crate::context::Violation;
 use crate::node::Node;
+use crate::standing::Rank;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
 use crate::{Event, Instant, LinkId, Pool, Stretch};
 
@@ -31,8 +32,8 @@ const DOUBTFUL_EXCHANGES_MAX: usize = 8;
 const OVERLAPPING_SURVEYS_MAX: usize = 3;
 
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
-const DISTRUST_MIN: Duration = Duration::from_secs(3);
-const LETDOWNS_MAX: u32 = 5;
+/// How long an exchange stands in the way of a peer of higher rank.
+const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Seeker {
     leads: Leads,
@@ -41,23 +42,17 @@ pub(crate) struct Seeker {
     budget: Budget,
     window: Window,
     searched: Searched,
-    standings: BTreeMap<LinkId, Standing>,
+    /// Until when each peer that has refused an exchange is left alone.
+    resting: BTreeMap<LinkId, Instant>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
-}
-
-#[derive(Default, Clone, Copy)]
-struct Standing {
-    letdowns: u32,
-    distrusted_until: Instant,
-    resting_until: Instant,
 }
 
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
-        let (leads, exchanges, searched, standings) = Default::default();
-        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), searched, standings, has_news: false }
+        let (leads, exchanges, searched, resting) = Default::default();
+        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), searched, resting, has_news: false }
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
@@ -128,16 +123,14 @@ impl Seeker {
 
     /// Whether the slice is being repaired, or about to be, so that asking for a parent in it would be wasted.
     pub fn is_about_to_bring(&self, slice: Slice) -> bool {
-        self.exchanges.values().any(|exchange| exchange.lead.is_sure && exchange.lead.stretch.contains(slice))
+        self.exchanges.values().any(|exchange| exchange.lead.is_credible() && exchange.lead.stretch.contains(slice))
             || self.leads.promise_around(slice)
     }
 
     /// A peer has failed to back up its word.
-    pub fn distrust(&mut self, now: Instant, link: LinkId) {
-        let standing = self.standings.entry(link).or_default();
-        if standing.distrusted_until <= now {
-            standing.distrusted_until = now + DISTRUST_MIN * (1 << standing.letdowns);
-            standing.letdowns = LETDOWNS_MAX.min(standing.letdowns + 1);
+    pub fn distrust(&mut self, node: &mut Node<impl Pool>, link: LinkId) {
+        if node.links.rank(link, node.context.now) != Rank::Doubted {
+            node.let_down(link);
             self.leads.forget_peer(link);
         }
     }
@@ -145,7 +138,7 @@ impl Seeker {
     pub fn link_down(&mut self, link: LinkId) {
         self.exchanges.retain(|_, exchange| exchange.lead.link != link);
         self.leads.forget_peer(link);
-        self.standings.remove(&link);
+        self.resting.remove(&link);
     }
 
     pub fn tick(&mut self, node: &mut Node<impl Pool>) {
@@ -170,8 +163,15 @@ impl Seeker {
         let (now, can_park) = (node.context.now, !node.is_parking_crowded());
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
         let mut held_up = BTreeSet::new();
+        // A lead that waits for its stretch is next, or lower ranks could pass the stretch from one to another for ever.
+        let mut waiting = Vec::<Lead>::new();
         for lead in self.leads.sure(can_park) {
-            if held_up.contains(&lead.link) || self.is_in_hand(&lead) {
+            let mut betters = waiting.iter().take_while(|other| other.rank > lead.rank);
+            if held_up.contains(&lead.link) || betters.any(|other| other.stretch.overlaps(&lead.stretch)) {
+                continue;
+            }
+            if self.is_in_hand(&lead, now) {
+                waiting.extend(lead.calls_for_trade().then_some(lead));
                 continue;
             }
             // A strained peer would hold the stretch up for long, unless all are like that.
@@ -180,7 +180,7 @@ impl Seeker {
             let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park, now);
             if !has_room {
                 held_up.insert(lead.link);
-            } else if self.budget.allows_sure(now) {
+            } else if self.budget.allows(&lead, now) {
                 self.start(node, lead);
             }
         }
@@ -189,16 +189,22 @@ impl Seeker {
     fn pursue_doubtful(&mut self, node: &mut Node<impl Pool>) {
         let now = node.context.now;
         let running = |seeker: &Self| seeker.exchanges.values().filter(|exchange| !exchange.lead.is_sure).count();
-        while self.budget.allows_doubtful(now) && running(self) < DOUBTFUL_EXCHANGES_MAX {
+        while running(self) < DOUBTFUL_EXCHANGES_MAX {
+            let (allows_doubted, allows_others) = self.budget.allows_doubtful(now);
+            if !allows_doubted && !allows_others {
+                return;
+            }
+            // They are paid for only at their end, and the doubted are expected to stall. So those go one at a time.
+            let allows_doubted = allows_doubted && self.exchanges.values().all(|it| it.lead.rank != Rank::Doubted);
             let mut leads = std::mem::take(&mut self.leads);
             let drawn = leads.draw_doubtful(&mut node.context, |lead| {
-                if !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead) {
+                let is_allowed = if lead.rank == Rank::Doubted { allows_doubted } else { allows_others };
+                if !is_allowed || !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead, now)
+                {
                     return 0.0;
                 }
-                let is_outbound = node.links.get(lead.link).is_some_and(|peer| peer.is_outbound());
-                let is_trusted = self.standing(lead.link).distrusted_until <= now;
-                f32::from(1u8 << (u8::from(is_outbound) + u8::from(is_trusted)))
-                    * self.searched.neglect(lead.stretch, now)
+                let weight = if lead.rank >= Rank::Chosen { 2.0 } else { 1.0 };
+                weight * self.searched.neglect(lead.stretch, now)
             });
             self.leads = leads;
             let Some(lead) = drawn else { return };
@@ -206,9 +212,14 @@ impl Seeker {
         }
     }
 
+    /// The exchanges under way that a lead has to reckon with.
+    fn ahead_of(&self, lead: &Lead, now: Instant) -> impl Iterator<Item = &Exchange> {
+        self.exchanges.values().filter(move |it| it.lead.rank >= lead.rank || now - it.started_at < RIGHT_OF_WAY)
+    }
+
     /// Whether the exchanges under way already see to what this lead promises.
-    fn is_in_hand(&self, lead: &Lead) -> bool {
-        let overlapping = || self.exchanges.values().filter(|exchange| exchange.lead.stretch.overlaps(&lead.stretch));
+    fn is_in_hand(&self, lead: &Lead, now: Instant) -> bool {
+        let overlapping = || self.ahead_of(lead, now).filter(|exchange| exchange.lead.stretch.overlaps(&lead.stretch));
         if lead.calls_for_trade() {
             return overlapping().any(Exchange::is_trade);
         }
@@ -219,14 +230,14 @@ impl Seeker {
     }
 
     fn has_room_for(&self, lead: &Lead, now: Instant) -> bool {
-        self.exchanges.len() < EXCHANGES_MAX
-            && self.standing(lead.link).resting_until <= now
+        self.exchanges.values().filter(|it| it.lead.rank >= lead.rank).count() < EXCHANGES_MAX
+            && self.resting.get(&lead.link).is_none_or(|&until| until <= now)
             && self.exchanges.values().filter(|it| it.lead.link == lead.link).count() < EXCHANGES_PER_PEER_MAX
     }
 
     /// With no room to park, a large trade must be the oldest under way: only that one is sure to free some.
     fn fits_window(&self, lead: &Lead, can_park: bool, now: Instant) -> bool {
-        let mut large = self.exchanges.values().map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
+        let mut large = self.ahead_of(lead, now).map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
         match (lead.is_large_trade(), can_park) {
             (false, _) => true,
             (true, true) => large.map(Lead::sure_gain).sum::<u64>() < self.window.size(now),
@@ -261,11 +272,10 @@ impl Seeker {
         match ending {
             Ending::Surveyed(claims) => self.surveyed(node, lead, &claims),
             Ending::Traded { claim, coming } => self.traded(node, lead, claim, coming, gained),
-            Ending::Stalled => self.distrust(node.context.now, lead.link),
+            Ending::Stalled => self.distrust(node, lead.link),
             Ending::Refused => {
                 node.context.counters.count(Event::TradeRefused, 1);
-                self.standings.entry(lead.link).or_default().resting_until =
-                    node.context.after_about(REST_AFTER_REFUSAL);
+                self.resting.insert(lead.link, node.context.after_about(REST_AFTER_REFUSAL));
                 self.add(Some(lead).filter(|lead| lead.is_sure));
             }
         }
@@ -279,7 +289,7 @@ impl Seeker {
         }
         let total: u64 = claims.iter().map(|claim| claim.count).sum();
         if lead.is_sure && total <= lead.gap.ours && lead.stretch.start >= node.holdings.span().start {
-            self.distrust(node.context.now, lead.link);
+            self.distrust(node, lead.link);
         }
     }
 
@@ -289,11 +299,10 @@ impl Seeker {
         let shown = (node.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
         // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
         if shown * 16 < lead.sure_gain() && !node.holdings.is_full() {
-            return self.distrust(node.context.now, lead.link);
+            return self.distrust(node, lead.link);
         }
         if gained > 0 {
-            let standing = self.standings.entry(lead.link).or_default();
-            (standing.letdowns, standing.distrusted_until) = (standing.letdowns.saturating_sub(1), node.context.now);
+            node.links.judge(lead.link, |standing| standing.redeem(node.context.now));
             // The confirmation: if the digests still differ, by a collision or a cut-off offer, try the next salt.
             let rest = self.appraise(node, lead.link, lead.place.within(), lead.stretch, claim);
             self.leads.forget(lead.link, lead.stretch);
@@ -311,14 +320,13 @@ impl Seeker {
         claim: Claim,
     ) -> Option<Lead> {
         let (now, span) = (node.context.now, node.holdings.span());
-        let salt =
-            node.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?.link.fingerprint_salt;
+        let peer = node.links.get(link).filter(|_| stretch.width() > 0 && stretch.overlaps(&span))?;
+        let (salt, rank, clean_since) = (peer.link.fingerprint_salt, peer.rank(now), peer.standing.clean_since);
         let gap = node.holdings.gap(stretch, claim, &salt)?;
         let is_in_span = span.start <= stretch.start && stretch.end <= span.end;
         // A whole zone is worth one survey even if part of it has expired here, or a wrong clock would slow all catching up.
-        let is_sure =
-            gap.lacking() > 0 && (is_in_span || place.is_whole) && self.standing(link).distrusted_until <= now;
-        Some(Lead { link, stretch, claim, gap, place, is_sure, is_in_span, found_at: now })
+        let is_sure = gap.lacking() > 0 && (is_in_span || place.is_whole) && rank != Rank::Doubted;
+        Some(Lead { link, rank, clean_since, stretch, claim, gap, place, is_sure, is_in_span, found_at: now })
     }
 
     fn add(&mut self, lead: Option<Lead>) {
@@ -326,9 +334,5 @@ impl Seeker {
             self.has_news = true;
             self.leads.add(lead);
         }
-    }
-
-    fn standing(&self, link: LinkId) -> Standing {
-        self.standings.get(&link).copied().unwrap_or_default()
     }
 }

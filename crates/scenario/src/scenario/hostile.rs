@@ -66,13 +66,15 @@ pub enum Way {
     Trickling,
     /// Opens many links to every listener.
     Slots,
+    /// Answers with made-up addresses whoever dials it, and introduces itself under one to whomever it dials.
+    Addresses,
     /// Relays everything, and says that it is overloaded.
     Alarmist,
 }
 
 impl Way {
     /// Every way.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Silent,
         Self::Withholding,
         Self::Selective,
@@ -88,6 +90,7 @@ impl Way {
         Self::StuffingHistory,
         Self::Trickling,
         Self::Slots,
+        Self::Addresses,
         Self::Alarmist,
     ];
 
