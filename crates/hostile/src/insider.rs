@@ -40,6 +40,8 @@ impl Insider {
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, mut message: Message) {
         match (stage.role.way, &mut message) {
             (_, Message::Unsubscribe) if self.pushed_to.contains(&link) => return,
+            // They are made for a greeting that the puppet did not send.
+            (_, Message::Probe(_)) if stage.is_own(link) => message = Message::Confirm,
             // The puppet must not learn what it lacks.
             (Way::Selective, Message::Probe(_)) => message = Message::Confirm,
             (Way::Selective, Message::Bodies { transactions, .. }) => transactions.retain(|it| !self.holds_back(it)),

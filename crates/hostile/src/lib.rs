@@ -115,6 +115,7 @@ impl Attacker {
             (Input::DialFailed(address), _) => stage.dial_failed(address),
             (Input::Closed(link), _) => stage.closed(link),
             (Input::Received { link, message: Message::Hello(hello) }, _) => stage.greeted(link, hello),
+            (Input::Received { link, message: Message::Addresses(_) }, _) if stage.is_own(link) => {}
             (input @ Input::Received { message: Message::Addresses(_), .. }, _) => stage.tell(input),
             (Input::Received { link, message }, Actor::Insider(insider)) => insider.receive(stage, link, message),
             (Input::Received { link, message }, Actor::Outsider(outsider)) => outsider.receive(stage, link, message),
@@ -135,12 +136,6 @@ impl Attacker {
     fn overhear(&mut self, mut output: Output) {
         let stage = &mut self.stage;
         match &mut output {
-            Output::Send { message: Message::Hello(hello), .. } => {
-                hello.audience = boast(stage.role.way);
-                if stage.role.way == Way::Addresses {
-                    hello.advertised = Some(stage.make_up_address());
-                }
-            }
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
@@ -149,6 +144,8 @@ impl Attacker {
             _ => {}
         }
         match (output, &mut self.actor) {
+            (Output::Send { link, message: Message::Hello(_) }, _) if stage.is_own(link) => {}
+            (Output::Send { link, message: Message::Hello(hello) }, _) => stage.greet(link, hello),
             (Output::Serve { link, parcel }, Actor::Insider(insider)) => insider.serve(stage, link, parcel),
             (Output::Send { message: Message::Probe(_), .. }, Actor::Outsider(_)) => {}
             (other, _) => stage.act(other),

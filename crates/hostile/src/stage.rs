@@ -26,6 +26,8 @@ pub(crate) struct Stage {
     /// For the driver.
     pub outputs: VecDeque<Output>,
     pub links: BTreeMap<LinkId, Link>,
+    /// The puppet's first greeting, which it copies on its own links.
+    hello: Option<Hello>,
     /// Its own dials, as opposed to the puppet's.
     dialling: Vec<Address>,
     dial_at: Instant,
@@ -49,7 +51,7 @@ impl Stage {
     pub fn new(role: Role, seed: [u8; 32]) -> Self {
         let (inputs, outputs, links, dialling, instant) = Default::default();
         let (now, random) = (Now { instant, unix_ms: 0 }, ChaCha8Rng::from_seed(seed));
-        Self { role, now, random, inputs, outputs, links, dialling, dial_at: instant }
+        Self { role, now, random, inputs, outputs, links, hello: None, dialling, dial_at: instant }
     }
 
     pub fn tell(&mut self, input: Input) {
@@ -96,13 +98,28 @@ impl Stage {
             Some(address) if self.end_own_dial(address) => Opener::Attacker,
             Some(_) => Opener::Puppet,
         };
-        // The puppet must take it neither for a dial of its own, nor for a second link to the same peer.
-        if opener == Opener::Attacker {
-            (connection.dialled, connection.key) = ("nowhere:1".parse().ok(), NodeKey(self.random.random()));
+        // The puppet takes it for a stranger's dial, and so would wait to be greeted.
+        if let Some(hello) = self.hello.clone().filter(|_| opener == Opener::Attacker) {
+            (connection.dialled, connection.key) = (None, NodeKey(self.random.random()));
+            self.greet(connection.link, hello);
         }
         let hang_up_at = self.now.instant + self.random.random_range(LINK_LIFE);
         self.links.insert(connection.link, Link { opener, naming: None, hang_up_at });
         self.tell(Input::Connected(connection));
+    }
+
+    pub fn greet(&mut self, link: LinkId, mut hello: Hello) {
+        hello.audience = crate::boast(self.role.way);
+        self.hello.get_or_insert_with(|| Hello { is_visit: false, wants_addresses: false, ..hello.clone() });
+        if self.role.way == Way::Addresses {
+            hello.advertised = Some(self.make_up_address());
+        }
+        self.send(link, Message::Hello(hello));
+    }
+
+    /// Whether the attacker itself dialled a link.
+    pub fn is_own(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| link.opener == Opener::Attacker)
     }
 
     pub fn dial_failed(&mut self, address: Address) {
@@ -127,7 +144,7 @@ impl Stage {
 
     pub fn tick(&mut self) {
         self.tell(Input::Tick);
-        if self.dial_at <= self.now.instant {
+        if self.dial_at <= self.now.instant && self.hello.is_some() {
             self.dial_at = self.now.instant + DIAL_INTERVAL;
             self.hang_up();
             self.dial();
