@@ -82,7 +82,7 @@ impl Standing {
         self.letdowns.saturating_sub((now - self.clean_since).div_duration_f32(FORGIVENESS) as u32)
     }
 
-    /// It has sent so many transactions that were new, and that the node could admit.
+    /// It has sent so many transactions that were new.
     pub fn delivered(&mut self, count: usize) {
         self.credit = CREDIT_MAX.min(self.credit + count);
         self.has_delivered |= count > 0;

@@ -6,7 +6,7 @@
 //!
 //! Whoever announces a transaction first is asked for it, and anyone may announce unasked. So a peer that is not a feed
 //! is taken at its word only up to its credit. The rest is *deferred*, until it has earned more or the feeds have had
-//! time to bring the same.
+//! time to bring the same, and for as long as it is behind with what it was asked for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -103,9 +103,12 @@ impl Requester {
     fn answer_due(&mut self, node: &mut Node<impl Pool>, link: LinkId, is_feed: bool) {
         let now = node.context.now;
         let credit = node.links.get(link).map_or(0, |peer| peer.standing.credit(now));
+        let is_behind = node.downloads.live_delay(link, now) > DEFERRAL + node.links.round_trip(link);
         while let Some((_, short_ids)) = self.links.get_mut(&link).and_then(|unanswered| {
             unanswered.deferred.pop_front_if(|(since, short_ids)| {
-                is_feed || now - *since >= DEFERRAL || node.downloads.owed(link).1 + short_ids.len() <= credit
+                is_feed
+                    || now - *since >= DEFERRAL && !is_behind
+                    || node.downloads.owed(link).1 + short_ids.len() <= credit
             })
         }) {
             self.answer(node, link, &short_ids);
