@@ -34,4 +34,5 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
 | [fleet](fleet.md) | One verdict from many machines that never compare notes |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
+| [html-report](html-report.md) | A page that may be forwarded without its author |
 | [simulator](simulator.md), [baselines](baselines.md), [bugs-found-by-search](bugs-found-by-search.md) | The same protocol in virtual time |

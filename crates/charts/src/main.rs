@@ -1,13 +1,10 @@
 //! Draws the README's charts into `results/charts`, from the reports that `results/regenerate.sh` leaves beside it.
 
-mod chart;
-
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::fs;
 use std::path::Path;
-
-use chart::{Axis, Chart, Series};
+use tidewire_charts::chart::{self, Axis, Chart, Series, Shade};
 
 const RESULTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../results");
 
@@ -39,21 +36,21 @@ fn overhead() -> Result<Chart> {
         let reports = reports(&format!("links/{folder}"))?;
         let (own, usual) = (rate(&reports[0])?, rate(tidewire)?);
         let name = if own == usual { name.to_owned() } else { format!("{name} (at {own})") };
-        Series::of(&name, &reports, "/scenario/node/outbound", "/costs/all/overhead")
+        series_of(&name, &reports, "/scenario/node/outbound", "/costs/all/overhead")
     });
     Ok(Chart {
         title: format!("Overhead against links: {}", conditions(tidewire)?),
         x: Axis::Linear("outbound links"),
         y: Axis::Logarithmic("bytes received per transaction, beyond its body"),
         series: series.into_iter().collect::<Result<_>>()?,
-        shaded: None,
+        shades: Vec::new(),
     })
 }
 
 fn delivery() -> Result<Chart> {
     let reports = reports("size")?;
     let series = [("max", "slowest transaction"), ("p99", "99th percentile"), ("p50", "median")]
-        .map(|(key, name)| Series::of(name, &reports, "/scenario/network/nodes", &format!("/time_to_last_node/{key}")));
+        .map(|(key, name)| series_of(name, &reports, "/scenario/network/nodes", &format!("/time_to_last_node/{key}")));
     Ok(Chart {
         title: format!(
             "Delivery time against network size: {} links, {} of {}",
@@ -64,7 +61,7 @@ fn delivery() -> Result<Chart> {
         x: Axis::Logarithmic("nodes"),
         y: Axis::Linear("seconds from the OK to the last node"),
         series: series.into_iter().collect::<Result<_>>()?,
-        shaded: None,
+        shades: Vec::new(),
     })
 }
 
@@ -72,24 +69,23 @@ fn heal() -> Result<Chart> {
     let report = &reports("heal")?[0];
     let samples = report["backlog"].as_array().context("the report has no backlog")?;
     let series = [("/worst", "at the worst node"), ("/mean", "mean over nodes")]
-        .map(|(figure, name)| Series::of(name, samples, "/seconds", figure));
+        .map(|(figure, name)| series_of(name, samples, "/seconds", figure));
+    let span = number(report, "/heals/0/from_seconds")?..number(report, "/heals/0/until_seconds")?;
     Ok(Chart {
         title: format!("The backlog through a partition (shaded) and its heal: {}", conditions(report)?),
         x: Axis::Linear("seconds"),
         y: Axis::Linear("accepted transactions that a node lacks"),
         series: series.into_iter().collect::<Result<_>>()?,
-        shaded: Some(number(report, "/heals/0/from_seconds")?..number(report, "/heals/0/until_seconds")?),
+        shades: vec![Shade { name: "", span }],
     })
 }
 
-impl Series {
-    /// A point for each record, with its coordinates at these JSON pointers.
-    fn of(name: &str, records: &[Value], x: &str, y: &str) -> Result<Self> {
-        let points = records.iter().map(|record| Ok((number(record, x)?, number(record, y)?)));
-        let mut points: Vec<_> = points.collect::<Result<_>>().context(name.to_owned())?;
-        points.sort_by(|one, other| one.0.total_cmp(&other.0));
-        Ok(Self { name: name.to_owned(), points })
-    }
+/// A point for each record, with its coordinates at these JSON pointers.
+fn series_of(name: &str, records: &[Value], x: &str, y: &str) -> Result<Series> {
+    let points = records.iter().map(|record| Ok((number(record, x)?, number(record, y)?)));
+    let mut points: Vec<_> = points.collect::<Result<_>>().context(name.to_owned())?;
+    points.sort_by(|one, other| one.0.total_cmp(&other.0));
+    Ok(Series::new(name, points))
 }
 
 fn conditions(report: &Value) -> Result<String> {

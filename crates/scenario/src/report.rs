@@ -1,16 +1,16 @@
-//! The results of a run. Each type prints as text for people and serializes for programs.
+//! The results of a run. Each type prints as text for people, and is written and read as JSON.
 //!
 //! Times are in seconds. *Never* is infinity, which JSON writes as `null`, as it does a figure that was not measured.
 
 mod text;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
 use crate::{Answer, FaultKind, Scenario};
 
 /// The results of one run.
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The verdicts in one word.
     pub outcome: Outcome,
@@ -52,12 +52,25 @@ pub struct Report {
     pub heals: Vec<Heal>,
     /// What was run, seed included.
     pub scenario: Scenario,
+    /// The command line that repeats the run, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command: Option<String>,
+    /// The time from the OK to the last connected node, in more detail.
+    #[serde(default)]
+    pub delivery_curve: Vec<Quantile>,
     /// About once a second.
     pub backlog: Vec<Backlog>,
 }
 
+impl Report {
+    /// Whether the run was in virtual time, where no driver can be pressed.
+    pub fn is_simulated(&self) -> bool {
+        self.driver.is_empty()
+    }
+}
+
 /// How a network grew from its seeds.
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Linking {
     /// From the start of the first node until each had all its outbound links.
     pub time_to_all_links: Spread,
@@ -71,7 +84,7 @@ impl Linking {
 }
 
 /// The verdicts in one word, from best to worst.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// Every promise was kept.
@@ -92,7 +105,7 @@ impl Outcome {
 }
 
 /// Whether one promise was kept.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     /// Its name, in one word.
     pub promise: String,
@@ -102,13 +115,18 @@ pub struct Verdict {
     pub detail: String,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Unit {
+/// What a figure is measured in.
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Unit {
     Seconds,
+    Microseconds,
     Bytes,
     Megabytes,
+    MegabitsPerSecond,
     Percent,
     Ratio,
+    Count,
 }
 
 impl Verdict {
@@ -157,13 +175,17 @@ impl Answers {
 }
 
 /// The distribution of some times.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names say it")]
 pub struct Spread {
     pub count: usize,
+    #[serde(deserialize_with = "time_or_never")]
     pub p50: f64,
+    #[serde(deserialize_with = "time_or_never")]
     pub p90: f64,
+    #[serde(deserialize_with = "time_or_never")]
     pub p99: f64,
+    #[serde(deserialize_with = "time_or_never")]
     pub max: f64,
 }
 
@@ -176,13 +198,40 @@ impl Spread {
         Self { count: times.len(), p50: at(50), p90: at(90), p99: at(99), max: at(100) }
     }
 
-    pub(crate) fn p99(&self) -> Option<f64> {
+    /// The 99th percentile, if there are any times.
+    pub fn p99(&self) -> Option<f64> {
         (self.count > 0).then_some(self.p99)
     }
 }
 
+/// One point of a distribution of times.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Quantile {
+    /// The share of the times that come before this one.
+    pub share: f64,
+    /// The time.
+    #[serde(deserialize_with = "time_or_never")]
+    pub seconds: f64,
+}
+
+impl Quantile {
+    /// From the shortest of these times to the longest, with ten points for each tenfold step into the tail.
+    pub fn curve(times: &mut [f64]) -> Vec<Self> {
+        times.sort_unstable_by(f64::total_cmp);
+        let count = times.len() as f64;
+        let tails = (0..).map(|step| count / 10_f64.powf(f64::from(step) / 10.0)).take_while(|&tail| tail >= 1.0);
+        let mut places: Vec<_> = tails.map(|tail| times.len() - tail as usize).collect();
+        places.dedup();
+        places.into_iter().map(|place| Self { share: place as f64 / count, seconds: times[place] }).collect()
+    }
+}
+
+fn time_or_never<'de, D: Deserializer<'de>>(json: D) -> Result<f64, D::Error> {
+    Ok(Option::deserialize(json)?.unwrap_or(f64::INFINITY))
+}
+
 /// What relaying cost in the measured time.
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Costs {
     /// Over every node.
     pub all: Cost,
@@ -200,7 +249,7 @@ pub struct Costs {
 }
 
 /// What relaying cost one kind of node: the mean over those nodes, unless the name says otherwise.
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cost {
     /// How many there are.
     pub nodes: usize,
@@ -223,7 +272,7 @@ pub struct Cost {
 }
 
 /// What happened during and after one episode of a fault.
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Heal {
     /// The fault.
     pub kind: FaultKind,
@@ -234,6 +283,7 @@ pub struct Heal {
     /// When it was undone.
     pub until_seconds: f64,
     /// From then until all that it had held back was everywhere.
+    #[serde(deserialize_with = "time_or_never")]
     pub heal_seconds: f64,
     /// From then until its victims served everyone again, if it was an overload.
     pub resume_seconds: Option<f64>,
@@ -251,13 +301,13 @@ pub struct Heal {
 
 impl Heal {
     /// Whether the fault excuses late arrivals, so that there is anything to heal.
-    pub(crate) fn has_backlog(&self) -> bool {
+    pub fn has_backlog(&self) -> bool {
         self.kind.is_partition() || self.kind.is_stop() || self.kind.is_handicap()
     }
 }
 
 /// How many accepted transactions the nodes lack at one moment.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Backlog {
     /// The moment.
     pub seconds: f64,
@@ -268,7 +318,7 @@ pub struct Backlog {
 }
 
 /// Runs that differ only in their outbound links, and how overhead grows from the first to each of the others.
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Comparison {
     /// The worst of the runs' outcomes and the verdicts on growth.
     pub outcome: Outcome,

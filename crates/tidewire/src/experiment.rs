@@ -28,6 +28,9 @@ pub struct Output {
     /// Write the report to this file too, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Write it to this file as a page with charts, which needs nothing else to be read
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 /// Names a scenario and changes it.
@@ -80,8 +83,12 @@ impl ScenarioFlags {
 
 impl Experiment {
     /// Has `drive` carry out each run, and prints the reports. It returns `None` if it is interrupted.
-    pub fn run(mut self, drive: impl FnMut(Plan) -> Result<Option<Report>>) -> ExitCode {
-        exit_status(self.plans().and_then(|plans| self.output.conclude(plans.into_iter().map(drive))))
+    pub fn run(mut self, mut drive: impl FnMut(Plan) -> Result<Option<Report>>) -> ExitCode {
+        let run = |plan: Plan| {
+            let command = command_that_repeats(plan.seed);
+            Ok(drive(plan)?.map(|report| Report { command, ..report }))
+        };
+        exit_status(self.plans().and_then(|plans| self.output.conclude(plans.into_iter().map(run))))
     }
 
     /// One plan, or one for each number of links to compare.
@@ -105,6 +112,7 @@ impl Output {
         // Made first, so that a mistyped path does not cost a whole run.
         let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
         let json = self.json.as_ref().map(create).transpose()?;
+        let html = self.html.as_ref().map(create).transpose()?;
 
         let mut reports = Vec::new();
         for run in runs {
@@ -115,14 +123,34 @@ impl Output {
         let (outcome, text) = match &reports[..] {
             [report] => (report.outcome, serde_json::to_string_pretty(report)?),
             _ => {
-                let comparison = Comparison::new(reports);
+                let comparison = Comparison::new(reports.clone());
                 println!("{comparison}");
                 (comparison.outcome, serde_json::to_string_pretty(&comparison)?)
             }
         };
         json.map(|mut file| writeln!(file, "{text}")).transpose().context("cannot write the JSON report")?;
+        if let Some(mut file) = html {
+            file.write_all(tidewire_charts::page(&reports)?.as_bytes()).context("cannot write the HTML report")?;
+        }
         Ok(Some(outcome))
     }
+}
+
+/// This process's command line, with its seed spelt out, and without the flags that change no result.
+fn command_that_repeats(seed: u64) -> Option<String> {
+    let mut given = std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned());
+    let mut words = vec!["tidewire".to_owned()];
+    while let Some(word) = given.next() {
+        let flag = word.split_once('=').map_or(&*word, |(flag, _)| flag);
+        if !["--json", "--html", "--threads", "--seed"].contains(&flag) {
+            // Quotes around `8,32` and `load.rate=700` would only be noise.
+            let is_plain = !word.is_empty() && word.chars().all(|it| it.is_alphanumeric() || "-_./,=".contains(it));
+            words.push(if is_plain { word } else { shlex::try_quote(&word).ok()?.into_owned() });
+        } else if flag == word {
+            given.next();
+        }
+    }
+    Some(format!("{} --seed {seed}", words.join(" ")))
 }
 
 /// Says why if it is not 0, 1 or 3.

@@ -29,6 +29,7 @@ mod fleet;
 mod logs;
 mod node;
 mod pipes;
+mod report;
 mod settings;
 mod sim;
 mod status;
@@ -92,6 +93,8 @@ enum Command {
     HostileNode(Box<node::Flags>),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
     Sim(Box<sim::Flags>),
+    /// Make an HTML page from the JSON report of a run. Several runs are set side by side
+    Report(report::Flags),
     /// Print a script that completes these commands and flags in a shell
     #[command(after_help = "For bash: tidewire completions bash > /etc/bash_completion.d/tidewire")]
     Completions {
@@ -132,6 +135,7 @@ fn run(validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
         #[cfg(unix)]
         Command::Fleet(command) => Ok(command.run()),
         Command::Sim(flags) => sim::run(*flags),
+        Command::Report(flags) => report::run(flags),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "tidewire", &mut script);

@@ -55,7 +55,8 @@ impl Fleet {
     }
 
     fn merge(&self, results: &[String]) -> Merged {
-        let output = self.command().args(["merge", "--json=report.json"]).args(results).output().unwrap();
+        let output =
+            self.command().args(["merge", "--json=report.json", "--html=report.html"]).args(results).output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         let report = serde_json::from_slice(&fs::read(self.folder.path().join("report.json")).unwrap()).expect(&text);
         Merged { status: output.status.code(), report, text }
@@ -102,6 +103,8 @@ fn everything_arrives_through_a_kill_and_a_partition_and_a_missing_machine_is_no
     let merged = fleet.merge(&results[..2]);
     merged.expect(false, &["machines"]);
     assert_eq!((merged.status, merged.report["outcome"].as_str()), (Some(3), Some("incomplete")));
+    let page = fs::read_to_string(fleet.folder.path().join("report.html")).unwrap();
+    assert!(page.contains("<strong>Incomplete") && page.contains("real processes") && !page.contains("Simulated"));
     let mut files = fs::read_dir(fleet.folder.path()).unwrap().map(|file| file.unwrap().path());
     assert!(files.all(|path| path.is_file() && path.extension().is_none_or(|it| it != "notes")));
 }

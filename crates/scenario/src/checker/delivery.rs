@@ -83,14 +83,13 @@ impl Checker {
     }
 
     /// The times to the last node of what was made in the measured time: from its OK, and from its making.
-    pub(super) fn delivery_times(&self, counts: impl Fn(&Entry, Acceptance) -> bool) -> (Spread, Spread) {
+    pub(super) fn delivery_times(&self, counts: impl Fn(&Entry, Acceptance) -> bool) -> (Vec<f64>, Vec<f64>) {
         let measured = self.accepted_entries().filter(|(entry, _)| entry.made_at >= self.plan.scenario.warm_up);
         let times = measured.filter(|&(entry, accepted)| counts(entry, accepted)).map(|(entry, accepted)| {
             let arrival = self.delivered_at(entry, accepted, None);
             (seconds(accepted.at, arrival), seconds(entry.made_at, arrival))
         });
-        let (from_ok, from_making) = times.unzip();
-        (Spread::of(from_ok), Spread::of(from_making))
+        times.unzip()
     }
 
     /// What happened during and after one episode.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Checker, Footprint, Measurements, Rule};
 use crate::FaultKind;
-use crate::report::{Heal, Outcome, Report, Spread, Unit, Verdict};
+use crate::report::{Heal, Outcome, Quantile, Report, Spread, Unit, Verdict};
 
 impl Checker {
     /// Judges the run, which ended at `now`. Call it once, after the last [sample](Self::sample).
@@ -17,7 +17,8 @@ impl Checker {
 
     /// The report without its verdicts.
     pub(super) fn figures(&self, measurements: &Measurements) -> Report {
-        let (time_to_last_node, time_from_making) = self.delivery_times(|_, _| true);
+        let (mut from_ok, from_making) = self.delivery_times(|_, _| true);
+        let delivery_curve = Quantile::curve(&mut from_ok);
         let [time_to_ok, time_to_ok_with_parents] = std::mem::take(&mut self.clients.lock().waits).map(Spread::of);
         let backlog = self.samples.lock().iter().map(|sample| sample.backlog).collect();
         let (superseded, unexcused_answers) = {
@@ -37,14 +38,16 @@ impl Checker {
             time_to_ok,
             time_to_ok_with_parents,
             time_to_refusal: self.time_to_refusal(),
-            time_to_last_node,
-            time_from_making,
+            time_to_last_node: Spread::of(from_ok),
+            time_from_making: Spread::of(from_making),
             costs: self.costs(measurements),
             heals: self.plan.episodes.iter().enumerate().map(|(index, episode)| self.heal(index, episode)).collect(),
             counters: measurements.counters.clone(),
             driver: measurements.driver.clone(),
             overloads: [&measurements.overloads[..], &measurements.strains].concat(),
             scenario: self.plan.scenario.clone(),
+            command: None,
+            delivery_curve,
             backlog,
         }
     }

@@ -1,7 +1,7 @@
 //! The transactions that attackers single out. They are too few to show in the p99 of all, so they are judged apart.
 
 use super::{Acceptance, Checker, Entry};
-use crate::report::{Unit, Verdict};
+use crate::report::{Spread, Unit, Verdict};
 use crate::{Topology, Way};
 
 impl Checker {
@@ -10,7 +10,7 @@ impl Checker {
         let is_selective = topology.attackers().any(|node| topology.way(node) == Some(Way::Selective));
         let is_siege = self.plan.scenario.hostile.siege;
         let verdict = |promise, what: &str, counts: &dyn Fn(&Entry, Acceptance) -> bool| {
-            let (times, _) = self.delivery_times(counts);
+            let times = Spread::of(self.delivery_times(counts).0);
             let what = format!("to the last node at p99, for the {} {what}", times.count);
             let limit = self.plan.scenario.limits.delivery_p99.as_secs_f64();
             Some(Verdict::at_most(promise, &what, Unit::Seconds, times.p99()?, limit))

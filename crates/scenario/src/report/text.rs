@@ -10,15 +10,21 @@ const HEALS_SHOWN: usize = 5;
 const CHART_WIDTH: usize = 80;
 
 impl Unit {
-    pub(super) fn show(self, value: f64) -> String {
+    /// A figure and its unit, with as many digits as are worth reading.
+    pub fn show(self, value: f64) -> String {
         match self {
             Self::Seconds if value.is_infinite() => "never".into(),
             _ if !value.is_finite() => "unknown".into(),
             Self::Seconds if value < 1.0 => format!("{:.0} ms", value * 1e3),
             Self::Seconds => format!("{value:.2} s"),
+            Self::Microseconds => format!("{value:.1} µs"),
+            Self::MegabitsPerSecond => format!("{value:.2} Mbit/s"),
+            // Not "-0.00", for what is left over from a subtraction.
+            Self::Bytes if value.abs() < 0.005 => "0.00 B".into(),
             Self::Bytes => format!("{value:.2} B"),
             Self::Megabytes => format!("{value:.0} MB"),
             Self::Percent => format!("{:.2}%", value * 100.0),
+            Self::Count => format!("{value:.1}"),
             Self::Ratio => format!("{value:.3}"),
         }
     }

@@ -6,12 +6,14 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use tidewire_scenario::Outcome;
+use tidewire_scenario::{Outcome, Report};
 use tidewire_sim::search::Case;
 
 use super::Progress;
+use crate::experiment::{Output, exit_status};
 
 #[derive(Args)]
+#[command(mut_group("Output", |flags| flags.requires("seed")))]
 pub struct Flags {
     /// The seeds to try: from A up to, but not including, B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_range)]
@@ -19,6 +21,8 @@ pub struct Flags {
     /// Replay one seed, and show all that it drew and its whole report
     #[arg(long, value_name = "N", conflicts_with = "seeds")]
     seed: Option<u64>,
+    #[command(flatten)]
+    output: Output,
 }
 
 thread_local! {
@@ -27,16 +31,17 @@ thread_local! {
 }
 
 pub fn run(flags: Flags) -> ExitCode {
-    let has_passed = flags.seed.map_or_else(|| search(flags.seeds), replay);
-    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    match flags.seed {
+        Some(seed) => exit_status(flags.output.conclude([seed].into_iter().map(|seed| Ok(Some(replay(seed)))))),
+        None if search(flags.seeds) => ExitCode::SUCCESS,
+        None => ExitCode::FAILURE,
+    }
 }
 
-fn replay(seed: u64) -> bool {
+fn replay(seed: u64) -> Report {
     let case = Case::draw(seed);
     println!("{case}");
-    let report = case.run();
-    println!("{report}");
-    report.outcome == Outcome::Pass
+    Report { command: Some(replay_command(seed)), ..case.run() }
 }
 
 fn search(seeds: Range<u64>) -> bool {

@@ -1,0 +1,6 @@
+//! Reports for the eye: a [chart] of lines, which the README's figures are too, and the HTML [`page()`] of some runs.
+
+pub mod chart;
+mod page;
+
+pub use page::page;
