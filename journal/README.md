@@ -11,6 +11,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | The protocol | |
 |---|---|
 | [flood](flood.md) | Two feeds, how they are chosen, batches, and the settling delay |
+| [push](push.md) | Bodies sent unannounced, in five ways: faster, and not adopted |
 | [short-ids](short-ids.md) | From 32 bits to about 18 |
 | [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |
 | [wrong-clocks](wrong-clocks.md) | Finding a miss when every probe differs |
