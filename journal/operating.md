@@ -47,10 +47,11 @@ since each probe is taken off its figure. Readiness still waits for a probe.
 **"The node has no peer" was no help**, and it is the first thing that a new operator meets. It now goes on with why the
 last try failed: a refused connection, or another `ttl`.
 
-**A node whose clock is wrong by more than `ttl` accepts what it cannot deliver.** Three hours ahead it said that it was
+**A node whose clock is wrong by more than `ttl` accepted what it could not deliver.** Three hours ahead it said that it was
 ready, and its peers would not take the payment. Three hours behind, the payment never arrived, and was gone once the clock
 was put right. A client that stamps by the node's clock does not notice. The status, the log and an alert now tell of it.
-Refusing clients would be the cure, but would let lying peers switch a node off, so it is not done.
+Refusing clients is the cure, but at first seemed to let lying peers switch a node off. It does not if it takes *all* the
+outbound peers to say so, and that is now the rule.
 
 ## Not tried
 

@@ -8,7 +8,9 @@
 //!   is deleted until everything found at the start has lived out its time.
 //!
 //! Either doubt ends sooner as far as most outbound peers' clocks have reached the same time. Peers can only confirm
-//! the wall clock, so even if all of them lie they can do no harm while it is right.
+//! the wall clock, so even if all of them lie they can take nothing from the pool while it is right.
+//!
+//! A clock that is a whole lifetime from theirs is *astray*: they would take nothing that is stamped by it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -40,6 +42,7 @@ pub(crate) struct Clock {
     witnessed_ms: u64,
     /// How far the wall clock was beyond that time, if they answered the last poll.
     ahead_ms: Option<i64>,
+    is_astray: bool,
 }
 
 struct Jump {
@@ -59,6 +62,7 @@ impl Clock {
             poll_at: now.instant + FIRST_POLL_AFTER,
             witnessed_ms: 0,
             ahead_ms: None,
+            is_astray: false,
         }
     }
 
@@ -88,13 +92,16 @@ impl Clock {
     }
 
     /// Lets the outbound peers settle doubts about the wall clock, if it is time to ask them.
-    pub fn poll(&mut self, outbound: impl Iterator<Item = LinkId>) {
+    pub fn poll(&mut self, outbound: &[LinkId], lifetime: &Lifetime) {
         let now = self.last.instant;
+        // It takes all of them, so that one honest link keeps liars from switching the node off.
+        let is_far = |then: &Now| carry_forward(*then, now).abs_diff(self.unix_ms()) > lifetime.span_ms();
+        self.is_astray = outbound.len() > 1 && outbound.iter().all(|link| self.witnesses.get(link).is_some_and(is_far));
         if now < self.poll_at {
             return;
         }
         self.poll_at = now + POLL_INTERVAL;
-        let heard: Vec<_> = outbound.map(|link| (link, self.witnesses.get(&link).copied())).collect();
+        let heard: Vec<_> = outbound.iter().map(|&link| (link, self.witnesses.get(&link).copied())).collect();
         self.witnesses = heard.iter().filter_map(|&(link, then)| Some((link, then?))).collect();
         let mut times: Vec<_> = heard.iter().map(|(_, then)| then.map(|then| carry_forward(then, now))).collect();
         times.sort_unstable();
@@ -125,6 +132,11 @@ impl Clock {
     /// How far that is ahead of most outbound peers' clocks, at most. It is only for operators to see.
     pub fn ahead_ms(&self) -> Option<i64> {
         self.ahead_ms
+    }
+
+    /// Whether what is stamped by the wall clock could not spread.
+    pub fn is_astray(&self) -> bool {
+        self.is_astray
     }
 
     /// The time that expiry goes by.
@@ -196,7 +208,7 @@ mod tests {
         for (link, heard_ms, expiry_ms) in [(0, u64::MAX, 61_000), (1, 961_000, 961_000), (2, u64::MAX, 963_000)] {
             clock.advance(at(11_000 + link * 1000, 961_000 + link * 1000), &LIFETIME);
             clock.heard(LinkId(link), heard_ms);
-            clock.poll((0..3).map(LinkId));
+            clock.poll(&[0, 1, 2].map(LinkId), &Lifetime::default());
             assert_eq!(clock.expiry_ms(), expiry_ms);
         }
     }
@@ -205,7 +217,7 @@ mod tests {
     fn a_node_with_no_peers_is_certain_of_nothing_until_it_has_run_for_a_whole_lifetime() {
         let mut clock = Clock::new(at(0, 50_000));
         clock.advance(at(11_900, 61_900), &LIFETIME);
-        clock.poll(std::iter::empty());
+        clock.poll(&[], &Lifetime::default());
         assert_eq!(clock.certain_ms(), 0);
         clock.advance(at(12_000, 62_000), &LIFETIME);
         assert_eq!(clock.certain_ms(), 62_000);

@@ -139,6 +139,8 @@ pub enum Busy {
     Uplink,
     #[error("the network is carrying more than this node can keep up with")]
     Behind,
+    #[error("this node's clock is so far from its peers' that they would not take the transaction")]
+    ClockAstray,
 }
 
 /// What a peer has that differs from this node's.

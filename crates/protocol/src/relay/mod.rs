@@ -182,7 +182,8 @@ impl<P: Pool> Relay<P> {
         let now = self.node.context.now;
         self.tick_at = now + TICK_INTERVAL;
         let outbound = self.node.links.iter().filter(|(_, peer)| peer.is_outbound());
-        self.node.clock.poll(outbound.map(|(link, _)| link));
+        let outbound: Vec<_> = outbound.map(|(link, _)| link).collect();
+        self.node.clock.poll(&outbound, &self.node.context.config.lifetime);
         self.node.holdings.tick(&self.node.context, &self.node.clock);
         self.settling.tick(now);
         self.node.links.probe_interval = Probes::interval(self.settling.rate());
@@ -305,7 +306,8 @@ impl<P: Pool> Relay<P> {
     }
 
     fn busy(&self) -> Option<Busy> {
-        self.node.lack_of_room().or(self.pressure.busy(self.node.context.now))
+        let astray = self.node.clock.is_astray().then_some(Busy::ClockAstray);
+        astray.or(self.node.lack_of_room()).or(self.pressure.busy(self.node.context.now))
     }
 
     fn terms(&self) -> Terms {

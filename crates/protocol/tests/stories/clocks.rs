@@ -1,4 +1,4 @@
-use tidewire_protocol::{Config, Pool, Verdict};
+use tidewire_protocol::{Busy, Config, Pool, Verdict};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::Network;
@@ -120,4 +120,20 @@ fn what_expired_during_a_downtime_is_deleted_once_the_peers_confirm_the_time() {
     network.run_for(seconds(20));
     network.pool(BOB).hide_before(Slice(0));
     assert!(!network.holds(BOB, &transaction));
+}
+
+#[test]
+fn a_node_whose_clock_is_a_lifetime_out_accepts_nothing_that_could_not_spread() {
+    for error_ms in [-10_800_000, 10_800_000] {
+        let mut network = Network::new(&[&[1, 2], &[2], &[]], |_, _| {});
+        network.set_clock_error(ALICE, error_ms);
+        network.run_for(seconds(6));
+        let by_her_clock = network.stamped(network.now_ms().saturating_add_signed(error_ms), &[]);
+        let ticket = network.submit(ALICE, &by_her_clock);
+        assert_eq!(network.verdict(ticket), Some(Verdict::Busy(Busy::ClockAstray)));
+
+        network.set_clock_error(BOB, error_ms);
+        network.run_for(seconds(6));
+        network.accept(ALICE, &by_her_clock);
+    }
 }
