@@ -1,7 +1,8 @@
 # Where a node's CPU goes
 
 A node cost 15 to 22 µs per transaction in the test network, too much for 100 of them to heal a long partition on one
-machine of 32 cores. The aim was 7 µs. **It was not reached**: the changes below took off 12 to 16%.
+machine of 32 cores. The aim was 7 µs. A first round of changes took off 12 to 16%, and [a second](#the-second-round) went
+after what that left. The figures that stand are in [results](../docs/results.md#cpu-and-memory).
 
 ## Measuring
 
@@ -61,7 +62,7 @@ These were a flag or a few lines each, and were not committed.
 
 jemalloc was not tried.
 
-## What is left
+## What the first round left
 
 My wrong guess was that the allocator and the store were most of the cost. Much of it is waking up cold. With 20 nodes
 the `api` thread wakes 470 times a second, at about 85 µs each, and the writer and `relay` wake for the same submissions.
@@ -70,3 +71,50 @@ That part should shrink as the same load is spread over more nodes, so small net
 Subtracting 3 s of steady relay from 3 s of a heal puts a transaction that is caught up at roughly 10 µs: 5.4 in the
 `relay` thread's own code, 1.2 in the kernel for it, 1.1 in `reader` and the writer, and 1.8 in the test network. No
 function has a tenth of the `relay` thread. The largest are SHA-256, and cache misses in the protocol's hash maps.
+
+## The second round
+
+A profile with frame pointers, of 120 nodes at the peak, was flat again. Of 12.6 µs the `relay` thread had 9.3, `api` 2.2 and
+the writer 1.1. Within `relay`: the store's index 1.6, the repair 1.2, writing to sockets 0.9, hashing bodies 0.45, short IDs
+0.8. Chasing pointers through 8 MB took 180 ns a step on that VM, and through 128 MB 440 ns, so a node that shares a
+machine with 119 others starts every turn cold.
+
+Each row is a pair of networks running at the same time, on a machine that had other work too. So compare only within a row.
+Two equal networks differ by up to 5%, since their links are drawn at random.
+
+```sh
+tidewire testnet scenarios/peak.toml --nodes 56 --set network.listening=0.65 --warm-up 6s --duration 12s --data-dir /dev/shm
+```
+
+| Change | µs without | with | p99 without | with | Kept |
+|---|---|---|---|---|---|
+| The relay's thread naps between beats of 13 ms (`ee4f567`) | 16.1 | 14.5 | 1.33 s | 1.37 s | Yes |
+| The flood's tail is waited for before probing, two pairs | 15.2, 15.4 | 13.2, 13.2 | 1.56, 1.61 s | 1.52, 1.28 s | Yes |
+| Clients wait for the beat too | 15.4 | 14.6 | 1.60 s | 1.76 s | No: an OK took 18 ms, not 10, and a client that waits for each answer would manage 75 a second |
+| The same with a beat of 20 ms | 15.4 | 14.7 | 1.56 s | 1.76 s | No |
+| Announcing every 80 ms, not 40 | 14.9 | 14.1 | 1.53 s | 1.79 s | No |
+| Short IDs of 24 bits, for fewer repairs | 14.8 | 15.1 | 1.43 s | 1.51 s | No |
+| Looking up a whole parcel first, in a tight loop, to warm the index | 15.0 | 15.1 | | | No |
+| jemalloc, with one arena and huge pages or without | 13.8, 13.6 | 14.4, 14.2 | | | No: and 8 to 16 MB more |
+
+**Napping** had been tried in the first round and dropped, because it delayed clients and paced catching up. It need do neither:
+a submission ends the nap, and a backlog suspends napping.
+
+**The largest gain was not in the profile's top lines, and was not looked for.** Children that wait at a node's door for a
+parent enter the flood a second late, and landed in slices that probes already covered. So nearly every probe differed, and every
+node spent its whole budget on exchanges that found nothing. This came out of [another experiment](push.md), as the reason why the
+slowest transaction of a run took 6 to 8 s. The pairs above simply added a second to the settling delay. That failed two stories,
+by slowing repairs in networks that have no such children, so now the extra second is taken only if the tail of arrivals
+calls for it (`d1b0b77`). Simulated on three seeds, the slowest then took 3.5 to 3.7 s.
+
+Kept without a pair of their own, on the evidence of the profile alone:
+
+- Recent short IDs have a table for each slice: their samples fell from 5,600 to 2,300. I also halved their rows by keeping half of
+  a link's number, a mistake that [short-ids](short-ids.md#what-went-wrong) already records. Rereading that entry caught it.
+- A message is encoded once. It had been measured three times first.
+- The API's thread is woken once for an answer, not for the verdict and again for the sync. Followers look every 50 ms, not 20.
+- Counts are compared before digests. In a heal, hashing slices that were still filling fell from 20% of `relay` to 12%.
+- Fat LTO, whose slow rebuild no longer matters now that the dev profile is optimised.
+
+Wrong guesses: that waking up was most of the cost (a beat of 40 ms gained little more than one of 13), and that overlapping the
+index's cache misses would halve them (the time only moved to the warming loop).

@@ -81,7 +81,8 @@ p99. **40 ms** is the shortest that keeps overhead under 8 B.
 
 ## Settling
 
-How old a slice must be before probes cover it. It is learned: 0.7 s more than the age by which 90% of arrivals have come.
+How old a slice must be before probes cover it. It is learned: 0.7 s more than the age by which 90% of arrivals have come. ([Since then](cpu.md#the-second-round) it also
+waits up to a second for the rest.)
 
 | `TRIAL_SETTLING_SECONDS` | **120:** B | p50 | p99 | repairs | **3,000:** B | p50 | p99 | repairs |
 |---|---|---|---|---|---|---|---|---|
