@@ -1,0 +1,83 @@
+# One verdict from many machines
+
+**The problem.** The checker of one machine is told of every admission at every node, and keeps a bit for each. On 10,000
+nodes at 7,000 tx/s that is 70 million lines a second. The machines are to have no coordinator, leave 200 kB each, and
+spend their cores on nodes. And still every accepted transaction has to be checked on every node.
+
+## What is owed
+
+Equal digests show only that nodes agree. They would also agree if all had lost the same transaction, so the digests must
+be held against the OKs, which are spread over all machines. These options were only reasoned about:
+
+- *Ship the accepted IDs.* 40 B each: the busiest machine's would be megabytes.
+- *Sum hashes of accepted IDs, and compare with sums over a node's list.* Small, but a transaction that was never answered
+  may spread all the same. One of those spoils the sum, and a spoilt sum does not say what is missing.
+- *Give each machine a load of its own.* Then no child has its parent on another machine, and the simulator's load differs.
+- **Let every machine make the whole load from the seed.** Chosen. A transaction is then a small number, an OK is a sign in
+  a string that packs to nearly nothing, and what a node holds is the short list of what it lacks.
+
+The last seems wasteful, since a machine of 250 throws away nearly all that it makes. But the merge of a 10,000-node
+scenario, which makes and records 175,000 transactions, took 0.44 s of CPU in all: under 2% of a core while the load runs.
+
+The merge feeds the records to the ordinary checker, so backlog, fresh and ordinary arrivals are told apart by the same
+code. A machine cannot do that itself, as it does not know when a transaction was accepted elsewhere. It gives the last
+arrival among each group of its nodes that the faults treat alike, which is usually one group.
+
+## Where the proxy goes
+
+A cap belongs to a node, and a link has two. To enforce both exactly, a link would pass through a proxy at each end, and
+the proxy is a large part of the harness. So it passes only the dialler's, and a listener's cap, which is the loose one,
+is checked afterwards in place of being enforced across machines. The kernel's own shaping would need no proxy, but needs
+root. Neither alternative was built.
+
+That choice cost the check of durability. On one machine a restarted node is kept from its peers until it has been asked
+what it has. Here its peers come in through other machines' proxies, and could hand back what it lost before anyone looks.
+The log gives it away, though: what was fetched again was admitted after the restart. A test moves a crashed machine's
+folders aside, lets the peers refill them, and expects `durable` to be broken.
+
+## Overhead without a full stream
+
+Overhead is 7 B in 407, so the bytes admitted must be known to a part in a thousand, and a sample cannot give that. They
+are known exactly before the load and after the digests. So overhead is taken over the whole run. Two pairs of runs, each
+pair at the same time on one machine, show what that does
+(`scenarios/fleet-peak.toml --nodes 12 --rate 1500 --outbound 3 --seed 5 --set fault=[] --set load.submitters=0.1`):
+
+| | `testnet` | `fleet`, one host |
+|---|---|---|
+| Overhead, B | 7.03, 6.94 | 7.26, 7.17 |
+| Last node at p99, ms | 510, 632 | 501, 816 (machine overloaded) |
+| The harness, cores | 0.22, 0.23 | 0.23, 0.23 |
+
+I expected the fleet's harness to be the cheaper even here, and it is not. With 12 nodes at this rate one transaction in 12
+is timed, body and all, and the one machine has all the clients. At 7,000 tx/s it is one in 56 or fewer, and a machine of 250
+has a small part of the clients. What it saves there was not measured.
+
+## Mistakes
+
+- A holding too far from the load to name was first a plain failure. One machine run alone out of 500 showed that up: its
+  nodes had all that was accepted, and lacked 160,000 that nobody had sent. It is now no pass and no failure.
+- The figure for headers vanished from any run with an outage, because it was worked out from the overhead.
+- The partition's scenario first stopped the load 18 s into the heal, which would have flattered it. The drain was 12 s,
+  too near the 7 to 9 s that [the slowest transaction](short-ids.md#widths) takes. Both were changed before any run on
+  separate machines.
+
+## Every run
+
+All of these were on one shared machine, at idle priority beside other work, as four hosts. They show that the tools work,
+and nothing about speed. But for the second and third they have 24 nodes, 1,000 tx/s and a RAM disk. The *namespaces* were
+four network namespaces at an MTU of 1,500, on two bridges whose cable could be pulled. The *outage* there was SIGKILL to a
+harness and its nodes, which keeps what they had not synced. The limit of 12 B is meant for 7,000 tx/s.
+
+| Hosts | Scenario | Outcome | Figures |
+|---|---|---|---|
+| Playbook, loopback | `fleet-peak`, 6 links | fail: `overhead` | Listeners 17.0 B, all 11.8; `testnet` gave 16.3 and 11.1. A try before it failed to find Python |
+| Playbook, loopback | `default` | overloaded | No verdict broken |
+| One of 500 | `fleet-peak`, 10,000 nodes | incomplete | 499 machines missing, as they were |
+| Namespaces | `fleet-outage`, 6 links | overloaded | Nothing lost; p99 20.8 s and 72% `busy`, with the harness up to 0.9 s late |
+| Namespaces | `fleet-peak`, 8 links | overloaded | p99 5.4 s; listeners 17.7 B |
+| Namespaces | `fleet-peak`, 32 links, a kill | fail: `overhead` | p99 1.05 s; listeners 16.8 B, all 11.6, and 30.9 B of headers |
+| Namespaces | `fleet-partition` | pass | Healed in 8.5 s; 1.039 bytes for each gained |
+| Namespaces | `fleet-outage` | overloaded | No verdict broken. Caught up 4.0 s after the outage, and 9.2 s after the real cut |
+
+Results were 11 to 48 kB. On 250 machines each also counts bytes for some 1,300 other machines' listeners, which by
+reckoning brings a partition's result to about 80 kB.
