@@ -2,7 +2,7 @@
 //!
 //! Addresses cost nothing to invent and little to rent, but ranges are dear. So nothing here counts addresses:
 //!
-//! - A source is a range too, and has a small quota of untried entries. Beyond it, it displaces only its own.
+//! - A source is a range too, and has a quota of untried entries. Beyond it, it displaces only its own.
 //! - A draw gives each range one chance, however many entries it has and however often they were repeated.
 //! - Anyone can dial in and introduce himself. Such entries are dialled only when there is nothing else.
 //! - Hearsay is never passed on, so an invented address travels no further than its inventor can send it.
@@ -19,8 +19,10 @@ use crate::{Address, Instant};
 
 /// Room for nearly all of Kestrel's listeners, in 0.8 MB. Once a book has them all, repeating some gains nothing.
 const ENTRIES_MAX: usize = 16_384;
-/// The untried entries that one source may have: two answers of a listener's, or a few introductions.
-const HEARD_PER_SOURCE_MAX: usize = 2 * ADDRESSES_MAX;
+/// The untried entries that one source may have: two answers of a listener's or, if that is more, a sixth of the book.
+/// With less, the book of a node that has only eight peers to ask would stop growing.
+const HEARD_PER_SOURCE_MIN: usize = 2 * ADDRESSES_MAX;
+const HEARD_PER_SOURCE_ONE_IN: usize = 6;
 const INTRODUCED_PER_SOURCE_MAX: usize = 4;
 /// Further addresses that answer in a range stay on their source's quota.
 const REACHED_PER_RANGE_MAX: usize = 4;
@@ -111,7 +113,10 @@ impl Book {
         addresses: impl IntoIterator<Item = Address>,
     ) -> bool {
         let is_alike = |entry: &Entry| entry.source == source && entry.trust == trust && !entry.is_seed;
-        let quota = if trust == Trust::Introduced { INTRODUCED_PER_SOURCE_MAX } else { HEARD_PER_SOURCE_MAX };
+        let quota = match trust {
+            Trust::Introduced => INTRODUCED_PER_SOURCE_MAX,
+            _ => HEARD_PER_SOURCE_MIN.max(self.len() / HEARD_PER_SOURCE_ONE_IN),
+        };
         let (mut used, mut has_news) = (self.entries.iter().filter(|entry| is_alike(entry)).count(), false);
         for address in addresses {
             let known = self.get(&address);

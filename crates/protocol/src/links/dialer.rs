@@ -3,6 +3,7 @@
 //! Each outbound link fills a numbered slot. A lost peer keeps a claim on its slot and on no other, or an attacker could
 //! leave on purpose, have his stand-in drawn again and again, and come back at the expense of honest links.
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -104,7 +105,13 @@ impl Dialer {
     }
 
     /// Whether to ask this listener for addresses. One that keeps turning the node away is not asked every time.
-    pub fn wants_addresses(&self, address: &Address) -> bool {
+    ///
+    /// Nor is one that is only being tested. An attacker names his own kind, who would be tested and asked in turn, until
+    /// the book held little else.
+    pub fn wants_addresses(&self, address: &Address, is_visit: bool) -> bool {
+        if is_visit {
+            return self.expects(address);
+        }
         let is_first_try = !self.lost.contains_key(address) && !self.book.has_failed(address);
         (is_first_try || self.linked_addresses().next().is_none()) && self.book.promising() < PROMISING_MIN
     }
@@ -197,9 +204,9 @@ impl Dialer {
         }
     }
 
-    /// A node that has run out of addresses asks a peer, which is sure to answer. Any other tests one.
+    /// Asks a peer for addresses, or tests one of them. A node that has run out has none to test.
     fn visit(&mut self, context: &mut Context, is_short: bool) {
-        let host = match is_short {
+        let host = match is_short || context.random.random() {
             true => self.linked_addresses().choose(&mut context.random).cloned(),
             false => self.book.draw_to_test(context),
         };

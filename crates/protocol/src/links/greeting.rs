@@ -43,12 +43,14 @@ impl Links {
         let greets_first = dialled.is_some();
         let dialled = dialled.filter(|address| is_visit || self.dialer.expects(address));
         let seniority = dialled.as_ref().and_then(|address| self.dialer.seniority(address)).unwrap_or(context.now);
+        let is_wanting = |address| context.config.discovers && self.dialer.wants_addresses(address, is_visit);
+        let has_asked = dialled.as_ref().is_some_and(is_wanting);
         let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
         let (is_suspect, has_answered, supplied_at) = Default::default();
         #[rustfmt::skip]
         let link = Link {
-            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, has_answered,
-            is_suspect, seniority, supplied_at,
+            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, has_asked,
+            has_answered, is_suspect, seniority, supplied_at,
         };
         if let Some((original, reason)) = self.find_original(&link) {
             self.dial_ended(context, &link, Ending::AliasOf(original));
@@ -56,8 +58,7 @@ impl Links {
             return None;
         }
         if greets_first {
-            let is_wanting = link.dialled.as_ref().is_some_and(|it| is_visit || self.dialer.wants_addresses(it));
-            let wants_addresses = context.config.discovers && is_wanting;
+            let wants_addresses = has_asked;
             let advertised = context.config.advertised.clone();
             context.send(id, Message::Hello(Hello { wants_addresses, advertised, ..hello(context, &link, terms) }));
         }
@@ -125,7 +126,7 @@ impl Links {
         self.dialer.book.reached(link.dialled.as_ref()?);
         let config = &context.config;
         let credible = addresses.into_iter().filter(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
-        if config.discovers && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, credible) {
+        if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, credible) {
             self.dialer.visits.heard_news(context.now);
         }
         link.is_visit.then_some((id, CloseReason::Visited))

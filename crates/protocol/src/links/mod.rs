@@ -61,8 +61,10 @@ pub(crate) struct Link {
     /// Whether the peer is on the same machine or private network.
     is_local: bool,
     greets_first: bool,
-    /// This node dialled only to ask for addresses.
+    /// This node dialled without wanting a link.
     is_visit: bool,
+    /// This node has asked for addresses. It believes none that come unasked.
+    has_asked: bool,
     /// The listener has sent its addresses.
     has_answered: bool,
     /// Since it was last heard it has failed to answer a question.

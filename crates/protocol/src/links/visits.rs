@@ -1,6 +1,6 @@
-//! When to dial a listener only to ask it for addresses.
+//! When to dial a listener without wanting a link.
 //!
-//! A visit tests one address and brings up to 32 more. It takes no slot at either end. The pace is the node's and not
+//! A visit tests an address, or asks a peer for more. It takes no slot at either end. The pace is the node's and not
 //! the link's, so that more links cost no more.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::{Address, Instant, Output};
 
-/// About 600 bytes a visit make 5 a second, which is half of what one idle link costs.
+/// A visit brings 200 to 400 bytes, so this costs a quarter as much as one idle link.
 const PAUSE_AT_REST: Duration = Duration::from_secs(120);
 /// A node that is short of addresses asks often while that brings news, and three times less often after each visit that
 /// does not: the network may simply be small.

@@ -24,7 +24,7 @@ fn a_source_that_never_stops_displaces_only_its_own() {
     for (range, trust) in (0..5000).zip([Trust::Heard, Trust::Introduced].into_iter().cycle()) {
         book.add(&mut context.random, Range(u32::MAX), trust, (2..6).map(|host| address(range, host)));
     }
-    assert_eq!(book.len(), 100 + HEARD_PER_SOURCE_MAX + INTRODUCED_PER_SOURCE_MAX);
+    assert_eq!(book.len(), 100 + HEARD_PER_SOURCE_MIN + INTRODUCED_PER_SOURCE_MAX);
     assert!((0..100).all(|range| book.get(&address(range, 1)).is_some()));
 }
 
