@@ -233,9 +233,9 @@ impl Book {
         }
     }
 
-    /// Addresses to pass on. Local ones are only for a peer that is local too.
+    /// Addresses to pass on: none that was last found dead or full. Local ones are only for a peer that is local too.
     pub fn sample(&self, random: &mut impl Rng, with_local: bool) -> Vec<Address> {
-        let first_hand = self.entries.iter().filter(|entry| entry.trust != Trust::Heard && !entry.is_silent);
+        let first_hand = self.entries.iter().filter(|entry| entry.trust != Trust::Heard && entry.failures == 0);
         let fit = first_hand.filter(|entry| with_local || !entry.address.is_local());
         let (mut reached, mut introduced): (Vec<_>, Vec<_>) = fit.partition(|entry| entry.trust == Trust::Reached);
         if reached.len() < REACHED_WHEN_MATURE {

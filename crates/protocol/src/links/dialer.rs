@@ -113,7 +113,11 @@ impl Dialer {
             return self.expects(address);
         }
         let is_first_try = !self.lost.contains_key(address) && !self.book.has_failed(address);
-        (is_first_try || self.linked_addresses().next().is_none()) && self.book.promising() < PROMISING_MIN
+        (is_first_try || self.linked_addresses().next().is_none()) && self.needs_addresses()
+    }
+
+    fn needs_addresses(&self) -> bool {
+        self.book.promising() < PROMISING_MIN
     }
 
     /// Gives a link its slot. If there are now too many, returns the one that has to make way.
@@ -183,7 +187,8 @@ impl Dialer {
         if !self.busy.is_empty() {
             self.first_dial_at.get_or_insert(now);
         }
-        let is_short = self.busy.len() < context.config.outbound;
+        // Slots that are being dialled do not count, since they may go round the same full listeners for ever.
+        let is_short = self.linked_addresses().count() < context.config.outbound && self.needs_addresses();
         if context.config.discovers && self.visits.is_due(context, is_short) {
             self.visit(context, is_short);
         }
