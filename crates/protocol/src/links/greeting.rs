@@ -58,10 +58,9 @@ impl Links {
             return None;
         }
         if greets_first {
-            let insists = link.dialled.as_ref().is_none_or(|it| self.dialer.insists(it, context.config.outbound));
+            let wants_addresses = has_asked;
             let advertised = context.config.advertised.clone();
-            let hello = Hello { wants_addresses: has_asked, insists, advertised, ..hello(context, &link, terms) };
-            context.send(id, Message::Hello(hello));
+            context.send(id, Message::Hello(Hello { wants_addresses, advertised, ..hello(context, &link, terms) }));
         }
         self.greeting.insert(id, link);
         self.surplus_ungreeted()
@@ -145,11 +144,7 @@ impl Links {
     /// A dialler has greeted.
     fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello, terms: Terms) -> Unwanted {
         let mut link = self.greeting.remove(&id)?;
-        let room = if theirs.is_visit {
-            Err(CloseReason::Visited)
-        } else {
-            self.find_room(context, &mut link, theirs.insists)
-        };
+        let room = if theirs.is_visit { Err(CloseReason::Visited) } else { self.find_room(context, &mut link) };
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
             let is_told = theirs.wants_addresses && context.config.discovers;
@@ -177,7 +172,7 @@ impl Links {
         }
     }
 
-    fn find_room(&mut self, context: &mut Context, link: &mut Link, insists: bool) -> Result<Unwanted, CloseReason> {
+    fn find_room(&mut self, context: &mut Context, link: &mut Link) -> Result<Unwanted, CloseReason> {
         let inbound = self.peers.iter().filter(|(_, peer)| !peer.is_outbound());
         let inbound: Vec<_> = inbound.map(|(&id, peer)| (id, &peer.link)).collect();
         let missed_since = self.eviction.welcome_back(link.key);
@@ -189,7 +184,7 @@ impl Links {
         if inbound.len() < context.config.max_inbound {
             return Ok(None);
         }
-        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some(), insists);
+        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some());
         displaced.map(|id| Some((id, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
     }
 }
@@ -222,7 +217,6 @@ fn hello(context: &Context, link: &Link, Terms { naming, audience }: Terms) -> H
         audience,
         wants_addresses: false,
         is_visit: link.is_visit,
-        insists: false,
         advertised: None,
     }
 }
