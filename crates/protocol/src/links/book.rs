@@ -34,6 +34,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// After a breach of the protocol: about a minute at the least.
 const PAUSE_IN_DISGRACE: Duration = Duration::from_secs(120);
+/// For so long an address that has failed waits behind those that have failed less.
+const FAILURES_COUNT_FOR: Duration = Duration::from_secs(60);
 /// The failures in a row after which an address that does not answer is forgotten.
 const UNTRIED_FAILURES_MAX: u8 = 3;
 const REACHED_FAILURES_MAX: u8 = 64;
@@ -163,10 +165,10 @@ impl Book {
 
     /// Hands out addresses to link to, from ranges that are free. With `seeds_only`, no others.
     pub fn draw(&mut self, context: &mut Context, count: usize, taken: &[Range], seeds_only: bool) -> Vec<Address> {
-        let mut candidates = Vec::new();
+        let (mut candidates, now) = (Vec::new(), context.now);
         for (start, range) in self.ranges() {
-            let ready = (start..).zip(range).filter(|(_, entry)| entry.is_ready(context.now));
-            let mut lot = |(at, entry): (usize, &Entry)| (entry.lot(&mut context.random), at);
+            let ready = (start..).zip(range).filter(|(_, entry)| entry.is_ready(now));
+            let mut lot = |(at, entry): (usize, &Entry)| (entry.lot(context), at);
             candidates.extend(ready.clone().filter(|(_, entry)| entry.is_seed).map(&mut lot));
             if !seeds_only && !taken.contains(&range[0].range) {
                 // The winner within the range draws again, or a range would gain by having many entries.
@@ -301,9 +303,10 @@ impl Entry {
         self.trust == Trust::Reached && !self.is_silent
     }
 
-    /// The lowest lots are dialled. Failures count for little, since an attacker's addresses need never fail.
-    fn lot(&self, random: &mut impl Rng) -> (bool, u64) {
-        (self.trust == Trust::Introduced, u64::from(random.random::<u32>()) * (1 + u64::from(self.failures.min(3))))
+    /// The lowest lots are dialled. A failure counts only for a while, since an attacker's addresses need never fail.
+    fn lot(&self, context: &mut Context) -> (bool, u8, u32) {
+        let failures = if context.now - self.not_before < FAILURES_COUNT_FOR { self.failures } else { 0 };
+        (self.trust == Trust::Introduced, failures, context.random.random())
     }
 }
 
