@@ -211,6 +211,7 @@ fn hello(advertised: Option<Address>) -> Message {
         audience: Audience::default(),
         wants_addresses: false,
         is_visit: false,
+        insists: false,
         advertised,
     })
 }

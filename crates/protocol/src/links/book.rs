@@ -92,8 +92,8 @@ impl Book {
         self.get(address).is_some_and(|entry| entry.is_seed)
     }
 
-    pub fn has_failed(&self, address: &Address) -> bool {
-        self.get(address).is_some_and(|entry| entry.failures > 0)
+    pub fn failures(&self, address: &Address) -> u8 {
+        self.get(address).map_or(0, |entry| entry.failures)
     }
 
     pub fn add_seed(&mut self, address: Address) {

@@ -26,6 +26,8 @@ const LOST_FOR_GOOD: Duration = Duration::from_secs(24 * 60 * 60);
 const HOPED_FOR_MAX: usize = 2;
 /// With fewer promising ranges than this, a node asks the listeners that it dials for more.
 const PROMISING_MIN: usize = 64;
+/// A node that a listener has turned away so often has evidently found no room elsewhere.
+const REFUSALS_TO_INSIST: u8 = 4;
 const ALIASES_MAX: usize = 256;
 /// The links that are kept across a restart: a quarter, up to this many. An attacker who can force one gets no new draw
 /// for them.
@@ -112,8 +114,16 @@ impl Dialer {
         if is_visit {
             return self.expects(address);
         }
-        let is_first_try = !self.lost.contains_key(address) && !self.book.has_failed(address);
+        let is_first_try = !self.lost.contains_key(address) && self.book.failures(address) == 0;
         (is_first_try || self.linked_addresses().next().is_none()) && self.needs_addresses()
+    }
+
+    /// Whether to ask this listener to make room. If every dial did, whoever was displaced would go on to displace
+    /// another, and the last vacancies would wander instead of finding the free slots.
+    pub fn insists(&self, address: &Address, slots: usize) -> bool {
+        self.lost.contains_key(address)
+            || 2 * self.linked_addresses().count() < slots
+            || self.book.failures(address) >= REFUSALS_TO_INSIST
     }
 
     fn needs_addresses(&self) -> bool {

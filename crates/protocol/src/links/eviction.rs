@@ -5,8 +5,8 @@
 //!
 //! - A peer that was lost to silence displaces the most junior one, which is how a partition heals.
 //! - A newcomer displaces a peer from a range that holds at least two more slots than its own.
-//! - Every 10 s any stranger displaces a peer that is neither senior nor useful. Otherwise, where slots are scarce, a
-//!   node that restarts would find its own all taken, and never get in again.
+//! - Every 10 s a stranger that insists displaces a peer that is neither senior nor useful. Otherwise, where slots are
+//!   scarce, a node that restarts would find its own all taken, and never get in again.
 
 use rand::seq::IteratorRandom;
 use std::cmp::Reverse;
@@ -46,6 +46,7 @@ impl Eviction {
         mut inbound: Vec<(LinkId, &Link)>,
         range: Range,
         is_missed: bool,
+        insists: bool,
     ) -> Option<LinkId> {
         let crowds = crowds(inbound.iter().map(|(_, link)| link.range));
         let (own_crowd, crowd) = (crowds.get(&range).copied().unwrap_or(0), |link: &Link| crowds[&link.range]);
@@ -61,7 +62,7 @@ impl Eviction {
         if let Some((_, (id, _))) = crowding.max_by_key(|&(rank, (_, link))| (crowd(link), rank)) {
             return Some(id);
         }
-        if context.now < self.stranger_welcome_at {
+        if !insists || context.now < self.stranger_welcome_at {
             return None;
         }
         let (_, (id, _)) = spare.filter(|&(rank, _)| rank >= junior_half).choose(&mut context.random)?;

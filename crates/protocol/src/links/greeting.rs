@@ -58,9 +58,10 @@ impl Links {
             return None;
         }
         if greets_first {
-            let wants_addresses = has_asked;
+            let insists = link.dialled.as_ref().is_none_or(|it| self.dialer.insists(it, context.config.outbound));
             let advertised = context.config.advertised.clone();
-            context.send(id, Message::Hello(Hello { wants_addresses, advertised, ..hello(context, &link, terms) }));
+            let hello = Hello { wants_addresses: has_asked, insists, advertised, ..hello(context, &link, terms) };
+            context.send(id, Message::Hello(hello));
         }
         self.greeting.insert(id, link);
         self.surplus_ungreeted()
@@ -144,7 +145,11 @@ impl Links {
     /// A dialler has greeted.
     fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello, terms: Terms) -> Unwanted {
         let mut link = self.greeting.remove(&id)?;
-        let room = if theirs.is_visit { Err(CloseReason::Visited) } else { self.find_room(context, &mut link) };
+        let room = if theirs.is_visit {
+            Err(CloseReason::Visited)
+        } else {
+            self.find_room(context, &mut link, theirs.insists)
+        };
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
             let is_told = theirs.wants_addresses && context.config.discovers;
@@ -172,7 +177,7 @@ impl Links {
         }
     }
 
-    fn find_room(&mut self, context: &mut Context, link: &mut Link) -> Result<Unwanted, CloseReason> {
+    fn find_room(&mut self, context: &mut Context, link: &mut Link, insists: bool) -> Result<Unwanted, CloseReason> {
         let inbound = self.peers.iter().filter(|(_, peer)| !peer.is_outbound());
         let inbound: Vec<_> = inbound.map(|(&id, peer)| (id, &peer.link)).collect();
         let missed_since = self.eviction.welcome_back(link.key);
@@ -184,7 +189,7 @@ impl Links {
         if inbound.len() < context.config.max_inbound {
             return Ok(None);
         }
-        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some());
+        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some(), insists);
         displaced.map(|id| Some((id, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
     }
 }
@@ -217,6 +222,7 @@ fn hello(context: &Context, link: &Link, Terms { naming, audience }: Terms) -> H
         audience,
         wants_addresses: false,
         is_visit: link.is_visit,
+        insists: false,
         advertised: None,
     }
 }

@@ -103,7 +103,7 @@ impl Reader {
         let network = self.text(length, "network name", |name| name.parse().ok())?;
         let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
         let [flags, bits] = self.array()?;
-        let [listens, wants_addresses, is_visit, advertises] = [1, 2, 4, 8].map(|flag| flags & flag != 0);
+        let [listens, wants_addresses, is_visit, advertises, insists] = [1, 2, 4, 8, 16].map(|flag| flags & flag != 0);
         require(Naming::BITS.contains(&bits), "width of short IDs")?;
         let (naming, fingerprint_salt) = (Naming { salt: Salt(self.array()?), bits }, Salt(self.array()?));
         let (audience, advertised) = (self.audience()?, advertises.then(|| self.address()).transpose()?);
@@ -116,6 +116,7 @@ impl Reader {
             audience,
             wants_addresses,
             is_visit,
+            insists,
             advertised,
         })
     }

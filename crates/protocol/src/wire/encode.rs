@@ -113,7 +113,7 @@ trait Writer {
         self.text(hello.network.as_str());
         self.number(hello.lifetime.ttl_ms);
         self.number(hello.lifetime.max_clock_error_ms);
-        let flags = [hello.listens, hello.wants_addresses, hello.is_visit, hello.advertised.is_some()];
+        let flags = [hello.listens, hello.wants_addresses, hello.is_visit, hello.advertised.is_some(), hello.insists];
         self.bytes(&[flags.into_iter().rfold(0, |byte, flag| byte << 1 | u8::from(flag)), hello.naming.bits]);
         self.bytes(&hello.naming.salt.0);
         self.bytes(&hello.fingerprint_salt.0);

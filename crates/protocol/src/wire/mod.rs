@@ -88,6 +88,8 @@ pub struct Hello {
     pub wants_addresses: bool,
     /// The dialler wants no link.
     pub is_visit: bool,
+    /// The dialler would have a full listener displace somebody for it.
+    pub insists: bool,
     /// Where the dialler listens. 0.0.0.0 or `::` stands for the IP address that it has dialled from.
     pub advertised: Option<Address>,
 }

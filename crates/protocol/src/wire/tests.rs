@@ -25,6 +25,7 @@ fn examples() -> Vec<(Message, String)> {
         audience,
         wants_addresses: true,
         is_visit: false,
+        insists: true,
         advertised: Some(addresses[0].clone()),
     };
     let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
@@ -37,7 +38,7 @@ fn examples() -> Vec<(Message, String)> {
     let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
     let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
     vec![
-        (Message::Hello(hello), format!("00 01 03616263 e807 64 0b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
+        (Message::Hello(hello), format!("00 01 03616263 e807 64 1b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
         (Message::OtherVersion(2), "00 02".into()),
         (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
         (Message::Subscribe { insists: true }, "02 01".into()),

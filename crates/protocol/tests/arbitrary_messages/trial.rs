@@ -248,6 +248,7 @@ impl Trial {
             audience,
             wants_addresses: self.random.random(),
             is_visit: self.random.random_ratio(1, 20),
+            insists: self.random.random(),
             advertised: listens.then(|| self.address()),
         })
     }
