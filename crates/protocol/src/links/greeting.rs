@@ -153,7 +153,7 @@ impl Links {
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
             let is_told = theirs.wants_addresses && context.config.discovers;
-            let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
+            let addresses = is_told.then(|| self.addresses_for(context, &link));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }
         if let Some(address) = link.introduction(&theirs).filter(|_| context.config.discovers) {
@@ -175,6 +175,12 @@ impl Links {
                 None
             }
         }
+    }
+
+    fn addresses_for(&self, context: &mut Context, asker: &Link) -> Vec<Address> {
+        let inbound = self.peers.values().filter(|peer| !peer.is_outbound());
+        let guests: Vec<_> = inbound.filter_map(|peer| peer.link.introduction(&peer.hello)).collect();
+        self.dialer.book.sample(&mut context.random, asker.is_local, &guests)
     }
 
     fn find_room(&mut self, context: &mut Context, link: &mut Link, insists: bool) -> Result<Unwanted, CloseReason> {
