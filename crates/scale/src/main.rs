@@ -1,0 +1,61 @@
+//! Measures what a test network cannot wait for or is too large to show: real nodes that hold two hours of peak traffic,
+//! the disk through a whole lifetime, and one node's intake. It reads `/proc`, so it runs only on Linux.
+//!
+//! Every measurement ends by comparing the nodes' digests with what they were given, and fails if they differ. The
+//! figures themselves are only printed, since they depend on the machine. `docs/results-scale.md` has ours.
+
+mod files;
+mod full_pool;
+mod history;
+mod intake;
+mod joining;
+mod ledger;
+mod load;
+mod node;
+mod short_ttl;
+mod times;
+mod traffic;
+
+use anyhow::{Context, Result, bail};
+use clap::{Parser, Subcommand};
+use std::path::PathBuf;
+
+/// Measures the `tidewire` that was built beside this program.
+#[derive(Parser)]
+struct Arguments {
+    /// A folder on the disk to be measured. What is made in it is removed afterwards.
+    folder: PathBuf,
+    #[command(subcommand)]
+    measurement: Measurement,
+}
+
+#[derive(Subcommand)]
+enum Measurement {
+    /// Repair, memory, CPU, restarts, reads and joining, with a whole lifetime of peak traffic on the disk.
+    FullPool(full_pool::Options),
+    /// The disk that a node takes when it joined late, or holds transactions that are dated far ahead.
+    ShortTtl,
+    /// How soon one node answers at a steady rate.
+    Intake(intake::Options),
+}
+
+#[tokio::main(worker_threads = 3)]
+async fn main() -> Result<()> {
+    let Arguments { folder, measurement } = Arguments::parse();
+    let folder = files::scratch(&folder)?;
+    let measure = async {
+        match measurement {
+            Measurement::FullPool(options) => full_pool::measure(folder.path(), options).await,
+            Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
+            Measurement::Intake(options) => intake::measure(folder.path(), options).await,
+        }
+    };
+    // Returning, rather than dying of the signal, is what stops the nodes and removes their folders.
+    tokio::select! {
+        outcome = measure => outcome,
+        signal = tokio::signal::ctrl_c() => {
+            signal.context("cannot listen for signals")?;
+            bail!("interrupted")
+        }
+    }
+}
