@@ -44,3 +44,21 @@ A lone miss among latecomers is found only when its stretch is traded. The searc
 [starved the quiet stretches](bugs-found-by-search.md); since `22d9f6d` it prefers what it has left alone longest. A sweep still
 takes seconds when only one node can find the miss. In a large network many nodes search at once, and the first to find it
 mentions it to the rest.
+
+## What it cost in CPU
+
+With *every* clock wrong, each transaction changes another settled slice, and the next probe had that slice read, sorted and
+hashed again. Eight nodes, one run each on a busy machine, in µs per transaction:
+
+```sh
+tidewire testnet scenarios/odd-clocks-clients.toml --nodes 8 --outbound 7 --set network.listening=1.0 --warm-up 80s --duration 12s
+```
+
+| | µs | Overhead | Slowest |
+|---|---|---|---|
+| Digests of everything, always (`d1b0b77`) | 75 | 12.2 B | 10.8 s |
+| None for a stretch with 48 latecomers or more, which could not match anyway; lists no longer sorted | 52 | 12.1 B | 13.3 s |
+| And the tree keeps its counts up, since counting slice by slice had become a fifth of the work | 42 | 12.2 B | 18.5 s |
+
+What is left is mostly that every look-up is in another slice, and misses the cache. The slowest transaction is one miss that
+has to be found by trading at random, so it varies widely from run to run. Whether these changes slowed it was not established.

@@ -96,7 +96,7 @@ impl Reader {
         let slices = std::iter::from_fn(move || {
             let slice = shared.catalog().first_slice_from(next).filter(|slice| slice.start_ms() < end_ms)?;
             next = slice.next();
-            let mut ids: Vec<_> = shared.entries(slice).iter().map(|entry| entry.id).collect();
+            let mut ids = shared.ids(slice);
             ids.sort_unstable();
             Some(ids)
         });

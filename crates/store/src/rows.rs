@@ -63,14 +63,14 @@ impl Rows {
         Some(list[*at as usize].1)
     }
 
-    /// One slice's rows, in ascending order of hash.
+    /// One slice's rows.
     pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
-        self.slices.get(&slice).map(SliceRows::sorted).unwrap_or_default()
+        self.slices.get(&slice).map(|rows| rows.list.clone()).unwrap_or_default()
     }
 
     /// All rows, in the order of their keys.
     pub fn sorted(&self) -> impl Iterator<Item = (TransactionId, Place)> {
-        self.slices.values().flat_map(SliceRows::sorted)
+        self.slices.values().flat_map(|rows| in_order_of_hash(&rows.list, |(id, _)| *id)).copied()
     }
 
     pub fn filter(&self) -> Filter {
@@ -96,21 +96,22 @@ impl SliceRows {
         list.push((id, place));
     }
 
-    fn sorted(&self) -> Vec<(TransactionId, Place)> {
-        let row = |number: u64| self.list[number as u32 as usize];
-        // Plain numbers sort several times faster than rows, and leave only the rare ties to be put right.
-        let numbers = self.list.iter().zip(0..).map(|((id, _), at)| Key(*id).hash_start() >> 32 << 32 | at);
-        let mut numbers: Vec<_> = numbers.collect();
-        numbers.sort_unstable();
-        for tied in numbers.chunk_by_mut(|one, other| one >> 32 == other >> 32).filter(|tied| tied.len() > 1) {
-            tied.sort_unstable_by_key(|&number| Key(row(number).0));
-        }
-        numbers.into_iter().map(row).collect()
-    }
-
     fn share(&self) -> Share {
         Share { count: self.list.len() as u32, body_bytes: self.list.iter().map(|(_, place)| place.size).sum() }
     }
+}
+
+/// Items of one slice, in ascending order of their IDs' hashes.
+pub(crate) fn in_order_of_hash<T>(items: &[T], id: impl Fn(&T) -> TransactionId) -> impl Iterator<Item = &T> {
+    let item = |number: u64| &items[number as u32 as usize];
+    // Plain numbers sort several times faster than rows, and leave only the rare ties to be put right.
+    let numbers = items.iter().zip(0..).map(|(item, at)| Key(id(item)).hash_start() >> 32 << 32 | at);
+    let mut numbers: Vec<_> = numbers.collect();
+    numbers.sort_unstable();
+    for tied in numbers.chunk_by_mut(|one, other| one >> 32 == other >> 32).filter(|tied| tied.len() > 1) {
+        tied.sort_unstable_by_key(|&number| id(item(number)).hash);
+    }
+    numbers.into_iter().map(item)
 }
 
 /// Eight bytes are enough: to make more than a few IDs agree in them is beyond anyone.

@@ -112,7 +112,7 @@ impl Segment {
         }
     }
 
-    /// Its share of a slice, in ascending order of hash.
+    /// Its share of a slice.
     pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
         let Index::Sealed { table, rescued } = &self.index else { return self.rows().slice(slice) };
         let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice));

@@ -10,9 +10,10 @@ use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
 use crate::catalog::Catalog;
 use crate::folder::Identity;
 use crate::record::{Checksum, Record};
+use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
-use crate::table::{Key, Place};
+use crate::table::Place;
 use crate::tail::{Tail, Waiter};
 use crate::{Config, DiskError};
 
@@ -61,28 +62,31 @@ impl Shared {
         })
     }
 
-    /// Everything in a slice, in ascending order of hash.
-    pub fn entries(&self, slice: Slice) -> Vec<Entry> {
+    /// Appends everything in a slice, in no order. A record that could not be read for a while may have been fetched and
+    /// stored again, and then comes twice.
+    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
         let (holders, count) = self.catalog().holders(slice);
-        let mut entries = Vec::with_capacity(count as usize);
+        entries.reserve(count as usize);
         for segment in &holders {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
             entries.extend(segment.slice(slice).into_iter().map(entry));
             self.check_index(segment);
         }
-        if holders.len() > 1 {
-            // The stable sort finds the runs that are sorted already, and only merges them.
-            entries.sort_by_key(|entry| Key(entry.id));
-            // A record that could not be read for a while may have been fetched and stored again.
-            entries.dedup_by_key(|entry| entry.id);
-        }
-        entries
+    }
+
+    /// The IDs in a slice, each once, in ascending order of hash.
+    pub fn ids(&self, slice: Slice) -> Vec<TransactionId> {
+        let mut entries = Vec::new();
+        self.entries(slice, &mut entries);
+        let mut ids: Vec<_> = in_order_of_hash(&entries, |entry| entry.id).map(|entry| entry.id).collect();
+        ids.dedup();
+        ids
     }
 
     pub fn summary(&self, slice: Slice) -> Summary {
         let kept = self.catalog().summary(slice);
         kept.unwrap_or_else(|| {
-            let summary = Summary::of_slice(self.entries(slice).iter().map(|entry| &entry.id.hash));
+            let summary = Summary::of_slice(self.ids(slice).iter().map(|id| &id.hash));
             self.catalog().keep_summary(slice, summary);
             summary
         })

@@ -83,9 +83,9 @@ impl Store {
         Entry { id, position: position.0, size }
     }
 
-    /// Appends everything held in one slice to `entries`, in ascending order of hash.
+    /// Appends everything held in one slice to `entries`, in no order. After damage, one may come twice.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
-        entries.append(&mut self.shared.entries(slice));
+        self.shared.entries(slice, entries);
     }
 
     /// The first slice, from this one on, that holds anything.

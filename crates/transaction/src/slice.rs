@@ -8,7 +8,7 @@ use crate::TransactionId;
 ///
 /// At 7,000 a second that is 450 transactions: few enough to hash again when a late one arrives, and for 32 bits to
 /// tell them apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slice(pub u64);
 
 impl Slice {

@@ -17,6 +17,10 @@ pub(crate) use waiting::Waiting;
 /// A peer that counts this many fewer, beyond the latecomers that it may be leaving out, does not hold the same.
 const SHORTFALL_TELLING: u64 = 1024;
 
+/// A stretch with this many latecomers is *in flux*. More are sure to be on their way, so no two digests of it would
+/// agree, and none is worked out. Where every clock is wrong, that would be hashing minutes of traffic many times a second.
+const LATECOMERS_IN_FLUX: u64 = 48;
+
 /// How a transaction reached this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -81,7 +85,7 @@ impl<P: Pool> Holdings<P> {
 
     pub fn admit(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         let entry = self.pool.insert(transaction, now_ms);
-        self.tree.invalidate(entry.id.slice());
+        self.tree.add(entry.id.slice());
         entry
     }
 
@@ -141,8 +145,12 @@ impl<P: Pool> Holdings<P> {
 
     /// Sums up a stretch, once for all links.
     pub fn overview(&mut self, stretch: Stretch) -> Overview {
+        let held_back = self.latecomers.count_in(stretch);
+        if held_back >= LATECOMERS_IN_FLUX {
+            return Overview { admitted: self.admitted_count(stretch), held_back, digest: [0; 32] };
+        }
         let summary = self.tree.summary(&mut self.pool, stretch);
-        Overview { admitted: summary.count, held_back: self.latecomers.count_in(stretch), digest: summary.digest }
+        Overview { admitted: summary.count, held_back, digest: summary.digest }
     }
 
     /// How many transactions the node has in a stretch, admitted or parked.
@@ -161,7 +169,9 @@ impl<P: Pool> Holdings<P> {
         }
         let (admitted, held_back) = (self.admitted_count(stretch), self.latecomers.count_in(stretch));
         // In a catch-up the counts tell, and hashing slices that are still filling would be a fifth of the work.
-        let may_agree = claim.count <= admitted && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING;
+        let may_agree = held_back < LATECOMERS_IN_FLUX
+            && claim.count <= admitted
+            && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING;
         if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
             return None;
         }

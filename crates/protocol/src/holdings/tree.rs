@@ -1,8 +1,9 @@
 //! A hash tree over time, so that any stretch can be summed up from a few dozen digests.
 //!
-//! The leaves are the pool's summaries of its slices. Inner nodes are computed when first needed and dropped when
-//! anything below them changes, so admitting costs no hashing. Empty nodes do not exist. Every level is a SHA-256: a
-//! sum or an XOR would be cheaper to update, but anyone could then make two different sets look alike.
+//! The leaves are the pool's summaries of its slices. Inner nodes are made when first needed. After that their counts are
+//! kept up, but a digest is dropped when anything below it changes, so admitting costs no hashing. Empty nodes do not
+//! exist. Every level is a SHA-256: a sum or an XOR would be cheaper to update, but anyone could then make two different
+//! sets look alike.
 
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -17,21 +18,34 @@ const ANSWERS_MAX: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Tree {
-    /// For each level from 1 up, its nodes by their first slice. Two hours of traffic make 7,600, or 400 kB.
-    levels: [BTreeMap<Slice, Summary>; TOP],
-    /// A node of level 1 that is known to be gone, with all above it. Most transactions fall into the same as the last.
-    stale: Option<Slice>,
+    /// For each level from 1 up, its nodes by their first slice. Two hours of traffic make 7,600, or 500 kB.
+    levels: [BTreeMap<Slice, Inner>; TOP],
+    /// A node of level 1, and what it has gained that the levels do not show yet. Most transactions fall into the same
+    /// as the last.
+    gains: (Slice, u64),
     /// The last few answers, the newest last. Most peers' probes have the same bounds.
     answers: Vec<(Stretch, Summary)>,
 }
 
+struct Inner {
+    count: u64,
+    digest: Option<[u8; 32]>,
+}
+
 impl Tree {
-    pub fn invalidate(&mut self, slice: Slice) {
+    /// The pool has gained a transaction.
+    pub fn add(&mut self, slice: Slice) {
         self.answers.retain(|(stretch, _)| !stretch.contains(slice));
         let lowest = node_around(slice, 1).start;
-        if self.stale.replace(lowest) == Some(lowest) {
-            return;
+        if self.gains.0 != lowest {
+            self.book_gains();
         }
+        self.gains = (lowest, self.gains.1 + 1);
+    }
+
+    /// The pool has lost an unknown number.
+    pub fn invalidate(&mut self, slice: Slice) {
+        self.answers.retain(|(stretch, _)| !stretch.contains(slice));
         for (level, nodes) in (1..).zip(&mut self.levels) {
             nodes.remove(&node_around(slice, level).start);
         }
@@ -48,7 +62,7 @@ impl Tree {
         if let Some(summary) = self.answer(stretch) {
             return summary;
         }
-        self.stale = None;
+        self.book_gains();
         let summary = self.combine(pool, stretch, TOP);
         if self.answers.len() == ANSWERS_MAX {
             self.answers.remove(0);
@@ -58,19 +72,32 @@ impl Tree {
     }
 
     /// The count of a [summary](Self::summary), without hashing anew what has changed.
-    pub fn count(&self, pool: &mut impl Pool, stretch: Stretch) -> u64 {
-        self.answer(stretch).map_or_else(|| self.add_up(pool, stretch, TOP), |summary| summary.count)
+    pub fn count(&mut self, pool: &mut impl Pool, stretch: Stretch) -> u64 {
+        if let Some(summary) = self.answer(stretch) {
+            return summary.count;
+        }
+        self.book_gains();
+        self.add_up(pool, stretch, TOP)
     }
 
     fn answer(&self, stretch: Stretch) -> Option<Summary> {
         self.answers.iter().find(|(asked, _)| *asked == stretch).map(|&(_, summary)| summary)
     }
 
+    fn book_gains(&mut self) {
+        let (slice, gained) = (self.gains.0, std::mem::take(&mut self.gains.1));
+        for (level, nodes) in (1..).zip(&mut self.levels).filter(|_| gained > 0) {
+            if let Some(node) = nodes.get_mut(&node_around(slice, level).start) {
+                *node = Inner { count: node.count + gained, digest: None };
+            }
+        }
+    }
+
     /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.
     fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Summary {
         let (mut count, mut hasher, mut rest) = (0, Sha256::new(), stretch);
         while let Some((node, level)) = take_node(pool, &mut rest, highest) {
-            let summary = self.node(pool, node, level);
+            let summary = self.summary_of_node(pool, node, level);
             count += summary.count;
             hasher.update([level as u8]);
             hasher.update(summary.digest);
@@ -78,30 +105,32 @@ impl Tree {
         Summary { count, digest: hasher.finalize().into() }
     }
 
-    fn add_up(&self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> u64 {
+    fn summary_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Summary {
+        let Some(below) = level.checked_sub(1) else { return pool.summary(node.start) };
+        if let Some(&Inner { count, digest: Some(digest) }) = self.levels[below].get(&node.start) {
+            return Summary { count, digest };
+        }
+        let summary = self.combine(pool, node, below);
+        self.levels[below].insert(node.start, Inner { count: summary.count, digest: Some(summary.digest) });
+        summary
+    }
+
+    fn add_up(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> u64 {
         let (mut count, mut rest) = (0, stretch);
         while let Some((node, level)) = take_node(pool, &mut rest, highest) {
-            count += match level.checked_sub(1) {
-                None => pool.count(node.start),
-                Some(below) => match self.levels[below].get(&node.start) {
-                    Some(summary) => summary.count,
-                    None => self.add_up(pool, node, below),
-                },
-            };
+            count += self.count_of_node(pool, node, level);
         }
         count
     }
 
-    fn node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Summary {
-        if level == 0 {
-            return pool.summary(node.start);
+    fn count_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> u64 {
+        let Some(below) = level.checked_sub(1) else { return pool.count(node.start) };
+        if let Some(known) = self.levels[below].get(&node.start) {
+            return known.count;
         }
-        if let Some(&summary) = self.levels[level - 1].get(&node.start) {
-            return summary;
-        }
-        let summary = self.combine(pool, node, level - 1);
-        self.levels[level - 1].insert(node.start, summary);
-        summary
+        let count = self.add_up(pool, node, below);
+        self.levels[below].insert(node.start, Inner { count, digest: None });
+        count
     }
 }
 
@@ -145,19 +174,23 @@ mod tests {
     proptest! {
         #[test]
         fn a_tree_kept_up_agrees_with_a_fresh_one(steps in prop::collection::vec((0..9, 0..5000u64, 0..5000u64), 1..80)) {
-            let (mut pool, mut tree) = (MemoryPool::default(), Tree::default());
+            let (mut pool, mut tree, mut floor) = (MemoryPool::default(), Tree::default(), Slice(0));
             for (number, (kind, one, other)) in steps.into_iter().enumerate() {
                 if kind == 0 {
-                    pool.expire_before(Slice(one / 4));
-                    tree.expire_before(Slice(one / 4));
-                } else {
+                    floor = floor.max(Slice(one / 4));
+                    pool.expire_before(floor);
+                    tree.expire_before(floor);
+                } else if Slice(one) >= floor {
                     pool.insert(&Transaction::new(Slice(one).start_ms(), &[], &number.to_le_bytes()).unwrap(), 0);
-                    tree.invalidate(Slice(one));
+                    if kind == 1 { tree.invalidate(Slice(one)) } else { tree.add(Slice(one)) }
                 }
                 for stretch in [(0, 1 << 16), (one.min(other), one.max(other) + 1)] {
                     let stretch = Stretch { start: Slice(stretch.0), end: Slice(stretch.1) };
                     let inside = pool.admitted().iter().filter(|held| stretch.contains(held.id().slice())).count();
                     prop_assert_eq!(tree.count(&mut pool, stretch), inside as u64);
+                    if kind % 2 == 0 {
+                        continue;
+                    }
                     let summary = tree.summary(&mut pool, stretch);
                     prop_assert_eq!(summary, Tree::default().summary(&mut pool, stretch));
                     prop_assert_eq!(summary.count, inside as u64);
