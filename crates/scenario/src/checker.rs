@@ -76,9 +76,7 @@ struct Entry {
     family_made_at: Duration,
     accepted: OnceLock<Acceptance>,
     ordinary_arrival: Latest,
-    /// When a node first, and last, admitted it without some ancestor.
-    freed_at: OnceLock<Duration>,
-    orphan_arrival: Latest,
+    freed: OnceLock<Freeing>,
     /// The latest fresh arrival after each episode. Only the end of the run shows which of those were still healing.
     fresh_arrivals: Mutex<Vec<(usize, Duration)>>,
 }
@@ -88,6 +86,14 @@ struct Entry {
 struct Acceptance {
     at: Duration,
     node: usize,
+}
+
+/// The first admission of a transaction without some ancestor, in milliseconds since 1970.
+#[derive(Clone, Copy)]
+struct Freeing {
+    admitted_ms: u64,
+    /// When the last of the ancestors that the node lacked had expired. From then on it could have spread.
+    possible_ms: u64,
 }
 
 #[derive(Default)]
@@ -204,8 +210,7 @@ impl Checker {
                 record.totals.admitted += 1;
                 record.totals.admitted_bytes += entry.size;
                 if is_orphan {
-                    entry.freed_at.get_or_init(|| now);
-                    entry.orphan_arrival.include(now);
+                    entry.freed.get_or_init(|| self.freeing(now, &record, entry));
                 }
                 // If its ancestor went with a wiped folder, it could not be admitted until that had expired.
                 if !(is_orphan && entry.accepted.get().is_some_and(|&accepted| self.was_wiped_after(accepted))) {
@@ -269,8 +274,7 @@ impl Checker {
             parents,
             accepted: OnceLock::new(),
             ordinary_arrival: Latest::default(),
-            freed_at: OnceLock::new(),
-            orphan_arrival: Latest::default(),
+            freed: OnceLock::new(),
             fresh_arrivals: Mutex::default(),
         });
         self.index.insert(transaction.id(), serial);

@@ -91,7 +91,8 @@ impl Checker {
         let Some(accepted) = self.entries[serial].accepted.get() else { return false };
         self.plan.episodes_ending_after(now.saturating_sub(IN_FLIGHT)).any(|(_, it)| {
             let holds_origin = it.kind.is_partition() || it.strikes(accepted.node);
-            holds_origin && it.separates(accepted.node, node) && it.from <= accepted.at + IN_FLIGHT
+            let caught_it = holds_origin && it.separates(accepted.node, node) && it.from <= accepted.at + IN_FLIGHT;
+            caught_it && it.until <= now
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Acceptance, CLOCK_SLACK_MS, Checker, Entry, Latest, Rule};
+use super::{Acceptance, CLOCK_SLACK_MS, Checker, Entry, Freeing, Latest, NodeRecord, Rule};
 use crate::report::{Heal, Spread};
 use crate::{Episode, FaultKind};
 
@@ -40,11 +40,11 @@ impl Checker {
         // What no node holds, unless as an orphan so lately freed by its ancestor's expiry that it is not yet due, or
         // expired itself before it was.
         let is_due = |serial: usize| {
-            let (entry, allowed) = (&self.entries[serial], self.plan.scenario.limits.delivery_p99);
-            let spreading = |&at| self.unix_ms(at).saturating_sub(CLOCK_SLACK_MS)..self.unix_ms(at + allowed);
-            let expires_at_ms = self.lifetime.expires_at_ms(entry.id.created_ms);
-            let had_no_time = entry.freed_at.get().is_some_and(|at| spreading(at).contains(&expires_at_ms));
-            entry.orphan_arrival.get() + allowed < now && !had_no_time
+            let entry = &self.entries[serial];
+            let Some(Freeing { admitted_ms, possible_ms }) = entry.freed.get() else { return true };
+            let due_ms = possible_ms + self.plan.scenario.limits.delivery_p99.as_millis() as u64;
+            let spreading = admitted_ms.saturating_sub(CLOCK_SLACK_MS)..due_ms;
+            due_ms < self.unix_ms(now) && !spreading.contains(&self.lifetime.expires_at_ms(entry.id.created_ms))
         };
         let mut nowhere = owed.clone();
         for record in self.nodes.iter().map(|record| record.lock()) {
@@ -64,6 +64,19 @@ impl Checker {
                 }
             }
         }
+    }
+
+    /// Dates an orphan that a node admits now. Being slow to free it earns the network no more time to spread it.
+    pub(super) fn freeing(&self, now: Duration, record: &NodeRecord, orphan: &Entry) -> Freeing {
+        let awaited_until_ms = orphan.parents.iter().filter_map(|&serial| {
+            let parent = &self.entries[serial];
+            if !record.held.contains(serial) {
+                return Some(self.lifetime.expires_at_ms(parent.id.created_ms));
+            }
+            parent.freed.get().filter(|_| record.orphans.contains(serial)).map(|freed| freed.possible_ms)
+        });
+        let admitted_ms = self.unix_ms(now);
+        Freeing { admitted_ms, possible_ms: awaited_until_ms.max().unwrap_or(admitted_ms).min(admitted_ms) }
     }
 
     /// Whether the accepting node's folder was destroyed before the transaction was due anywhere else.

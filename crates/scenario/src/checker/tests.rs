@@ -317,7 +317,7 @@ fn a_node_that_is_catching_up_may_not_put_off_what_is_new_for_ever() {
 #[test]
 fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
     // At 45 s it is about to expire itself, and has no time left to spread, unless it has had some before.
-    for (arrivals, is_excused) in [(&[75][..], true), (&[60], false), (&[45], true), (&[20, 45], false)] {
+    for (arrivals, is_excused) in [(&[75][..], false), (&[60], false), (&[45], true), (&[20, 45], false)] {
         let run = Run::new(
             "node = { ttl = '40s', max_clock_error = '5s' }
             fault = [{ kind = 'wipe', at = '5s', lasting = '1s', share = 0.25 }]",
@@ -328,5 +328,28 @@ fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
         // Only the child is owed, so that nothing else can be missed.
         run.checker.clients.lock().owed = run.checker.serial(&child).into_iter().collect();
         assert_eq!(!run.broken().contains(&"complete".into()), is_excused);
+    }
+}
+
+#[test]
+fn an_orphan_has_its_time_to_spread_from_the_expiry_of_its_ancestor() {
+    // The ancestor expires this long before the child does, at 65 s, or at 85 s, which is after the run.
+    for (expires_at, ancestor_lead, admitted_at, is_excused) in
+        [(65, 5, 60, true), (65, 20, 60, false), (85, 12, 75, true), (85, 20, 75, false)]
+    {
+        let run = Run::new(
+            "load.families = 0\nnode = { ttl = '40s', max_clock_error = '5s' }
+            fault = [{ kind = 'wipe', at = '5s', lasting = '1s', share = 0.25 }]",
+        );
+        let (checker, created_ms) = (&run.checker, run.checker.unix_ms((expires_at - 45) * SECOND));
+        let ancestor = Transaction::new(created_ms - ancestor_lead * 1000, &[], b"lost").unwrap();
+        let parent = Transaction::new(created_ms, &[*ancestor.id()], b"freed").unwrap();
+        let child = Transaction::new(created_ms, &[*parent.id()], b"freed with it").unwrap();
+        [&ancestor, &parent, &child].into_iter().for_each(|it| checker.made(SECOND, it));
+        let serial = checker.serial(child.id()).unwrap();
+        checker.entries[serial].accepted.get_or_init(|| super::Acceptance { at: SECOND, node: 0 });
+        checker.clients.lock().owed = [serial].into_iter().collect();
+        checker.admitted(admitted_at * SECOND, 1, [*parent.id(), *child.id()]);
+        assert_eq!(!run.broken().contains(&"complete".into()), is_excused, "{expires_at} {ancestor_lead}");
     }
 }

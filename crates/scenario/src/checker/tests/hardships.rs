@@ -64,6 +64,22 @@ fn a_ready_node_must_hold_what_spread_after_its_return_unless_a_fault_just_relea
 }
 
 #[test]
+fn an_origin_that_is_still_stopped_does_not_excuse_lacking_what_has_spread() {
+    let run = Run::new(
+        "load.families = 0
+        fault = [{ kind = 'pause', lasting = '20s', share = 0.25 }, { kind = 'pause', lasting = '29s', share = 0.5 }]",
+    );
+    let (checker, fault) = (&run.checker, &run.checker.plan.episodes[0]);
+    let late = *run.accepted.iter().find(|it| it.node == 1 && it.at > 4 * SECOND).unwrap().transaction.id();
+    (0..NODES).for_each(|node| checker.admitted(SECOND, node, run.ids().filter(|id| *id != late)));
+    checker.returned(25 * SECOND, 0, fault);
+    (1..NODES).for_each(|node| checker.admitted(26 * SECOND, node, [late]));
+    checker.ready(27 * SECOND, 0, fault);
+    checker.admitted(30 * SECOND, 0, [late]);
+    assert!(run.broken().contains(&"ready".into()));
+}
+
+#[test]
 fn a_failed_sync_excuses_only_its_victim_and_only_until_the_restart() {
     for (busy_node, until, broken) in [(0, 10, false), (1, 10, true), (0, 12, true)] {
         let run = Run::serving(&FULL_DISK.replace("full-disk", "failed-sync"), |it| {
