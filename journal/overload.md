@@ -39,18 +39,85 @@ The first three rows waited only 45 s afterwards.
 Judging by the age of arriving transactions was considered and not built. It is visible everywhere, but clients choose
 their stamps, and a node with a fast clock would be busy for ever.
 
-## The price
+## The second design
 
-At 80% of capacity in the same network, 2.7% of answers are `busy`. And the signs take two to three seconds to count, so a
-sudden fivefold surge still gets that much in, which is most of the 21 s above.
+That design failed `overload.toml` and `thin-uplink.toml` at full size, refused 40% of clients during a heal on a saturated
+machine, and let any peer that was late on purpose make a node busy. All figures below are single runs of the simulator
+with `--seed 1`, unless they say otherwise.
+
+### The queue of a surge is in no one place
+
+I took the trouble to be a first sign that was too cautious. A trace of every node showed something else. One second into a
+fivefold surge the median listener's slower feed was 290 ms late and its quicker one 100 ms; three seconds in, 790 and
+500 ms. By then the network was some ten seconds of work behind. The delay is a sum over four or five hops, so no one hop
+reaches 600 ms until it is far too late.
+
+| `tidewire sim scenarios/overload.toml` | Shut after | Backlog at the worst node | Last node, p50 / p99 | Resumed in |
+|---|---|---|---|---|
+| The first design | | 23,900 | 22.0 / 31.5 s | 18 s |
+| A vote of the outbound peers, on both feeds being 600 ms late | 5 s | 26,600 | 23.7 / 30.7 s | never |
+| And in a surge, on either feed being 200 ms late | 2.5 s | 14,000 | 12.1 / 29.1 s | 13 s |
+| And a door steered by all that arrives, backlog included | 2.5 s | 12,700 | 2.1 / 21.1 s | 13 s |
+| **As committed** | | 13,800 | 3.5 / 19.2 s | 11 s |
+| The same with `--outbound 8 --seed 2` | | 14,000 | 4.6 / 16.3 s | 14 s |
+
+The steps between were not committed. From the fourth row on they also carry the changes for thin uplinks, below.
+
+- **A low threshold is safe only beside something that cannot be faked.** 200 ms on one feed is easy to come by, from a
+  hostile peer or a busy machine. So it applies only while the load is half as much again as usual, which takes real
+  transactions. The same goes for believing the vote, and for counting late subscribers.
+- **The door is open for a share of the time, not to a quota.** The old floor of five a second is nothing at 100 nodes, and
+  forty times the peak at 60,000. (That is arithmetic; I did not run it.)
+- **Growing that share cautiously did not work** (the "never" above). Clients retry, so a share of a third already takes
+  nearly all of them, and the rest of the way shows no change in load. Steering towards a load covers it in seconds.
+- **The backlog must count as load.** Otherwise the door reopens as the flood thins out, and fresh traffic starves the rest.
+- **A heal is not an overload.** A node for which catching up already brought a quarter as much as the flood, before any
+  trouble, does not vote that it is behind. The simulator has no CPU to saturate, so this is reasoned, not measured.
+
+Only reasoned about: the age of arriving transactions, which is the true sum over the hops but is the clients' to choose; an
+age carried in announcements, which is any relay's to choose; and a quota of each node's usual share, which means nothing at
+a node with one client in ten seconds.
+
+### A thin uplink looks like a cut
+
+The plan was to shed subscribers once answers came late. But on 1 Mbit/s shared by a dozen links, a listener took **ten
+seconds** to hear enough late answers. Going by silence instead would make every node behind a one-way cut busy. So when
+all its launch links back up, a node tries one idle link. Behind a cut that never answers, or stays prompt. On a thin uplink
+it answers once and backs up too. That takes 2.5 s.
+
+The node then feeds nobody, sends each transaction once, and reconciles with one peer at a time.
+
+| `thin-uplink.toml` | Nodes, links | Last node, p90 / p99 |
+|---|---|---|
+| Send once, when all answers are late | 100, 32 | 7.2 / 16.1 s |
+| The same | 24, 8 | 11.2 / 18.3 s |
+| Try four idle links | 24, 8 | 11.9 / 15.6 s |
+| Try one, and keep bodies off the links to feeds | 24, 8 | 3.5 / 13.0 s |
+| The same | 100, 32 | 1.0 / 6.4 s |
+| And keep its feeds meanwhile | 24, 8 | 1.0 / 9.7 s |
+| **As committed** | 100, 32 | 1.1 / 6.2 s |
+
+The runs of 24 nodes keep ten submitters and two thin ones. All but the last of them measure for 25 s, not 40.
+
+- **Half of the harm was to the thin node's downloads.** Its requests waited behind its own bodies, so it fell 78,000
+  transactions behind, and that set everybody's time to the last node. Trying four idle links made this worse.
+- **Silence is not always a queue.** The search for bugs (seed 19) found a node busy in a network of four, where the peers
+  that it told mostly knew already. Such a peer now answers with an empty selection.
+- **Two cuts in a row** look like "answers once, then backs up". A link that clears in between acquits the uplink.
+
+### When most listeners vanish at once
+
+`coming-back.toml --nodes 20 --outbound 6 --rate 700` was no overload. Most of the listeners go at once, probes are 4 s apart
+at that rate, and so nodes replaced one dead feed with another for up to three seconds, and then waited for a probe to show
+the gap. Now a pause brings a roll call, which both shows who is left and speeds up their probes. The p99 went from 4.2 s
+to 2.7, but to 3.5 on the code as committed, which is still over the limit of 3. Having a new feed announce its last two seconds again should do better still, and was not built.
 
 ## Still open
 
-- **A thin uplink** hid seconds of queue in the kernel, so the time until an announcement is *answered* now counts too
-  (`d79f078`). The node does then say `busy`, but what it accepted before takes 16 s to get out: it goes on sharing its
-  uplink among subscribers and trades, which give up on it and waste what it sent. Shedding those while it is clogged is
-  the next thing to try. The danger is that in a general overload every listener would do so at once.
-- **Resuming.** From its floor the quota took over 20 s to reach a busy submitter's rate, so after 3 s without a sign it now
-  doubles each second (`a0ec048`). That mended `slow-neighbours.toml`. But `overload.toml` at full size went from a p99 of
-  31.7 s to 36.1 s, against a limit of 30, over this change and the more cautious first sign of `9ec5783`. Those are single
-  runs, and I do not know which of the two did it.
+- **`thin-uplink-half.toml` fails**, with a p99 of 12 to 19 s over four seeds. What a listener has handed to the kernel for its
+  subscribers cannot be taken back, and what it accepted in the first seconds waits behind that. `thin-uplink.toml` passes
+  partly because such transactions are under 1% of its load: the slowest still take as long as the fault lasts.
+- **A surge on a network that was already two-thirds full, or that is there from the first second,** is not seen as one in the
+  flood's rate. Nodes whose own clients do not show it wait for the 600 ms.
+- **Peers that hold nearly all of a node's outbound links can make it busy** if it has many clients, by answering its
+  announcements late. It cannot tell that from a thin uplink.

@@ -155,5 +155,5 @@ impl Attacker {
 
 /// What makes it the first choice as a feed, and for first announcements.
 fn boast(way: Way) -> Audience {
-    Audience { subscribers: 0, spreads: true, is_strained: way == Way::Alarmist }
+    Audience { subscribers: 0, spreads: true, is_strained: way == Way::Alarmist, is_behind: way == Way::Alarmist }
 }

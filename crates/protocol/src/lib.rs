@@ -43,6 +43,7 @@ mod parents;
 mod parking;
 mod pool;
 mod pressure;
+mod ration;
 mod relay;
 mod repair;
 mod short_id;

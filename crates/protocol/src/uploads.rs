@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
+use crate::ration::Ration;
 use crate::wire::Lane;
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
 
@@ -27,6 +28,7 @@ const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SI
 pub(crate) struct Uploads {
     /// Only links with something to send.
     links: BTreeMap<LinkId, Upload>,
+    pub ration: Option<Ration>,
 }
 
 #[derive(Default)]
@@ -59,7 +61,7 @@ impl Uploads {
         }
         entries.sort_unstable_by_key(|entry| entry.position);
         upload.lanes[lane as usize].push_back(Request { entries: entries.into(), since: context.now });
-        upload.dispatch(context, link);
+        upload.dispatch(context, link, &mut self.ration);
         Ok(())
     }
 
@@ -74,10 +76,15 @@ impl Uploads {
     pub fn served(&mut self, context: &mut Context, link: LinkId) {
         let Some(upload) = self.links.get_mut(&link) else { return };
         upload.leaving.pop_front();
-        upload.dispatch(context, link);
+        upload.dispatch(context, link, &mut self.ration);
         if upload.leaving.is_empty() {
             self.links.remove(&link);
         }
+    }
+
+    pub fn tick(&mut self, is_clogged: bool, now: Instant) {
+        self.ration = is_clogged.then(|| self.ration.take().unwrap_or_default());
+        self.ration.iter_mut().for_each(|ration| ration.tick(now));
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -97,7 +104,7 @@ impl Uploads {
 }
 
 impl Upload {
-    fn dispatch(&mut self, context: &mut Context, link: LinkId) {
+    fn dispatch(&mut self, context: &mut Context, link: LinkId, ration: &mut Option<Ration>) {
         for (lane, parcels_max) in [(Lane::Live, LIVE_PARCELS_MAX), (Lane::Bulk, BULK_PARCELS_MAX)] {
             let requests = &mut self.lanes[lane as usize];
             while self.leaving.len() < parcels_max
@@ -109,9 +116,12 @@ impl Upload {
                     size += entry.size as usize;
                     has_room
                 });
-                let entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
+                let mut entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
                 let ends_request = request.entries.is_empty();
                 self.requested -= entries.len();
+                if let Some(ration) = ration {
+                    entries.retain(|entry| ration.lets_out(entry));
+                }
                 self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
                 if ends_request {
                     requests.pop_front();

@@ -63,3 +63,24 @@ fn misses_among_wrong_clocks_in_a_quiet_stretch_do_not_wait_behind_the_busy_ones
         fault = [{ kind = 'partition', at = '10s', lasting = '12s', count = 1 }]",
     );
 }
+
+#[test]
+fn a_surge_far_beyond_the_links_is_turned_away_before_it_has_buried_them() {
+    let report = passes_as_written(
+        "warm_up = '5s'\nduration = '40s'\nnode.outbound = 8
+        network = { nodes = 20, dial_only_mbit = 2.4, listener_mbit = 6 }\nload = { rate = 350, patience = '3s' }
+        limits = { delivery_p99 = '25s', unaccepted = 0.85 }
+        fault = [{ kind = 'surge', lasting = '15s', degree = 10 }]",
+    );
+    assert!(report.answers.busy > 10_000, "{report}");
+}
+
+#[test]
+fn a_busy_submitter_that_nobody_hears_does_not_take_its_uplink_for_thin() {
+    let report = passes_as_written(
+        "warm_up = '5s'\nduration = '20s'\nnetwork.nodes = 12\nnode.outbound = 8
+        load = { rate = 700, submitters = 0.09, bursts = { every = '7s', lasting = '1s', factor = 3 } }
+        fault = [{ kind = 'one-way-partition', at = '2s', lasting = '6s', share = 0.25 }]",
+    );
+    assert_eq!(report.answers.busy, 0, "{report}");
+}

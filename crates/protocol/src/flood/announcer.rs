@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Entry;
 
-use super::launch::Launch;
+use super::Feeds;
+use super::launch::{Launch, Passage};
 use super::recents::REMEMBERED_FOR;
 use crate::context::{Context, Violation};
 use crate::holdings::Source;
@@ -80,9 +81,9 @@ struct Announcement {
 
 impl Announcer {
     /// Takes a subscriber on, if there is room.
-    pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool) {
+    pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool, has_uplink: bool) {
         let (active, room) = (self.active_subscribers(), context.config.max_subscribers);
-        if active < room && (insists || active < SUBSCRIBERS_FAIR) && !self.is_subscriber(link) {
+        if has_uplink && active < room && (insists || active < SUBSCRIBERS_FAIR) && !self.is_subscriber(link) {
             let idle = self.subscribers.iter().copied().find(|&other| self.is_idle(other) && !self.is_idle(link));
             if let Some(idle) = idle.filter(|_| self.subscribers.len() >= room) {
                 self.subscribers.remove(&idle);
@@ -101,9 +102,9 @@ impl Announcer {
         self.subscribers.contains(&link)
     }
 
-    pub fn audience(&self, links: &Links, is_strained: bool) -> Audience {
+    pub fn audience(&self, links: &Links) -> Audience {
         let spreads = self.subscribers.iter().any(|&link| links.get(link).is_some_and(|peer| peer.hello.listens));
-        Audience { subscribers: self.active_subscribers().min(u8::MAX.into()) as u8, spreads, is_strained }
+        Audience { subscribers: self.active_subscribers().min(u8::MAX.into()) as u8, spreads, ..Audience::default() }
     }
 
     fn active_subscribers(&self) -> usize {
@@ -138,14 +139,16 @@ impl Announcer {
     }
 
     /// Sends the batches that are due.
-    pub fn flush(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) {
+    pub fn flush(&mut self, context: &mut Context, links: &Links, uploads: &Uploads, feeds: &Feeds) {
         while let Some(items) = self.everything.take_if_due(context) {
-            for &link in &self.subscribers {
+            // The subscribers of a clogged node can get all this elsewhere, and soon will.
+            for &link in self.subscribers.iter().filter(|_| !links.is_clogged) {
                 self.told.entry(link).or_default().announce(context, links, link, &items);
             }
         }
         while let Some(items) = self.submissions.take_if_due(context) {
-            for link in self.launch.targets(context, links, uploads, &self.subscribers) {
+            let fed = if links.is_clogged { &BTreeSet::new() } else { &self.subscribers };
+            for link in self.launch.targets(context, links, uploads, feeds, fed, items.len()) {
                 self.told.entry(link).or_default().announce(context, links, link, &items);
             }
         }
@@ -175,12 +178,20 @@ impl Announcer {
         Ok(entries)
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    /// Notes an answer to an announcement of this age. Returns whether the peer is one that hears of submissions unasked.
+    pub fn answered(&mut self, link: LinkId, age: Duration, now: Instant) -> bool {
+        self.launch.answered(link, Instant::from_start(now.since_start().saturating_sub(age)))
+    }
+
+    pub fn tick(&mut self, now: Instant, links: &mut Links, uploads: &Uploads) -> Passage {
+        // On a clogged uplink the announcement itself may take that long to arrive.
+        let answerable_for = ANSWERABLE_FOR * if links.is_clogged { 3 } else { 1 };
         for told in self.told.values_mut() {
-            while told.recent.pop_front_if(|oldest| now - oldest.sent_at > ANSWERABLE_FOR).is_some() {
+            while told.recent.pop_front_if(|oldest| now - oldest.sent_at > answerable_for).is_some() {
                 told.forgotten += 1;
             }
         }
+        self.launch.tick(now, links, uploads)
     }
 }
 

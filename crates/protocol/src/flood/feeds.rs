@@ -6,7 +6,8 @@
 //!
 //! A feed is judged by what the node gets from all its peers: one that announces much less is lagging, withholding or
 //! starved, and it does not matter which. But a partition silences both feeds at once, and leaves nothing to compare
-//! with. So a feed that pauses while traffic is brisk is also asked whether it is still there.
+//! with. So a feed that pauses while traffic is brisk is also asked whether it is still there, and a
+//! **roll call** finds out who could take its place.
 
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
@@ -30,6 +31,8 @@ const PAUSE_TRANSACTIONS: f32 = 10.0;
 const PAUSE_MIN: Duration = Duration::from_millis(500);
 /// How long the answer may take, beside two round trips.
 const ANSWER_TIME: Duration = Duration::from_millis(400);
+/// How long the answers to a roll call guide the choice of feeds, and the least time until the next.
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(4);
 /// How long a peer that failed as a feed, or declined, is passed over.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 /// Even a good feed is drawn again now and then, so that load evens out and no unlucky graph lasts.
@@ -40,6 +43,7 @@ pub(crate) struct Feeds {
     slots: Vec<Slot>,
     shunned: BTreeMap<LinkId, Instant>,
     review_at: Instant,
+    roll_call_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -68,7 +72,7 @@ struct Feed {
 impl Feeds {
     pub fn new(context: &Context) -> Self {
         let slots = std::iter::repeat_with(Slot::default).take(context.config.feeds).collect();
-        Self { slots, shunned: BTreeMap::new(), review_at: context.now }
+        Self { slots, shunned: BTreeMap::new(), review_at: context.now, roll_call_at: None }
     }
 
     fn links(&self) -> impl Iterator<Item = LinkId> {
@@ -77,6 +81,11 @@ impl Feeds {
 
     pub fn is_feed(&self, link: LinkId) -> bool {
         self.slot_of(link).is_some()
+    }
+
+    /// Whether a peer is a feed, on this link or another.
+    pub fn includes(&self, peer: &Peer) -> bool {
+        self.slots.iter().flat_map(|slot| &slot.feed).any(|feed| feed.key == peer.link.key)
     }
 
     pub fn announced(&mut self, link: LinkId, count: usize) {
@@ -111,8 +120,10 @@ impl Feeds {
     pub fn declined(&mut self, context: &mut Context, links: &Links, link: LinkId) {
         if let Some(slot) = self.slot_of(link) {
             self.slots[slot].feed = None;
-            self.shunned.insert(link, context.after_about(SHUNNED_FOR));
-            self.fill(context, links);
+            // If it declined even so, the next try can wait for the tick.
+            if self.shunned.insert(link, context.after_about(SHUNNED_FOR)).is_none() {
+                self.fill(context, links);
+            }
         }
     }
 
@@ -134,6 +145,7 @@ impl Feeds {
     pub fn tick(&mut self, context: &mut Context, links: &Links, downloads: &Downloads, rate: f32) -> Vec<LinkId> {
         self.fill(context, links);
         let pause_max = Duration::from_secs_f32(PAUSE_TRANSACTIONS / rate.max(1.0)).max(PAUSE_MIN);
+        self.call_roll(context, links, rate);
         let gone =
             self.feeds().filter_map(|feed| (!feed.check_presence(context, links, pause_max)).then_some(feed.link));
         let gone: Vec<_> = gone.collect();
@@ -144,6 +156,21 @@ impl Feeds {
             self.review(context, links, downloads);
         }
         gone
+    }
+
+    /// Whatever silences a feed may have silenced others too. So at its first pause the node finds out who is left.
+    fn call_roll(&mut self, context: &mut Context, links: &Links, rate: f32) {
+        let now = context.now;
+        self.roll_call_at.take_if(|&mut at| now - at > ROLL_CALL_LASTS);
+        let has_paused = |link| links.get(link).is_some_and(|peer| now - peer.link.heard_at > PAUSE_MIN);
+        let is_brisk = rate * PAUSE_MIN.as_secs_f32() >= PAUSE_TRANSACTIONS;
+        if self.roll_call_at.is_none() && is_brisk && !links.is_congested && self.links().any(has_paused) {
+            self.roll_call_at = Some(now);
+            links
+                .iter()
+                .filter(|(_, peer)| peer.is_outbound())
+                .for_each(|(link, _)| context.send(link, Message::RollCall));
+        }
     }
 
     fn review(&mut self, context: &mut Context, links: &Links, downloads: &Downloads) {
@@ -158,7 +185,9 @@ impl Feeds {
         }
         let mut failing = None;
         for feed in self.feeds() {
-            if !feed.review(downloads.live_delay(feed.link, now)) || !links.is_lively(feed.link, now) {
+            // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
+            let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
+            if !feed.review(downloads.live_delay(feed.link, now)) && !is_excused || !links.is_lively(feed.link, now) {
                 failing = Some(feed.link);
             }
         }
@@ -188,12 +217,19 @@ impl Feeds {
     }
 
     fn draw(&self, context: &mut Context, links: &Links, slot: usize, silent_since: Option<Instant>) -> Option<LinkId> {
-        let is_taken =
-            |peer: &Peer| self.slots.iter().flat_map(|slot| &slot.feed).any(|feed| feed.key == peer.link.key);
         let is_eligible = |link: LinkId| links.is_lively(link, context.now) && !self.shunned.contains_key(&link);
         let mut candidates: Vec<_> =
-            links.iter().filter(|(link, peer)| is_eligible(*link) && !is_taken(peer)).collect();
+            links.iter().filter(|(link, peer)| is_eligible(*link) && !self.includes(peer)).collect();
         prefer(&mut candidates, Peer::is_outbound);
+        if let Some(called_at) = self.roll_call_at {
+            let has_answered = |peer: &Peer| peer.is_outbound() && peer.link.heard_at > called_at;
+            // A peer that has declined will make room for one that has nowhere else to go.
+            if !candidates.iter().any(|(_, peer)| has_answered(peer)) {
+                candidates.extend(links.iter().filter(|(_, peer)| has_answered(peer) && !self.includes(peer)));
+            }
+            prefer(&mut candidates, has_answered);
+        }
+        prefer(&mut candidates, |peer| !peer.is_backed_up);
         prefer(&mut candidates, |peer| peer.standing.letdowns(context.now) == 0);
         prefer(&mut candidates, |peer| !peer.audience.is_strained);
         // Whatever silenced the last feed may have silenced others too.

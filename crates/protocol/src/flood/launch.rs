@@ -3,13 +3,13 @@
 //! That node may have no subscribers, so it tells a few peers unasked. They are spread from the nearest to the farthest,
 //! since the flood is slow to leave a region by itself. It prefers peers that say they feed a listener: one that feeds
 //! none is a dead end. It keeps the same few, so that their batches are full and TCP's window is open, and changes one
-//! every few seconds, so that no bad choice lasts.
+//! every few seconds, so that no bad choice lasts. If all of them are **backed up**, it tries one other in their place.
 
 use rand::seq::IndexedRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::prefer;
+use super::{Feeds, prefer};
 use crate::context::Context;
 use crate::links::{Links, Peer};
 use crate::uploads::Uploads;
@@ -18,6 +18,22 @@ use crate::{Instant, LinkId};
 const CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// A peer whose requests have waited this long is not tempted with more, unless it is the only one.
 const DELAY_BEFORE_SKIPPING: Duration = Duration::from_millis(400);
+/// A link is backed up when this many submissions have gone unanswered for this long, beside a round trip. A few may
+/// only have been no news to the peer.
+const UNANSWERED_MIN: usize = 50;
+const DELAY_MAX: Duration = Duration::from_millis(700);
+/// By then the link has carried them, or is dead.
+const UNANSWERED_FOR: Duration = Duration::from_secs(10);
+
+/// How submissions are getting out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Passage {
+    Free,
+    /// Every link that they now go to is backed up.
+    BackedUp,
+    /// A link that was backed up has just ceased to be.
+    Cleared,
+}
 
 #[derive(Default)]
 pub(super) struct Launch {
@@ -27,28 +43,81 @@ pub(super) struct Launch {
     drawn_from: usize,
     change_at: Instant,
     changes: usize,
+    wants_change: bool,
+    /// Until then only one peer is told.
+    narrow_until: Instant,
+    /// When each link was told of how many, since the last announcement that it answered.
+    unanswered: BTreeMap<LinkId, VecDeque<(Instant, usize)>>,
 }
 
 impl Launch {
-    /// The peers to announce the next batch of submissions to.
+    /// The peers to announce the next `count` submissions to.
     pub fn targets(
         &mut self,
         context: &mut Context,
         links: &Links,
         uploads: &Uploads,
+        feeds: &Feeds,
         subscribers: &BTreeSet<LinkId>,
+        count: usize,
     ) -> Vec<LinkId> {
-        let (now, bands) = (context.now, context.config.first_announcements);
+        let now = context.now;
         if links.has_outgrown(self.drawn_from) {
             self.drawn_from = links.outbound_count();
             self.chosen.clear();
         }
+        if std::mem::take(&mut self.wants_change) {
+            self.narrow_until = now + CHANGE_INTERVAL;
+            self.chosen.clear();
+        }
+        let (is_trying, bands) = (now < self.narrow_until, context.config.first_announcements);
+        let bands = if is_trying || links.is_clogged { bands.min(1) } else { bands };
         self.chosen.resize(bands, None);
-        if self.change_at <= now && bands > 0 {
+        if self.change_at <= now && bands > 0 && !is_trying {
             self.change_at = context.after_about(CHANGE_INTERVAL);
             self.changes += 1;
             self.chosen[self.changes % bands] = None;
         }
+        self.fill(context, links, feeds, subscribers);
+        let delay = |&link: &LinkId| uploads.delay(link, now);
+        let quickest = self.chosen().min_by_key(delay);
+        let is_wanted = |link: &LinkId| delay(link) < DELAY_BEFORE_SKIPPING || Some(*link) == quickest;
+        let targets: Vec<_> = self.chosen().filter(is_wanted).collect();
+        targets.iter().for_each(|&link| self.unanswered.entry(link).or_default().push_back((now, count)));
+        targets
+    }
+
+    /// A peer has answered what was announced at that time. Returns whether it is one that was told of submissions.
+    pub fn answered(&mut self, link: LinkId, announced_at: Instant) -> bool {
+        self.unanswered.get_mut(&link).map(|told| told.retain(|&(at, _)| at > announced_at)).is_some()
+    }
+
+    /// Marks the peers that are backed up.
+    pub fn tick(&mut self, now: Instant, links: &mut Links, uploads: &Uploads) -> Passage {
+        let mut has_cleared = false;
+        self.unanswered.retain(|&link, told| {
+            while told.pop_front_if(|(at, _)| now - *at > UNANSWERED_FOR).is_some() {}
+            let Some(peer) = links.get_mut(link) else { return false };
+            // One that hovers about the limit has not cleared.
+            let delay_max = DELAY_MAX / if peer.is_backed_up { 2 } else { 1 } + peer.link.round_trip;
+            let is_overdue = told.front().is_some_and(|&(at, _)| now - at > delay_max);
+            let count: usize = told.iter().map(|&(_, count)| count).sum();
+            let is_backed_up = is_overdue && count >= UNANSWERED_MIN || uploads.delay(link, now) > delay_max;
+            has_cleared |= std::mem::replace(&mut peer.is_backed_up, is_backed_up) && !is_backed_up;
+            peer.is_backed_up || !told.is_empty() || self.chosen.contains(&Some(link))
+        });
+        let is_backed_up = |link| links.get(link).is_some_and(|peer| peer.is_backed_up);
+        let are_all_backed_up = self.chosen().next().is_some() && self.chosen().all(is_backed_up);
+        self.wants_change = are_all_backed_up && self.narrow_until <= now && !links.is_clogged;
+        match (are_all_backed_up, has_cleared) {
+            (true, _) => Passage::BackedUp,
+            (false, true) => Passage::Cleared,
+            (false, false) => Passage::Free,
+        }
+    }
+
+    fn fill(&mut self, context: &mut Context, links: &Links, feeds: &Feeds, subscribers: &BTreeSet<LinkId>) {
+        let (now, bands) = (context.now, self.chosen.len());
         let is_eligible = |link: LinkId| links.is_lively(link, now) && !subscribers.contains(&link);
         for band in 0..bands {
             if self.chosen[band].is_some_and(is_eligible) {
@@ -56,17 +125,20 @@ impl Launch {
             }
             let others = links.iter().filter(|&(link, _)| is_eligible(link) && !self.chosen.contains(&Some(link)));
             let mut others: Vec<_> = others.collect();
+            if bands < context.config.first_announcements {
+                prefer(&mut others, |peer| !peer.is_backed_up && !feeds.includes(peer));
+            }
             prefer(&mut others, Peer::is_outbound);
             prefer(&mut others, |peer| peer.standing.letdowns(now) == 0);
+            // On a thin uplink, this node's requests to a feed would wait behind the bodies.
+            prefer(&mut others, |peer| !feeds.includes(peer));
+            prefer(&mut others, |peer| !peer.is_backed_up);
             prefer(&mut others, |peer| !peer.audience.is_strained);
             prefer(&mut others, |peer| peer.audience.spreads);
             others.sort_by_key(|(_, peer)| peer.link.round_trip);
             let within_band = &others[others.len() * band / bands..(others.len() * (band + 1)).div_ceil(bands)];
             self.chosen[band] = within_band.choose(&mut context.random).map(|&(link, _)| link);
         }
-        let delay = |&link: &LinkId| uploads.delay(link, now);
-        let quickest = self.chosen().min_by_key(delay);
-        self.chosen().filter(|link| delay(link) < DELAY_BEFORE_SKIPPING || Some(*link) == quickest).collect()
     }
 
     fn chosen(&self) -> impl Iterator<Item = LinkId> {

@@ -25,6 +25,8 @@ use crate::{Event, Instant, LinkId, Message, Pool, ShortId};
 const DEFERRAL: Duration = Duration::from_millis(400);
 /// The announcements that may be deferred on one link, and the short IDs in them.
 const DEFERRED_MAX: (usize, usize) = (64, SHORT_IDS_MAX);
+/// So many submissions are answered even if none is new, or their node would take the silence for a link that is backed up.
+const KNOWN_MAX: usize = 16;
 
 pub(crate) struct Requester {
     recents: Recents,
@@ -36,6 +38,8 @@ pub(crate) struct Requester {
 struct Unanswered {
     /// Those that needed no answer, or got none.
     skipped: u64,
+    /// The short IDs in them, if they came unasked.
+    known: usize,
     /// Those after them, with when each came.
     deferred: VecDeque<(Instant, Vec<ShortId>)>,
 }
@@ -83,7 +87,7 @@ impl Requester {
         if !is_welcome {
             node.context.counters.count(Event::AnnouncementSkipped, std::mem::take(&mut short_ids).len());
         }
-        let Unanswered { skipped, deferred } = self.links.entry(link).or_default();
+        let Unanswered { skipped, deferred, .. } = self.links.entry(link).or_default();
         deferred.push_back((node.context.now, short_ids));
         while deferred.len() > DEFERRED_MAX.0 || deferred.iter().map(|(_, it)| it.len()).sum::<usize>() > DEFERRED_MAX.1
         {
@@ -111,14 +115,14 @@ impl Requester {
                     || node.downloads.owed(link).1 + short_ids.len() <= credit
             })
         }) {
-            self.answer(node, link, &short_ids);
+            self.answer(node, link, &short_ids, is_feed);
         }
     }
 
     /// Requests what is new in an announcement.
-    fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId]) {
+    fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId], is_feed: bool) {
         let Node { context, links, holdings, downloads, .. } = node;
-        let skipped = &mut self.links.entry(link).or_default().skipped;
+        let Unanswered { skipped, known, .. } = self.links.entry(link).or_default();
         let Some(mut request) = downloads.begin(context.now, links, link, Purpose::Flood, short_ids.len()) else {
             context.counters.count(Event::AnnouncementSkipped, short_ids.len());
             *skipped += 1;
@@ -130,11 +134,17 @@ impl Requester {
                 && recollection != Recollection::Known
                 && downloads.claim(&mut request, short_id)
         }));
-        if request.is_empty() {
+        *known += if is_feed { 0 } else { short_ids.len() };
+        if request.is_empty() && *known < KNOWN_MAX {
             *skipped += 1;
+            return;
+        }
+        *known = 0;
+        let skipped = std::mem::take(skipped);
+        if request.is_empty() {
+            context.send(link, Message::Request { skipped, selection: Selection::nothing() });
         } else {
-            let message = Message::Request { skipped: std::mem::take(skipped), selection };
-            downloads.send(context, request, Lane::Live, message);
+            downloads.send(context, request, Lane::Live, Message::Request { skipped, selection });
         }
     }
 

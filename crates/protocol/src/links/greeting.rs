@@ -137,7 +137,10 @@ impl Links {
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
         let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
-        self.peers.insert(id, Peer { link, audience: hello.audience, hello, standing: Standing::new(context.now) });
+        self.peers.insert(
+            id,
+            Peer { link, audience: hello.audience, hello, is_backed_up: false, standing: Standing::new(context.now) },
+        );
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
     }
@@ -166,7 +169,13 @@ impl Links {
                 }
                 self.peers.insert(
                     id,
-                    Peer { link, audience: theirs.audience, hello: theirs, standing: Standing::new(context.now) },
+                    Peer {
+                        link,
+                        audience: theirs.audience,
+                        hello: theirs,
+                        is_backed_up: false,
+                        standing: Standing::new(context.now),
+                    },
                 );
                 displaced
             }

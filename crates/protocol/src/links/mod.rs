@@ -40,6 +40,8 @@ pub(crate) struct Links {
     pub probe_interval: Duration,
     /// Whether all links are slow just now, and not just some peer's.
     pub is_congested: bool,
+    /// Whether that is because this node's own uplink is too thin.
+    pub is_clogged: bool,
     key: NodeKey,
     /// Links whose peer has not greeted yet.
     greeting: BTreeMap<LinkId, Link>,
@@ -82,6 +84,8 @@ pub(crate) struct Peer {
     /// As of its last probe.
     pub audience: Audience,
     pub standing: Standing,
+    /// Whether this node's submissions are stuck on their way to it, and anything else would wait behind them.
+    pub is_backed_up: bool,
 }
 
 impl Peer {
@@ -97,7 +101,16 @@ impl Peer {
 impl Links {
     pub fn new(key: NodeKey) -> Self {
         let (greeting, peers, dialer, eviction) = Default::default();
-        Self { probe_interval: SILENCE_MAX, is_congested: false, key, greeting, peers, dialer, eviction }
+        Self {
+            probe_interval: SILENCE_MAX,
+            is_congested: false,
+            is_clogged: false,
+            key,
+            greeting,
+            peers,
+            dialer,
+            eviction,
+        }
     }
 
     pub fn get(&self, link: LinkId) -> Option<&Peer> {

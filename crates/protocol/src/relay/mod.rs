@@ -78,9 +78,8 @@ impl<P: Pool> Relay<P> {
         match input {
             Input::Submitted { ticket, transaction } => {
                 let busy = self.busy();
-                if self.intake.submit(&mut self.node, ticket, transaction, busy) {
-                    self.pressure.took();
-                }
+                let is_taken = self.intake.submit(&mut self.node, ticket, transaction, busy);
+                self.pressure.offered(is_taken);
             }
             Input::Seed(address) => self.node.links.add_seed(address),
             Input::Recalled(remembered) => self.node.links.recall(remembered),
@@ -114,7 +113,7 @@ impl<P: Pool> Relay<P> {
         self.seeker.pursue(&mut self.node);
         // Only at a deadline, so that all of a client's batch goes into one announcement.
         if is_tick {
-            self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads);
+            self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads, &self.feeds);
         }
     }
 
@@ -190,7 +189,10 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
-        self.pressure.tick(&self.node, self.probes.is_caught_up());
+        let passage = self.announcer.tick(now, &mut self.node.links, &self.node.uploads);
+        self.pressure.tick(&mut self.node.context, &self.node.links, passage);
+        self.node.uploads.tick(self.pressure.is_rationing(), now);
+        self.node.links.is_clogged = self.pressure.is_rationing();
         self.node.links.is_congested = self.pressure.is_congested(now);
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
@@ -202,7 +204,6 @@ impl<P: Pool> Relay<P> {
         for link in self.feeds.tick(&mut node.context, &node.links, &node.downloads, self.settling.rate()) {
             node.links.unanswered(link);
         }
-        self.announcer.tick(now);
         self.requester.tick(&mut self.node);
         self.intake.sweep(&mut self.node, |link| self.feeds.is_feed(link));
         self.spread_admissions();
@@ -307,7 +308,7 @@ impl<P: Pool> Relay<P> {
 
     fn busy(&self) -> Option<Busy> {
         let astray = self.node.clock.is_astray().then_some(Busy::ClockAstray);
-        astray.or(self.node.lack_of_room()).or(self.pressure.busy(self.node.context.now))
+        astray.or(self.node.lack_of_room()).or(self.pressure.busy())
     }
 
     fn terms(&self) -> Terms {
@@ -315,7 +316,8 @@ impl<P: Pool> Relay<P> {
     }
 
     fn audience(&self) -> Audience {
-        self.announcer.audience(&self.node.links, self.pressure.is_strained(self.node.context.now))
+        let (is_strained, is_behind) = (self.pressure.is_strained(self.node.context.now), self.pressure.is_behind());
+        Audience { is_strained, is_behind, ..self.announcer.audience(&self.node.links) }
     }
 
     fn bounds(&self) -> Bounds {

@@ -12,7 +12,7 @@ use crate::holdings::Source;
 use crate::intake::Receipt;
 use crate::repair::{Asker, Bounds};
 use crate::standing::Standing;
-use crate::wire::{Lane, Probe};
+use crate::wire::{Answer, ExchangeId, Lane, Probe, Question, Selection};
 use crate::{Event, LinkId, Message, Pool, Traffic};
 
 /// A peer that takes longer than this, beside the round trip, to send what it announced loses its credit.
@@ -30,10 +30,13 @@ impl<P: Pool> Relay<P> {
             Message::Hello(_) | Message::OtherVersion(_) => return Err(Violation("a second greeting")),
             Message::Addresses(_) => return Err(Violation("addresses after the greeting")),
             Message::Probe(probe) => self.receive_probe(link, probe),
-            Message::Subscribe { insists } => self.announcer.subscribe(&mut node.context, link, insists),
+            Message::Subscribe { insists } => {
+                self.announcer.subscribe(&mut node.context, link, insists, !node.links.is_clogged)
+            }
             Message::Unsubscribe => self.announcer.unsubscribe(link),
             // A sign of life is all that it is.
             Message::Confirm => {}
+            Message::RollCall => self.probes.called(link, node.context.now),
             Message::Decline => self.feeds.declined(&mut node.context, &node.links, link),
             Message::Announce(short_ids) => {
                 self.feeds.announced(link, short_ids.len());
@@ -43,12 +46,7 @@ impl<P: Pool> Relay<P> {
             }
             Message::Mention(_) if self.intake.is_crowding(link) => {}
             Message::Mention(ids) => self.requester.mentioned(node, link, ids),
-            Message::Request { skipped, selection } => {
-                let now = node.context.now;
-                self.pressure.sent(&node.links, link, self.announcer.age_of(link, skipped, now), now);
-                let requested = self.announcer.requested(link, skipped, &selection)?;
-                node.uploads.serve(&mut node.context, link, Lane::Live, requested)?;
-            }
+            Message::Request { skipped, selection } => self.receive_request(link, skipped, &selection)?,
             Message::Want(short_ids) => {
                 let wanted = short_ids.iter().map(|short_id| (short_id.slice, short_id.tag)).collect();
                 self.responder.look_up(node, link, wanted, |entry| asker.naming.short_id(&entry.id).tag)?;
@@ -63,7 +61,7 @@ impl<P: Pool> Relay<P> {
                 node.context.counters.receive(Traffic::Framing, size - bytes);
                 self.receive_bodies(link, lane, &transactions, ends_request)?;
             }
-            Message::Ask { exchange, question } => self.responder.ask(node, asker, exchange, question)?,
+            Message::Ask { exchange, question } => self.receive_question(asker, exchange, question)?,
             Message::Reply { exchange, answer } => self.seeker.answered(node, link, exchange, answer, size)?,
         }
         Ok(())
@@ -82,6 +80,36 @@ impl<P: Pool> Relay<P> {
             self.feeds.link_up(&mut self.node.context, &self.node.links, link);
         }
         Ok(())
+    }
+
+    fn receive_request(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<(), Violation> {
+        let (now, node) = (self.node.context.now, &mut self.node);
+        let age = self.announcer.age_of(link, skipped, now);
+        self.pressure.sent(&node.links, link, age, now);
+        if self.announcer.answered(link, age, now) {
+            self.pressure.launch_answered(now);
+        }
+        let requested = self.announcer.requested(link, skipped, selection)?;
+        if *selection == Selection::nothing() {
+            return Ok(());
+        }
+        node.uploads.serve(&mut node.context, link, Lane::Live, requested)
+    }
+
+    fn receive_question(&mut self, asker: Asker, exchange: ExchangeId, question: Question) -> Result<(), Violation> {
+        let (link, node) = (asker.link, &mut self.node);
+        if let Some(ration) = &mut node.uploads.ration
+            && matches!(question, Question::Survey(_) | Question::Trade { .. })
+        {
+            // Requests to a feed must not wait behind a backlog, unless there is nobody else to give that to.
+            let is_needed = self.feeds.is_feed(link) && node.links.iter().any(|(other, _)| !self.feeds.is_feed(other));
+            let is_backed_up = node.links.get(link).is_some_and(|peer| peer.is_backed_up);
+            if is_needed || is_backed_up || !ration.takes_as_partner(link, node.context.now) {
+                node.context.send(link, Message::Reply { exchange, answer: Answer::Refusal });
+                return Ok(());
+            }
+        }
+        self.responder.ask(node, asker, exchange, question)
     }
 
     fn receive_probe(&mut self, link: LinkId, probe: Probe) {
@@ -116,13 +144,17 @@ impl<P: Pool> Relay<P> {
         if purpose == Purpose::Flood {
             let (now, round_trip) = (node.context.now, node.links.round_trip(link));
             let delay = node.downloads.live_delay(link, now);
-            self.pressure.received(&node.links, link, delay, now);
+            self.pressure.flooded(transactions.len());
             if delay > round_trip + PROMPT {
                 node.links.judge(link, Standing::was_late);
             }
             if self.feeds.is_feed(link) {
+                self.pressure.fed(&node.links, link, delay, now);
                 self.seeker.flood_came(now, delay.saturating_sub(round_trip));
             }
+        }
+        if lane == Lane::Bulk {
+            self.pressure.caught_up_on(transactions.len());
         }
         let announcer = (purpose == Purpose::Flood).then_some(link);
         let (mut new, mut parked) = (0, Vec::new());

@@ -14,7 +14,7 @@ use crate::{Instant, LinkId, Message, Pool, Stretch};
 const BUSY_RATE: f32 = 3500.0;
 const INTERVAL_MAX_SECONDS: f32 = 4.0;
 /// A node that has just caught up on something probes every second for this long, since its peers may lack it too.
-/// So does one that is strained.
+/// So does one that is strained or behind.
 const EAGER_FOR: Duration = Duration::from_secs(3);
 /// The newest zone is about as wide as one survey can resolve into beats.
 const NEWEST_WIDTH: u64 = 15 * BEAT;
@@ -73,6 +73,7 @@ pub(crate) struct Probes {
     /// How many transactions catching up has ever brought.
     fetched: u64,
     eager_until: Instant,
+    was_behind: bool,
     /// When it last had no link.
     alone_at: Instant,
     /// Until then, probes say nothing about the end of a pause: they were sent during it, or it has not settled.
@@ -82,6 +83,7 @@ pub(crate) struct Probes {
 #[derive(Default)]
 struct Probing {
     send_at: Instant,
+    eager_until: Instant,
     /// Probes that cover slices which have not settled here yet.
     early: VecDeque<Probe>,
     /// What its last probe showed this node to lack.
@@ -102,6 +104,13 @@ impl Probes {
         self.fetched += 1;
     }
 
+    /// A peer wants to know whether this node is there, and what it may be missing.
+    pub fn called(&mut self, link: LinkId, now: Instant) {
+        if let Some(probing) = self.links.get_mut(&link).filter(|probing| probing.eager_until <= now) {
+            (probing.send_at, probing.eager_until) = (Instant::default(), now + EAGER_FOR);
+        }
+    }
+
     pub fn link_up(&mut self, link: LinkId) {
         self.links.insert(link, Probing::default());
     }
@@ -114,11 +123,16 @@ impl Probes {
     pub fn send_due(&mut self, node: &mut Node<impl Pool>, bounds: Bounds, audience: Audience) {
         let Node { context, links, holdings, .. } = node;
         let mut overviews = None;
-        if audience.is_strained {
+        if audience.is_strained || audience.is_behind {
             self.eager_until = context.now + EAGER_FOR;
         }
-        let interval = if context.now < self.eager_until { Self::interval(BUSY_RATE) } else { links.probe_interval };
+        // Each moment of an overload takes several to work off, so its first news does not wait.
+        if !std::mem::replace(&mut self.was_behind, audience.is_behind) && audience.is_behind {
+            self.links.values_mut().for_each(|probing| probing.send_at = Instant::default());
+        }
         for (&link, probing) in &mut self.links {
+            let is_eager = context.now < self.eager_until.max(probing.eager_until);
+            let interval = if is_eager { Self::interval(BUSY_RATE) } else { links.probe_interval };
             if probing.send_at > context.now + interval * 3 / 2 {
                 probing.send_at = context.now + interval.mul_f64(context.random.random());
             }

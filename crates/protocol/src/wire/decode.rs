@@ -69,6 +69,7 @@ impl Reader {
             tag::PROBE => Message::Probe(self.probe()?),
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
+            tag::ROLL_CALL => Message::RollCall,
             tag::CONFIRM => Message::Confirm,
             tag::DECLINE => Message::Decline,
             tag::ANNOUNCE => Message::Announce(self.short_ids()?),
@@ -265,7 +266,12 @@ impl Reader {
 
     fn audience(&mut self) -> Result<Audience> {
         let byte = self.byte()?;
-        Ok(Audience { subscribers: byte & 63, is_strained: byte & 64 != 0, spreads: byte >= 128 })
+        Ok(Audience {
+            subscribers: byte & 31,
+            is_behind: byte & 32 != 0,
+            is_strained: byte & 64 != 0,
+            spreads: byte >= 128,
+        })
     }
 
     fn lane(&mut self) -> Result<Lane> {

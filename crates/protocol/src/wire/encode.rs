@@ -74,6 +74,7 @@ trait Writer {
             Message::Probe(probe) => self.probe(probe),
             Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
+            Message::RollCall => self.byte(tag::ROLL_CALL),
             Message::Confirm => self.byte(tag::CONFIRM),
             Message::Decline => self.byte(tag::DECLINE),
             Message::Announce(short_ids) => {
@@ -248,7 +249,8 @@ trait Writer {
     }
 
     fn audience(&mut self, audience: Audience) {
-        self.byte(audience.subscribers.min(63) | u8::from(audience.is_strained) << 6 | u8::from(audience.spreads) << 7);
+        let Audience { subscribers, spreads, is_strained, is_behind } = audience;
+        self.byte(subscribers.min(31) | u8::from(is_behind) << 5 | u8::from(is_strained) << 6 | u8::from(spreads) << 7);
     }
 
     fn words(&mut self, words: &[u32]) {

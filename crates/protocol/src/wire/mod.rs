@@ -47,6 +47,8 @@ pub enum Message {
     Unsubscribe,
     /// You are a subscriber.
     Confirm,
+    /// A feed of the sender has fallen silent. Probe it now, and often for a while.
+    RollCall,
     /// I have too many subscribers.
     Decline,
     /// I have just admitted these. Like every list of short IDs, in ascending order.
@@ -97,12 +99,14 @@ pub struct Hello {
 /// How many peers a node feeds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Audience {
-    /// All of them, counted up to 63.
+    /// All of them, counted up to 31.
     pub subscribers: u8,
     /// Whether any of them is a listener, so that what the node is told goes further than one more hop.
     pub spreads: bool,
     /// Whether many of them are being kept waiting.
     pub is_strained: bool,
+    /// Whether the flood reaches the node itself late, or an overload has left it a backlog.
+    pub is_behind: bool,
 }
 
 /// A node's claims about all of time, but for the band around now in which the flood is still at work.
@@ -245,6 +249,7 @@ mod tag {
     pub const OFFER: u8 = 26;
     pub const REFUSAL: u8 = 27;
     pub const ADDRESSES: u8 = 28;
+    pub const ROLL_CALL: u8 = 30;
 }
 
 /// The first byte of an address. Any other is the length of a name.
@@ -263,7 +268,9 @@ impl Message {
     pub fn traffic(&self) -> Traffic {
         match self {
             Self::Hello(_) | Self::OtherVersion(_) => Traffic::Control,
-            Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::Decline => Traffic::Control,
+            Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::RollCall | Self::Decline => {
+                Traffic::Control
+            }
             Self::Addresses(_) => Traffic::Addresses,
             Self::Probe(_) => Traffic::Probes,
             Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,

@@ -19,6 +19,11 @@ impl Selection {
         Self(bytes)
     }
 
+    /// None of the members, however many there are.
+    pub fn nothing() -> Self {
+        Self(vec![0])
+    }
+
     /// The selected members of `list`.
     pub fn apply<T>(&self, list: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
         let picked = |at: usize| self.0.is_empty() || self.0.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1);

@@ -13,7 +13,7 @@ fn examples() -> Vec<(Message, String)> {
     let groups = "04 ac02 03 da d402";
     let (claim, none) = (Claim { count: 5, fingerprint: 9 }, Claim { count: 0, fingerprint: 0 });
     let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
-    let audience = Audience { subscribers: 3, spreads: true, is_strained: false };
+    let audience = Audience { subscribers: 3, spreads: true, is_strained: false, is_behind: false };
     let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
     let addresses = ["192.0.2.1:7400", "[2001:db8::1]:2", "a.b:3"].map(|text| text.parse::<Address>().unwrap());
     let hello = Hello {
@@ -51,6 +51,7 @@ fn examples() -> Vec<(Message, String)> {
         (Message::Cancel(Lane::Bulk), "09 01".into()),
         (Message::Mention(vec![parent]), format!("0a {parent}")),
         (Message::Confirm, "0b".into()),
+        (Message::RollCall, "1e".into()),
         (bodies, "0f 01 1700 01 0000000000000002 00 ee".into()),
         (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
         (trade(sketch), format!("11 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),

@@ -182,6 +182,7 @@ impl Trial {
                 Message::Subscribe { insists: true },
                 Message::Unsubscribe,
                 Message::Confirm,
+                Message::RollCall,
                 Message::Decline,
             ]),
             67..70 => Message::Cancel(self.lane()),
@@ -372,6 +373,7 @@ impl Trial {
             subscribers: self.pick([0, 63]),
             spreads: self.random.random(),
             is_strained: self.random.random_ratio(1, 8),
+            is_behind: self.random.random_ratio(1, 8),
         }
     }
 }
