@@ -106,16 +106,18 @@ impl Dialer {
         self.lost.get(address).map(|lost| lost.seniority)
     }
 
-    /// Whether to ask this listener for addresses. One that keeps turning the node away is not asked every time.
+    /// Whether to ask this listener for addresses. One that keeps turning the node away is asked only now and then, but
+    /// it is asked: a full seed may be the only honest listener that the node knows.
     ///
     /// Nor is one that is only being tested. An attacker names his own kind, who would be tested and asked in turn, until
     /// the book held little else.
-    pub fn wants_addresses(&self, address: &Address, is_visit: bool) -> bool {
+    pub fn wants_addresses(&self, random: &mut impl Rng, address: &Address, is_visit: bool) -> bool {
         if is_visit {
             return self.expects(address);
         }
         let is_first_try = !self.lost.contains_key(address) && self.book.failures(address) == 0;
-        (is_first_try || self.linked_addresses().next().is_none()) && self.needs_addresses()
+        (is_first_try || self.linked_addresses().next().is_none() || random.random_ratio(1, 8))
+            && self.needs_addresses()
     }
 
     /// Whether to ask this listener to make room. If every dial did, whoever was displaced would go on to displace

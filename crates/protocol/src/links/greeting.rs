@@ -43,8 +43,8 @@ impl Links {
         let greets_first = dialled.is_some();
         let dialled = dialled.filter(|address| is_visit || self.dialer.expects(address));
         let seniority = dialled.as_ref().and_then(|address| self.dialer.seniority(address)).unwrap_or(context.now);
-        let is_wanting = |address| context.config.discovers && self.dialer.wants_addresses(address, is_visit);
-        let has_asked = dialled.as_ref().is_some_and(is_wanting);
+        let is_wanting = |address| self.dialer.wants_addresses(&mut context.random, address, is_visit);
+        let has_asked = context.config.discovers && dialled.as_ref().is_some_and(is_wanting);
         let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
         let (is_suspect, has_answered, supplied_at) = Default::default();
         #[rustfmt::skip]

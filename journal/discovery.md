@@ -1,0 +1,74 @@
+# Discovery: passing addresses on, and what an attacker gains by it
+
+Until now a node dialled only its seeds. The aims: 10,000 nodes that know three seeds must all find 32 links, an attacker
+must get no more links than his share of the address ranges, and it must cost next to nothing.
+[docs/discovery.md](../docs/discovery.md) has the rules that came of it, and the final figures.
+
+## Addresses only in the greeting
+
+Three seeds have 360 slots, so a *full* listener has to point the way. It used to hang up before it had read anything. Now
+the dialler greets first, and the listener answers with addresses, a greeting, or both. That costs no round trip, and
+cured something else: a second address of one peer used to make the listener drop the good link as stale.
+
+A request on open links, and gossip that pushes new addresses onward, were only reasoned about. The first needs its own
+pacing and a second way to ask, since a node that is refused has no link. The second costs bytes on every link, and lets
+an attacker choose when he is heard. So later questions go over a new, short connection, and there is one mechanism.
+
+Also only reasoned about: buckets under a keyed hash, as in Bitcoin Core, and keeping the addresses of lowest keyed rank,
+as in Brahms. A sorted list with a quota for each source is easier to see through than the first, and the second is
+crowded out by invented addresses. A book that can hold nearly every listener gets their benefit anyway: repeating an
+address gains nothing.
+
+## The attacker's share snowballed
+
+At first each visit did two jobs: it tested an entry, and asked it for more. It seemed safer to ask many strangers than a
+few peers. It is the reverse. A hostile entry names hostile entries, which are visited and asked in turn.
+
+`cargo run --release -p tidewire-protocol --example eclipse`: his share of 32 links drawn from a day-old book, and the
+eclipses in 1,000 draws, when each of his addresses has its own range.
+
+| His share of the listeners | 10% | 30% | 50% | 70% |
+|---|---|---|---|---|
+| Asking whoever is tested (`7e498d5`) | 18% | 68% | 97%, 370 | 99.7%, 918 |
+| Asking only outbound peers, whose quota grows with the book (`dd9d3de`) | 15% | 47% | 69%, 0 | 89%, 27 |
+
+That is still more than his share *f*. Hostile peers name only their own and honest ones name a fair sample, which tends
+to 2*f* - *f*². I expect it to fall back towards *f* as the book comes to hold every listener, but have not run that long.
+
+The same program found that I had counted addresses in two places where I should have counted ranges: in choosing what to
+test, and in deciding that the book had enough. With 90% of the addresses in 16 ranges, he got 71% of a new node's 8 links
+and 21% of an old one's. Counting ranges made that 53% and 0.9%.
+
+With a hostile seed as well, one trial never filled its links at all. By my reading the node had 16 hostile peers, asked only
+them, and no longer asked the honest seeds, which were full. Now one dial in eight to a listener that keeps refusing asks again.
+
+## A lost peer may only take its own slot back
+
+A peer that came back used to displace the most junior link. So an attacker could hang up, let his stand-in be drawn, come
+back only if that was honest, and otherwise keep his claim for the next honest link that was replaced. Slots now have
+numbers. I found this by thinking and did not measure it; `stories/discovery.rs` has the case.
+
+## The last links are slow to find
+
+Kestrel has 9 slots for every 8 links. When all start at once, the listeners that were known first fill first, and they
+are what everyone's book holds. The first run of 10,000 nodes lacked 3,797 links after 25 s, and was making 15,000 vain
+dials a second: nodes went round the same full listeners, and since their slots were all *being dialled* they never
+thought themselves short of addresses.
+
+`tidewire sim scenarios/sim-discovery.toml --seed 1 --set network.nodes=2000 --set 'warm_up="14s"'`, single runs:
+
+| | Missing of 64,000 after 25 s | Links refused or displaced in the last 5 s | All links at p50, p90 |
+|---|---|---|---|
+| Asking for more when all that is known is full (`4fdb4ed`) | 69 | 1,745 | 6.3 s, 14.5 s |
+| And displacing a peer only for a dialler that insists (`7ca5d39`) | 137 | 1,993 | 6.3 s, 18.3 s |
+| Instead, untried addresses strictly before refused ones (`26438cb`) | 42 | 1,126 | 5.3 s, 12.8 s |
+| Both (`7dec39f`) | 85 | 1,187 | 5.5 s, 15.8 s |
+| And naming the listeners among the inbound peers (`633f70c`) | 50 | 800 | 8.3 s, 17.0 s |
+
+I took each step for the cure, and none was. The tail is a search in which a dial takes half a second and most listeners
+are full. Insisting does not speed it; I kept it because without it a vacancy wanders, and costs a full node a link at
+each step. The third row is as fast as the last and simpler, so that is a close call. Several dials for each vacancy would
+be faster, but whoever answers first would win, and that is the attacker.
+
+The load stayed uneven in every row: half the listeners full, and a tenth with about 60 links or fewer. Nothing moves a link
+that works. Listeners could say how much room they have, but an attacker would always say the most.
