@@ -39,7 +39,7 @@ The same program found that I had counted addresses in two places where I should
 test, and in deciding that the book had enough. With 90% of the addresses in 16 ranges, he got 71% of a new node's 8 links
 and 21% of an old one's. Counting ranges made that 53% and 0.9%.
 
-With a hostile seed as well, one trial never filled its links at all. By my reading the node had 16 hostile peers, asked only
+With a hostile seed as well, one trial never filled its links at all. The node stuck at 17, the seed and one in each hostile range. It asked only
 them, and no longer asked the honest seeds, which were full. Now one dial in eight to a listener that keeps refusing asks again.
 
 ## A lost peer may only take its own slot back
