@@ -38,3 +38,11 @@ That also showed that the lanes protect live traffic only on the wire. With a fi
 real nodes (`partition-even.toml`) healed in 17.9 s, but fresh transactions took 16.1 s at p99 and 31% of answers were
 `busy`. The window now shrinks when the feeds are 200 ms late, whatever the reason (`19e2c12`): 20.7 s, 11.9 s and 0.1%.
 Those are single runs on a saturated machine, and the second still misses both limits by a little.
+
+## Ready too soon
+
+The first full run of `churn.toml` broke `ready` four times in 250 faults; the first time, a restarted node said that it was ready
+while it lacked 21 transactions. It waited 2 s after its first link before it believed any probe, and that had happened to be
+longer than its peers' settling delay. When [the delay grew](cpu.md#the-second-round), their probes no longer covered the last second
+that it had missed. Now a probe counts only if its own bounds reach the moment of the node's return, and a link's first probes
+come a second apart so that an idle network does not keep it waiting.

@@ -70,7 +70,7 @@ impl<P: Pool> Relay<P> {
     pub fn handle(&mut self, now: Now, input: Input) {
         let gap = self.node.clock.advance(now, &self.node.context.config.lifetime);
         self.node.context.now = self.node.clock.running();
-        self.probes.ran_after(gap, self.node.context.now + self.settling.delay());
+        self.probes.ran_after(gap, self.node.context.now);
         if self.tick_at <= self.node.context.now {
             self.tick();
         }
@@ -221,7 +221,7 @@ impl<P: Pool> Relay<P> {
     fn compare(&mut self, link: LinkId, probe: &Probe) {
         let is_wary = self.probes.is_wary(self.node.context.now);
         let backlog = self.seeker.probed(&mut self.node, link, probe, is_wary);
-        self.probes.compared(self.node.context.now, link, backlog);
+        self.probes.compared(self.node.context.now, link, probe, backlog);
     }
 
     /// Tells the other machines of what has just been admitted.

@@ -76,7 +76,7 @@ impl<P: Pool> Relay<P> {
             let record = peer.link.dialled.as_ref().and_then(|address| self.records.take(address));
             peer.standing = record.unwrap_or(peer.standing);
             self.node.effort.link_up(link, self.node.context.now);
-            self.probes.link_up(link);
+            self.probes.link_up(link, self.node.context.now);
             self.feeds.link_up(&mut self.node.context, &self.node.links, link);
         }
         Ok(())

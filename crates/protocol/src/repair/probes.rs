@@ -16,6 +16,8 @@ const INTERVAL_MAX_SECONDS: f32 = 4.0;
 /// A node that has just caught up on something probes every second for this long, since its peers may lack it too.
 /// So does one that is strained or behind.
 const EAGER_FOR: Duration = Duration::from_secs(3);
+/// A new link carries a probe every second for this long, since the peer may be waiting for them to become ready.
+const NEW_LINK_EAGER_FOR: Duration = Duration::from_secs(6);
 /// The newest zone is about as wide as one survey can resolve into beats.
 const NEWEST_WIDTH: u64 = 15 * BEAT;
 /// Slices this close to expiry, or this little ahead of now, are left out, since good clocks differ by a little.
@@ -23,7 +25,7 @@ const CLOCK_MARGIN: u64 = 2 * BEAT;
 /// A probe whose newest zone ends further beyond ours than this comes from another clock, not from a shorter delay.
 const LEAD_MAX: u64 = 5 * BEAT;
 /// Long enough to find the few misses that latecomers hide. Among wrong clocks the digests never agree, so it has to end.
-const WARY_FOR: Duration = Duration::from_secs(10);
+const WARY_FOR: Duration = Duration::from_secs(13);
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
 const STRAGGLERS_MAX: u64 = 500;
 /// A node that has not run for this long no longer knows whether it has caught up.
@@ -60,6 +62,12 @@ impl Bounds {
         Slice(probe.zones[2].0.start.0.saturating_sub(CLOCK_MARGIN + BEAT)).start_ms()
     }
 
+    /// How old the newest stamps that a probe covers were when it was sent, to within a beat too many.
+    fn lag(probe: &Probe) -> Duration {
+        let slices = probe.zones[2].0.start.0.saturating_sub(CLOCK_MARGIN).saturating_sub(probe.zones[1].0.end.0);
+        Duration::from_millis(Slice(slices).start_ms())
+    }
+
     /// The stretch around now that is left to the flood.
     pub fn band(&self) -> Stretch {
         Stretch { start: self.0[1].end, end: self.0[2].start }
@@ -74,15 +82,14 @@ pub(crate) struct Probes {
     fetched: u64,
     eager_until: Instant,
     was_behind: bool,
-    /// When it last had no link.
-    alone_at: Instant,
-    /// Until then, probes say nothing about the end of a pause: they were sent during it, or it has not settled.
-    outdated_until: Instant,
+    /// When it last had no link, or woke from a pause.
+    away_at: Instant,
 }
 
 #[derive(Default)]
 struct Probing {
     send_at: Instant,
+    new_until: Instant,
     eager_until: Instant,
     /// Probes that cover slices which have not settled here yet.
     early: VecDeque<Probe>,
@@ -111,8 +118,8 @@ impl Probes {
         }
     }
 
-    pub fn link_up(&mut self, link: LinkId) {
-        self.links.insert(link, Probing::default());
+    pub fn link_up(&mut self, link: LinkId, now: Instant) {
+        self.links.insert(link, Probing { new_until: now + NEW_LINK_EAGER_FOR, ..Probing::default() });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -131,7 +138,7 @@ impl Probes {
             self.links.values_mut().for_each(|probing| probing.send_at = Instant::default());
         }
         for (&link, probing) in &mut self.links {
-            let is_eager = context.now < self.eager_until.max(probing.eager_until);
+            let is_eager = context.now < self.eager_until.max(probing.eager_until).max(probing.new_until);
             let interval = if is_eager { Self::interval(BUSY_RATE) } else { links.probe_interval };
             if probing.send_at > context.now + interval * 3 / 2 {
                 probing.send_at = context.now + interval.mul_f64(context.random.random());
@@ -166,17 +173,20 @@ impl Probes {
         self.links.iter_mut().filter_map(|(&link, probing)| Some((link, ripe(probing)?))).collect()
     }
 
-    /// The node runs again after `gap`. What it missed in that time will have settled by `settled_at`.
-    pub fn ran_after(&mut self, gap: Duration, settled_at: Instant) {
+    /// The node runs again after `gap`.
+    pub fn ran_after(&mut self, gap: Duration, now: Instant) {
         if gap >= ABSENCE_MIN {
-            (self.caught_up, self.outdated_until) = (false, settled_at);
+            (self.caught_up, self.away_at) = (false, now);
             self.links.values_mut().for_each(|probing| probing.backlog = None);
         }
     }
 
-    pub fn compared(&mut self, now: Instant, link: LinkId, backlog: u64) {
-        if let Some(probing) = self.links.get_mut(&link).filter(|_| now >= self.outdated_until) {
-            (probing.backlog, probing.fetched_before) = (Some(backlog), self.fetched);
+    /// A probe cannot show that nothing is lacking until it covers the moment when the node came back. Before that, the
+    /// last seconds that the node missed have not settled at its sender.
+    pub fn compared(&mut self, now: Instant, link: LinkId, probe: &Probe, backlog: u64) {
+        let is_inconclusive = now - self.away_at < Bounds::lag(probe);
+        if let Some(probing) = self.links.get_mut(&link) {
+            (probing.backlog, probing.fetched_before) = (Some(backlog.max(is_inconclusive.into())), self.fetched);
         }
     }
 
@@ -198,16 +208,16 @@ impl Probes {
 
     pub fn review_readiness(&mut self, now: Instant, rate: f32) {
         if self.links.is_empty() {
-            self.alone_at = now;
+            self.away_at = now;
         }
         let allowed = if self.caught_up { STRAGGLERS_MAX + (rate as u64).min(10_000) } else { 0 };
         self.caught_up =
-            now - self.alone_at >= FIRST_IMPRESSIONS_LAST && self.backlog().is_some_and(|backlog| backlog <= allowed);
+            now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.backlog().is_some_and(|backlog| backlog <= allowed);
     }
 
     /// Whether the node has come back so lately that any difference may be a miss of its own.
     pub fn is_wary(&self, now: Instant) -> bool {
-        !self.caught_up && now < self.alone_at.max(self.outdated_until) + WARY_FOR
+        !self.caught_up && now < self.away_at + WARY_FOR
     }
 
     pub fn is_caught_up(&self) -> bool {
