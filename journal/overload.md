@@ -121,3 +121,6 @@ to 2.7, but to 3.5 on the code as committed, which is still over the limit of 3.
   flood's rate. Nodes whose own clients do not show it wait for the 600 ms.
 - **Peers that hold nearly all of a node's outbound links can make it busy** if it has many clients, by answering its
   announcements late. It cannot tell that from a thin uplink.
+- **Real processes have confirmed little.** Both scenarios were run once with 20 nodes, and a fifth of the load and of the caps,
+  on a machine that the test network called overloaded. The surge had a p99 of 29.9 s and resumed in 17; the thin uplinks had
+  11.0 s, which is over the limit.
