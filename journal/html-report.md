@@ -26,7 +26,7 @@ Screenshots from headless Chromium at 1,280 and 375 pixels, light and dark.
 - **A yes that meant nothing.** A page said "32 outbound links" of 16 nodes, which cannot have them. In
   `tidewire sim --compare-outbound 8,32` both runs hold 7.5 links a node, so overhead hardly grows, and the first version
   would have said yes. Now the links held are among the key figures, and a network with no room for 90% of them gives no
-  answer. The text report and the exit status still call that a pass.
+  answer. The terminal called that a pass for a while longer. Now `--compare-outbound` refuses before it runs.
 - **A title is not evidence.** "With a partition and a crash" stood over a run whose faults `--set` had removed. The line
   under the title now counts them.
 - **Shading does not scale.** With `churn.toml` the faults made one dark block, under names that belonged to nothing in

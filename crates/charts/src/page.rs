@@ -96,7 +96,7 @@ impl Run<'_> {
         match self.report.outcome {
             Outcome::Pass => true,
             Outcome::Fail => self.report.overloads.is_empty(),
-            Outcome::Overloaded | Outcome::Incomplete => false,
+            Outcome::Cramped | Outcome::Overloaded | Outcome::Incomplete => false,
         }
     }
 }

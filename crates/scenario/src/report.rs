@@ -67,6 +67,11 @@ impl Report {
     pub fn is_simulated(&self) -> bool {
         self.driver.is_empty()
     }
+
+    /// Whether the network could hold about as many links as its nodes were told to dial.
+    pub fn has_room(&self) -> bool {
+        self.scenario.has_room(self.links_possible)
+    }
 }
 
 /// How a network grew from its seeds.
@@ -89,6 +94,8 @@ impl Linking {
 pub enum Outcome {
     /// Every promise was kept.
     Pass,
+    /// Of a comparison: the network had too few listeners for the links, so it shows nothing about growth.
+    Cramped,
     /// The machine could not keep up, so the run shows nothing about speed or cost.
     Overloaded,
     /// A machine of several left no result, so the run shows nothing but the wrong answers of the rest.
@@ -322,7 +329,7 @@ pub struct Backlog {
 pub struct Comparison {
     /// The worst of the runs' outcomes and the verdicts on growth.
     pub outcome: Outcome,
-    /// On growth, for listeners and for dial-only nodes.
+    /// On growth, for listeners and for dial-only nodes. None unless every run [had room](Report::has_room).
     pub verdicts: Vec<Verdict>,
     /// The runs.
     pub runs: Vec<Report>,
@@ -332,7 +339,8 @@ impl Comparison {
     /// Compares runs, the first being the one with the fewest links.
     pub fn new(runs: Vec<Report>) -> Self {
         let mut verdicts = Vec::new();
-        for run in runs.iter().skip(1) {
+        let have_room = runs.iter().all(Report::has_room);
+        for run in runs.iter().skip(1).filter(|_| have_room) {
             let (base, limit) = (&runs[0], run.scenario.limits.growth);
             let (few, many) = (base.scenario.node.outbound, run.scenario.node.outbound);
             let kinds = [
@@ -346,6 +354,7 @@ impl Comparison {
             }
         }
         let outcome = match runs.iter().map(|run| run.outcome).max() {
+            Some(Outcome::Pass) if !have_room => Outcome::Cramped,
             None | Some(Outcome::Pass) => Outcome::of(&verdicts),
             Some(worse) => worse,
         };

@@ -72,6 +72,19 @@ impl Scenario {
         self.load_end() + self.drain
     }
 
+    /// Whether so many links are near enough to all that the nodes are told to dial. If a network cannot hold that
+    /// many, a run says nothing about what they cost.
+    pub fn has_room(&self, links_possible: usize) -> bool {
+        const SHARE_MIN: f64 = 0.9;
+        links_possible as f64 >= SHARE_MIN * self.node.outbound as f64 * self.network.nodes as f64
+    }
+
+    /// The fewest listeners that let every node dial all its links.
+    pub fn listeners_needed(&self) -> usize {
+        let links = self.node.outbound.saturating_mul(self.network.nodes);
+        (self.node.outbound + 1).max(links.div_ceil(self.node.max_inbound.max(1)))
+    }
+
     /// About how many transactions the whole run makes.
     pub fn expected_transactions(&self) -> f64 {
         let end = self.load_end().as_secs_f64();

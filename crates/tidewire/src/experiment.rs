@@ -100,8 +100,17 @@ impl Experiment {
         self.compare_outbound.sort_unstable();
         self.compare_outbound.dedup();
         ensure!(self.compare_outbound.len() > 1, "--compare-outbound needs two different numbers, like 8,32");
-        let with =
-            |outbound| Ok(Plan::new(self.scenario.read(&[Override::new("node.outbound", outbound)])?, plan.seed));
+        let with = |outbound| {
+            let plan = Plan::new(self.scenario.read(&[Override::new("node.outbound", outbound)])?, plan.seed);
+            ensure!(
+                plan.scenario.has_room(plan.links_possible()),
+                "{outbound} outbound links need {} listeners, and this network has {}, so a comparison would show \
+                 nothing. Raise --nodes, network.listening or node.max_inbound",
+                plan.scenario.listeners_needed(),
+                plan.topology.listeners().filter(|&node| node < plan.topology.nodes()).count(),
+            );
+            Ok(plan)
+        };
         self.compare_outbound.iter().map(with).collect()
     }
 }
@@ -162,7 +171,7 @@ pub fn exit_status(outcome: Result<Option<Outcome>>) -> ExitCode {
             eprintln!("error: {error:#}");
             2
         }
-        Ok(Some(Outcome::Overloaded | Outcome::Incomplete)) => 3,
+        Ok(Some(Outcome::Cramped | Outcome::Overloaded | Outcome::Incomplete)) => 3,
         Ok(None) => {
             eprintln!("\nInterrupted. The nodes are stopped.");
             130

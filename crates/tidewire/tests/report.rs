@@ -50,6 +50,16 @@ fn runs_are_compared_by_one_command_or_afterwards_from_their_json() {
 }
 
 #[test]
+fn links_that_the_network_cannot_hold_are_not_compared() {
+    for driver in ["testnet", "sim"] {
+        let output = tidewire(Path::new("."), [driver, "--compare-outbound", "8,32"]);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(error.contains("32 outbound links need 33 listeners, and this network has 8"), "{error}");
+        assert_eq!((output.status.code(), &output.stdout[..]), (Some(2), &[][..]));
+    }
+}
+
+#[test]
 fn what_is_no_report_is_refused_by_name() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("other.json"), "{}").unwrap();

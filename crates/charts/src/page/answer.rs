@@ -7,9 +7,6 @@ use tidewire_scenario::{Comparison, Outcome, Report};
 use super::{Page, Run};
 use crate::chart::label;
 
-/// A network that has room for less than this share of the links asked for says nothing about that many.
-const ROOM_MIN: f64 = 0.9;
-
 type Figure = fn(&Report) -> Option<f64>;
 
 /// Those that no run has are left out.
@@ -97,9 +94,9 @@ impl Page<'_> {
         }
     }
 
-    /// None if the costs that they rest on may not be quoted, or are not those of so many links.
+    /// None if the costs that they rest on may not be quoted.
     pub(super) fn growth_verdicts(&self) -> &[Verdict] {
-        let are_sound = self.runs.iter().all(|run| run.is_quotable() && has_room(run.report));
+        let are_sound = self.runs.iter().all(Run::is_quotable);
         self.growth.as_ref().filter(|_| are_sound).map_or(&[], |it| &it.verdicts)
     }
 
@@ -155,18 +152,16 @@ fn judge(outcome: Outcome) -> Answer {
     match outcome {
         Outcome::Pass => ("kept", "Pass", "Every promise that was tested was kept."),
         Outcome::Fail => ("broken", "Fail", "A promise was broken."),
+        Outcome::Cramped => {
+            ("unknown", "No answer", "The network has too few listeners for so many links. Try more nodes.")
+        }
         Outcome::Overloaded => ("unknown", "No answer", "The machine could not keep up. Try fewer nodes or less load."),
         Outcome::Incomplete => ("unknown", "No answer", "A machine left no result."),
     }
 }
 
 fn judge_links(comparison: &Comparison) -> Answer {
-    let is_too_small =
-        !comparison.runs.iter().all(has_room) && comparison.runs.iter().all(|it| it.outcome == Outcome::Pass);
     match comparison.outcome {
-        _ if is_too_small => {
-            ("unknown", "No answer", "The network has too few listeners for so many links. Try more nodes.")
-        }
         Outcome::Pass if comparison.verdicts.is_empty() => ("unknown", "No answer", "Overhead was not measured."),
         Outcome::Pass => (
             "kept",
@@ -176,10 +171,6 @@ fn judge_links(comparison: &Comparison) -> Answer {
         Outcome::Fail => ("broken", "Not on this evidence", "A promise was broken."),
         outcome => judge(outcome),
     }
-}
-
-fn has_room(report: &Report) -> bool {
-    per_node(report, report.links_possible) >= ROOM_MIN * report.scenario.node.outbound as f64
 }
 
 fn per_node(report: &Report, links: usize) -> f64 {

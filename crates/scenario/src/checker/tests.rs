@@ -256,12 +256,14 @@ fn a_strained_machine_explains_a_slow_heal_but_not_a_wrong_answer() {
 
 #[test]
 fn growth_is_judged_between_runs() {
-    let outcome = |overheads: [u64; 2]| {
-        let runs = overheads.map(|overhead| Run { overhead, ..Run::new("") });
+    let outcome = |outbound: usize, overheads: [u64; 2]| {
+        let text = format!("network.listening = 1.0\nnode.outbound = {outbound}");
+        let runs = overheads.map(|overhead| Run { overhead, ..Run::new(&text) });
         runs.iter().for_each(Run::relay_soundly);
         Comparison::new(runs.iter().map(Run::report).collect()).outcome
     };
-    assert_eq!((outcome([10, 12]), outcome([10, 14])), (Outcome::Pass, Outcome::Fail));
+    assert_eq!((outcome(2, [10, 12]), outcome(2, [10, 14])), (Outcome::Pass, Outcome::Fail));
+    assert_eq!(outcome(32, [10, 10]), Outcome::Cramped);
 }
 
 #[test]

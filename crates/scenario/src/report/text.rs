@@ -167,6 +167,7 @@ impl Display for Outcome {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
         out.write_str(match self {
             Self::Pass => "PASS: every promise tested was kept.",
+            Self::Cramped => "NO ANSWER: the network has too few listeners for so many links. Try more nodes.",
             Self::Overloaded => {
                 "OVERLOADED: this machine could not keep up, so quote nothing. Try fewer nodes or less load."
             }
