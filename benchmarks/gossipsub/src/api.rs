@@ -5,7 +5,7 @@ use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::bundle;
 use crate::gossip::Submission;
 
 /// As in Tidewire's node, so that both are seen equally late.
@@ -77,12 +78,8 @@ async fn single(State(submit): State<Submit>, body: Bytes) -> Result<Json<Answer
     Ok(Json(publish(&submit, vec![body]).await?.remove(0)))
 }
 
-async fn batch(State(submit): State<Submit>, mut body: Bytes) -> Result<Json<Batch>, StatusCode> {
-    let mut members = Vec::new();
-    while !body.is_empty() {
-        let size = body.try_get_u32().ok().map(|size| size as usize).filter(|&size| size <= body.len());
-        members.push(body.split_to(size.ok_or(StatusCode::BAD_REQUEST)?));
-    }
+async fn batch(State(submit): State<Submit>, body: Bytes) -> Result<Json<Batch>, StatusCode> {
+    let members = bundle::split(body).ok_or(StatusCode::BAD_REQUEST)?;
     Ok(Json(Batch { results: publish(&submit, members).await? }))
 }
 

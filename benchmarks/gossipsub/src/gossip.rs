@@ -1,6 +1,7 @@
 //! GossipSub, set up for many small messages that must all arrive.
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::StreamExt;
 use libp2p::core::upgrade::Version;
 use libp2p::gossipsub::{self, IdentTopic, MessageAuthenticity, MessageId, PublishError, TopicHash, ValidationMode};
@@ -15,6 +16,7 @@ use tidewire_transaction::Transaction;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::Arrivals;
+use crate::bundle;
 use crate::socks::Socks;
 
 /// As in Ethereum's consensus network.
@@ -27,6 +29,7 @@ const QUEUE_TIME: Duration = Duration::from_secs(10);
 const QUEUE_LENGTH: usize = 70_000;
 /// Twice that time. The default of a minute would only take more memory.
 const DUPLICATE_TIME: Duration = Duration::from_secs(20);
+const BUNDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How many peers get each message, and how many are told of it.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -44,10 +47,12 @@ pub struct Node {
     swarm: Swarm<gossipsub::Behaviour>,
     topic: TopicHash,
     arrivals: Arc<Arrivals>,
+    /// The next message, if transactions are bundled.
+    bundle: Option<Vec<u8>>,
 }
 
 impl Node {
-    pub fn new(mesh: Mesh, proxy: SocketAddr, arrivals: Arc<Arrivals>) -> Result<Self> {
+    pub fn new(mesh: Mesh, is_bundled: bool, proxy: SocketAddr, arrivals: Arc<Arrivals>) -> Result<Self> {
         let key = identity::Keypair::generate_ed25519();
         let transport = Socks { proxy }
             .or_transport(tcp::tokio::Transport::default())
@@ -64,7 +69,7 @@ impl Node {
         // Links outside the mesh would otherwise be closed, and gossip needs them.
         let settings = swarm::Config::with_tokio_executor().with_idle_connection_timeout(Duration::from_secs(86_400));
         let swarm = Swarm::new(transport, behaviour, key.public().to_peer_id(), settings);
-        Ok(Self { swarm, topic: topic.hash(), arrivals })
+        Ok(Self { swarm, topic: topic.hash(), arrivals, bundle: is_bundled.then(Vec::new) })
     }
 
     pub fn listen(&mut self, address: SocketAddr) -> Result<()> {
@@ -77,8 +82,10 @@ impl Node {
     }
 
     pub async fn run(mut self, mut submissions: mpsc::Receiver<Submission>) {
+        let mut ticks = tokio::time::interval(BUNDLE_INTERVAL);
         loop {
             tokio::select! {
+                _ = ticks.tick(), if self.bundle.is_some() => self.publish_bundle(),
                 event = self.swarm.select_next_some() => self.note(event),
                 Some((transactions, reply)) = submissions.recv() => {
                     _ = reply.send(transactions.iter().map(|transaction| self.publish(transaction)).collect());
@@ -88,6 +95,11 @@ impl Node {
     }
 
     fn publish(&mut self, transaction: &Transaction) -> Result<(), PublishError> {
+        if let Some(bundle) = &mut self.bundle {
+            bundle::append(bundle, transaction.bytes());
+            self.arrivals.push(*transaction.id());
+            return Ok(());
+        }
         match self.swarm.behaviour_mut().publish(self.topic.clone(), transaction.bytes().to_vec()) {
             Ok(_) => self.arrivals.push(*transaction.id()),
             Err(PublishError::Duplicate) => {}
@@ -96,14 +108,27 @@ impl Node {
         Ok(())
     }
 
+    /// If it fails, the test network finds the members missing.
+    fn publish_bundle(&mut self) {
+        let Some(bundle) = self.bundle.as_mut().map(std::mem::take).filter(|it| !it.is_empty()) else { return };
+        if let Err(error) = self.swarm.behaviour_mut().publish(self.topic.clone(), bundle) {
+            eprintln!("lost a bundle: {error}");
+        }
+    }
+
+    fn receive(&self, message: Bytes) {
+        let members = if self.bundle.is_some() { bundle::split(message) } else { Some(vec![message]) };
+        for member in members.unwrap_or_default() {
+            match Transaction::parse(member) {
+                Ok(transaction) => self.arrivals.push(*transaction.id()),
+                Err(error) => eprintln!("received no transaction: {error}"),
+            }
+        }
+    }
+
     fn note(&self, event: SwarmEvent<gossipsub::Event>) {
         match event {
-            SwarmEvent::Behaviour(gossipsub::Event::Message { message, .. }) => {
-                match Transaction::parse(message.data.into()) {
-                    Ok(transaction) => self.arrivals.push(*transaction.id()),
-                    Err(error) => eprintln!("received no transaction: {error}"),
-                }
-            }
+            SwarmEvent::Behaviour(gossipsub::Event::Message { message, .. }) => self.receive(message.data.into()),
             SwarmEvent::Behaviour(gossipsub::Event::SlowPeer { .. })
             | SwarmEvent::OutgoingConnectionError { .. }
             | SwarmEvent::ConnectionClosed { .. } => eprintln!("{event:?}"),

@@ -1,6 +1,7 @@
 //! A GossipSub node that `tidewire testnet --binary` can run in place of Tidewire's own. See README.md.
 
 mod api;
+mod bundle;
 mod gossip;
 mod socks;
 
@@ -28,6 +29,9 @@ struct Flags {
     /// Which settings to use
     #[arg(long, value_enum)]
     mesh: gossip::Mesh,
+    /// Publish ten times a second, with all that clients have brought since in one message
+    #[arg(long)]
+    bundled: bool,
     /// Where to serve clients
     #[arg(long)]
     api: SocketAddr,
@@ -53,7 +57,7 @@ struct Flags {
 async fn main() -> Result<()> {
     let Command::Node(flags) = Command::parse();
     let arrivals = Arc::new(api::Arrivals::default());
-    let mut node = gossip::Node::new(flags.mesh, flags.proxy, arrivals.clone())?;
+    let mut node = gossip::Node::new(flags.mesh, flags.bundled, flags.proxy, arrivals.clone())?;
     if let Some(address) = flags.listen {
         node.listen(address)?;
     }
