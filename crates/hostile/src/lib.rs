@@ -59,7 +59,8 @@ impl Role {
 
     /// The settings for its puppet, given those of an honest node.
     pub fn puppet_config(&self, honest: Config) -> Config {
-        let open_to_all = Config { listens: true, max_inbound: 10_000, max_subscribers: 10_000, ..honest };
+        let open_to_all =
+            Config { listens: true, max_inbound: 10_000, max_subscribers: 10_000, max_upload: None, ..honest };
         if Insider::plays(self.way) {
             // A third feed and shorter batches put its announcements ahead of honest ones.
             let batch_interval = open_to_all.batch_interval / 2;

@@ -1,5 +1,6 @@
 //! What an operator, or an experiment, may choose.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
@@ -22,6 +23,8 @@ pub struct Config {
     pub outbound: usize,
     /// The most links that it accepts.
     pub max_inbound: usize,
+    /// The most bytes a second that it sends to all peers together.
+    pub max_upload: Option<NonZeroU64>,
     /// How many peers it asks to announce everything to it. With none, it learns by reconciliation alone.
     pub feeds: usize,
     /// How many peers may have this node as a feed, if they have no other. Each costs about half the network's traffic in upload.
@@ -44,6 +47,7 @@ impl Default for Config {
             discovers: true,
             outbound: 32,
             max_inbound: 120,
+            max_upload: None,
             feeds: 2,
             max_subscribers: 24,
             first_announcements: 4,

@@ -6,6 +6,7 @@ use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::upload_cap::UploadCap;
 use crate::{Config, Counters, Instant, LinkId, Message, Output, Salt};
 
 /// Peers choose the keys of these tables, so each is hashed under a secret from the node's seed.
@@ -18,6 +19,7 @@ pub(crate) struct Context {
     pub random: ChaCha12Rng,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
+    pub upload_cap: UploadCap,
 }
 
 /// A peer did what no correct peer does, and its link must go.
@@ -27,10 +29,16 @@ pub(crate) struct Violation(pub &'static str);
 impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs) = Default::default();
-        Self { now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
+        let upload_cap = UploadCap::new(config.max_upload, now);
+        Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
     }
 
     pub fn output(&mut self, output: Output) {
+        self.upload_cap.spend(|| match &output {
+            Output::Send { message, .. } => message.encoded_size(),
+            Output::Serve { parcel, .. } => parcel.entries.iter().map(|entry| entry.size as usize).sum(),
+            _ => 0,
+        });
         self.outputs.push_back(output);
     }
 

@@ -6,7 +6,8 @@
 //!
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
-//! trickles can therefore delay a transaction by one spell of patience, and no more.
+//! trickles can therefore delay a transaction by one spell of patience, and no more. One that keeps just above a
+//! trickle is late, so it is no longer proven, and it loses its requests as soon as a proven peer offers the same.
 //!
 //! A peer that announces what does not exist takes up room here. Each rank may fill only its share of the table, and
 //! beyond that a peer has just its own credit.
@@ -18,13 +19,17 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::context::{Context, HashMap, Violation};
 use crate::links::Links;
-use crate::standing::Rank;
+use crate::standing::{PROMPT, Rank};
 use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
 use crate::wire::{ExchangeId, Lane, Naming, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message, ShortId};
 
 /// Slower than this is a trickle.
 const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
+/// And slower than this is late.
+const BYTES_PER_SECOND_PROMPT: f64 = 256.0 * 1024.0;
+/// How many of a late request's claims are looked at, to see whether another peer has offered the same.
+const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
 /// For each rank, how many transactions may be on their way from all peers together. They cost 80 B each.
@@ -63,6 +68,8 @@ struct Queue {
     requests: VecDeque<Request>,
     /// The time up to which the peer has done its part. `None` once the open requests have all been given up.
     content_until: Option<Instant>,
+    /// The same by the higher standard, and by the bytes alone.
+    prompt_until: Instant,
 }
 
 /// The transactions that are asked of one peer in one message.
@@ -90,6 +97,29 @@ impl Request {
     pub fn is_empty(&self) -> bool {
         self.short_ids.is_empty()
     }
+
+    /// Whether a proven peer has offered what is still to come.
+    fn is_contested(&self, claims: &HashMap<u64, Download>, links: &Links, now: Instant) -> bool {
+        let samples = self.short_ids.iter().step_by(self.len().div_ceil(CONTEST_SAMPLES).max(1));
+        let mut downloads = samples.filter_map(|short_id| claims.get(&short_id.packed()));
+        downloads.any(|download| download.serial == self.serial && links.rank(download.fallback, now) == Rank::Proven)
+    }
+
+    fn forget_fallbacks(&self, claims: &mut HashMap<u64, Download>) {
+        for short_id in &self.short_ids {
+            if let Some(download) = claims.get_mut(&short_id.packed()).filter(|it| it.serial == self.serial) {
+                download.fallback = LinkId::NOBODY;
+            }
+        }
+    }
+}
+
+impl Queue {
+    /// A backlog is meant to take its time, so it is judged by its pace.
+    fn delay(&self, lane: Lane, now: Instant) -> Duration {
+        let oldest = self.requests.front().map_or(now, |request| request.sent_at);
+        now - if lane == Lane::Live { oldest } else { self.prompt_until }
+    }
 }
 
 impl Downloads {
@@ -107,8 +137,12 @@ impl Downloads {
 
     /// How long the oldest live request to a peer has been open.
     pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
-        let oldest = self.lanes.get(&(link, Lane::Live)).and_then(|queue| queue.requests.front());
-        oldest.map_or(Duration::ZERO, |request| now - request.sent_at)
+        self.lanes.get(&(link, Lane::Live)).map_or(Duration::ZERO, |queue| queue.delay(Lane::Live, now))
+    }
+
+    /// Whether a peer is keeping the node waiting for longer than a sound one would.
+    pub fn is_late(&self, links: &Links, link: LinkId, lane: Lane, now: Instant) -> bool {
+        self.lanes.get(&(link, lane)).is_some_and(|queue| queue.delay(lane, now) > links.round_trip(link) + PROMPT)
     }
 
     /// How many requests a peer has open, and how many transactions it may yet send for them.
@@ -166,6 +200,9 @@ impl Downloads {
     pub fn send(&mut self, context: &mut Context, mut request: Request, lane: Lane, message: Message) {
         let queue = self.lanes.entry((request.link, lane)).or_default();
         request.short_ids.sort_unstable();
+        if queue.requests.is_empty() {
+            queue.prompt_until = context.now;
+        }
         queue.content_until.get_or_insert(context.now);
         (request.expected, request.claimed) = (request.len(), request.len());
         context.send(request.link, message);
@@ -208,6 +245,8 @@ impl Downloads {
         let bytes: usize = transactions.iter().map(Transaction::size).sum();
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         queue.content_until = queue.content_until.map(|until| (until + earned).min(now));
+        let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_PROMPT);
+        queue.prompt_until = now.min(queue.prompt_until + earned);
         for short_id in short_ids {
             let download = self.claims.remove(&short_id.packed());
             if download.is_some_and(|download| download.serial == request.serial) {
@@ -238,18 +277,25 @@ impl Downloads {
 
     /// Gives up on the peers that are too slow, and returns them with the purposes of what they owed.
     pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<(LinkId, Purpose)> {
-        let (mut stalled, mut given_up) = (Vec::new(), Vec::new());
+        let (mut stalled, mut given_up, now) = (Vec::new(), Vec::new(), context.now);
         for (&(link, lane), queue) in &mut self.lanes {
             let oldest = queue.requests.iter().find(|request| !request.is_empty() && !request.is_given_up);
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
             let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
-            if is_late || is_stale && !links.is_congested {
+            let is_outbid = queue.delay(lane, now) > links.round_trip(link) + 2 * PROMPT
+                && links.rank(link, now) < Rank::Proven
+                && oldest.is_some_and(|request| request.is_contested(&self.claims, links, now));
+            if is_late || (is_stale || is_outbid) && !links.is_congested {
                 queue.content_until = None;
                 context.counters.count(Event::DownloadStalled, 1);
                 context.send(link, Message::Cancel(lane));
                 for request in queue.requests.iter_mut().filter(|request| !request.is_given_up) {
                     request.is_given_up = true;
                     stalled.push((link, request.purpose));
+                    // A backlog must not come by the live lane, so it is left to the next trade.
+                    if lane == Lane::Bulk {
+                        request.forget_fallbacks(&mut self.claims);
+                    }
                     given_up.push((request.serial, request.short_ids.clone()));
                 }
             }

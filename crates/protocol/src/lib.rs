@@ -51,6 +51,7 @@ mod standing;
 mod status;
 mod stretch;
 mod time;
+mod upload_cap;
 mod uploads;
 pub mod wire;
 

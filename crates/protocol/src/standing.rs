@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use crate::{Address, Instant};
 
+/// A peer that takes longer than this, beside the round trip, to send what it announced is late.
+pub(crate) const PROMPT: Duration = Duration::from_millis(500);
 /// What any peer may owe, in transactions, before it has delivered one: 70 ms of the peak.
 const LOAN: usize = 512;
 /// Credit stops growing here, so that a long good record cannot be spent on one great lie.
@@ -30,11 +32,11 @@ const RECORDS_MAX: usize = 1024;
 pub(crate) enum Rank {
     /// It has let the node down lately.
     Doubted,
-    /// It dialled this node, and has delivered nothing.
+    /// It dialled this node, and has delivered nothing, or was late.
     Stranger,
-    /// It dialled this node, and has delivered.
+    /// It dialled this node, and has delivered. Or this node dialled it, and it has yet to make up for a letdown.
     Familiar,
-    /// This node dialled it, and it has delivered nothing.
+    /// This node dialled it, and it has delivered nothing, or was late.
     Chosen,
     /// This node dialled it, and it has delivered.
     Proven,
@@ -66,6 +68,7 @@ impl Standing {
             _ if now < self.doubted_until => Rank::Doubted,
             (false, false) => Rank::Stranger,
             (false, true) => Rank::Familiar,
+            (true, false) if self.letdowns(now) > 0 => Rank::Familiar,
             (true, false) => Rank::Chosen,
             (true, true) => Rank::Proven,
         }
@@ -82,7 +85,7 @@ impl Standing {
         self.letdowns.saturating_sub((now - self.clean_since).div_duration_f32(FORGIVENESS) as u32)
     }
 
-    /// It has sent so many transactions that were new.
+    /// It has sent so many transactions that were new, and promptly.
     pub fn delivered(&mut self, count: usize) {
         self.credit = CREDIT_MAX.min(self.credit + count);
         self.has_delivered |= count > 0;
@@ -90,7 +93,7 @@ impl Standing {
 
     /// It is keeping its word, but slowly.
     pub fn was_late(&mut self) {
-        self.credit = 0;
+        (self.credit, self.has_delivered) = (0, false);
     }
 
     /// It has failed to back up its word. All that fails within one spell of doubt counts as one letdown.
@@ -140,7 +143,7 @@ mod tests {
         assert_eq!((standing.rank(true, at(0)), standing.credit(at(0))), (Rank::Proven, LOAN + 100));
         [0, 1, 3].into_iter().for_each(|seconds| standing.let_down(at(seconds)));
         assert_eq!((standing.rank(true, at(8)), standing.credit(at(8))), (Rank::Doubted, 0));
-        assert_eq!((standing.rank(true, at(9)), standing.credit(at(9))), (Rank::Chosen, LOAN));
+        assert_eq!((standing.rank(true, at(9)), standing.credit(at(9))), (Rank::Familiar, LOAN));
         assert_eq!([9, 130, 250].map(|seconds| standing.letdowns(at(seconds))), [2, 1, 0]);
     }
 }

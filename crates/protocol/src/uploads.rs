@@ -2,8 +2,10 @@
 //!
 //! Requests queue here as entries, not bodies, and leave in parcels as the driver reports the earlier ones gone. So a
 //! peer that reads slowly ties up little memory and slows nobody else. Bulk parcels are let out only a couple at a time,
-//! which keeps a catch-up from queueing ahead of live traffic on the same link.
+//! which keeps a catch-up from queueing ahead of live traffic on the same link. Under the operator's cap the links
+//! take turns, and all live traffic goes before any catch-up.
 
+use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
@@ -21,6 +23,8 @@ const BULK_PARCELS_MAX: usize = 2;
 /// The most requests that a peer may have open, and the most transactions in them. They cost at most 3.7 MB a link.
 pub(crate) const REQUESTS_MAX: usize = 1024;
 pub(crate) const REQUESTED_MAX: usize = 65_536;
+/// The same for all peers together, in 22 MB. Beyond it, the one that has asked for most gets no more of that.
+const ALL_REQUESTED_MAX: usize = 400_000;
 
 const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
 
@@ -62,6 +66,11 @@ impl Uploads {
         entries.sort_unstable_by_key(|entry| entry.position);
         upload.lanes[lane as usize].push_back(Request { entries: entries.into(), since: context.now });
         upload.dispatch(context, link, &mut self.ration);
+        if self.links.values().map(|upload| upload.requested).sum::<usize>() > ALL_REQUESTED_MAX
+            && let Some((&greediest, _)) = self.links.iter().max_by_key(|(_, upload)| upload.requested)
+        {
+            [Lane::Live, Lane::Bulk].into_iter().for_each(|lane| self.cancel(greediest, lane));
+        }
         Ok(())
     }
 
@@ -77,7 +86,7 @@ impl Uploads {
         let Some(upload) = self.links.get_mut(&link) else { return };
         upload.leaving.pop_front();
         upload.dispatch(context, link, &mut self.ration);
-        if upload.leaving.is_empty() {
+        if upload.leaving.is_empty() && upload.lanes.iter().all(VecDeque::is_empty) {
             self.links.remove(&link);
         }
     }
@@ -85,6 +94,20 @@ impl Uploads {
     pub fn tick(&mut self, is_clogged: bool, now: Instant) {
         self.ration = is_clogged.then(|| self.ration.take().unwrap_or_default());
         self.ration.iter_mut().for_each(|ration| ration.tick(now));
+    }
+
+    /// Lets out what the operator's cap held back.
+    pub fn resume(&mut self, context: &mut Context) {
+        if context.config.max_upload.is_none() {
+            return;
+        }
+        for lane in [Lane::Live, Lane::Bulk] {
+            let mut turns: Vec<_> = self.links.iter_mut().collect();
+            turns.shuffle(&mut context.random);
+            while !turns.is_empty() {
+                turns.retain_mut(|(link, upload)| upload.dispatch_one(context, **link, lane, &mut self.ration));
+            }
+        }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -99,35 +122,45 @@ impl Uploads {
 
     /// The links that have bulk requests waiting.
     pub fn catching_up(&self) -> impl Iterator<Item = LinkId> {
-        self.links.iter().filter(|(_, upload)| !upload.lanes[Lane::Bulk as usize].is_empty()).map(|(&link, _)| link)
+        self.links
+            .iter()
+            .filter(|(_, upload)| upload.lanes[Lane::Bulk as usize].iter().any(|it| !it.entries.is_empty()))
+            .map(|(&link, _)| link)
     }
 }
 
 impl Upload {
     fn dispatch(&mut self, context: &mut Context, link: LinkId, ration: &mut Option<Ration>) {
-        for (lane, parcels_max) in [(Lane::Live, LIVE_PARCELS_MAX), (Lane::Bulk, BULK_PARCELS_MAX)] {
-            let requests = &mut self.lanes[lane as usize];
-            while self.leaving.len() < parcels_max
-                && let Some(request) = requests.front_mut()
-            {
-                let mut size = 0;
-                let fitting = request.entries.iter().take_while(|entry| {
-                    let has_room = size < PARCEL_SIZE;
-                    size += entry.size as usize;
-                    has_room
-                });
-                let mut entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
-                let ends_request = request.entries.is_empty();
-                self.requested -= entries.len();
-                if let Some(ration) = ration {
-                    entries.retain(|entry| ration.lets_out(entry));
-                }
-                self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
-                if ends_request {
-                    requests.pop_front();
-                }
-                context.output(Output::Serve { link, parcel: Parcel { entries, lane, ends_request } });
-            }
+        for lane in [Lane::Live, Lane::Bulk] {
+            while self.dispatch_one(context, link, lane, ration) {}
         }
+    }
+
+    /// Returns whether a parcel could leave.
+    fn dispatch_one(&mut self, context: &mut Context, link: LinkId, lane: Lane, ration: &mut Option<Ration>) -> bool {
+        let parcels_max = if lane == Lane::Live { LIVE_PARCELS_MAX } else { BULK_PARCELS_MAX };
+        let requests = &mut self.lanes[lane as usize];
+        let Some(request) = requests.front_mut() else { return false };
+        if self.leaving.len() >= parcels_max || !context.upload_cap.allows(lane, context.now) {
+            return false;
+        }
+        let mut size = 0;
+        let fitting = request.entries.iter().take_while(|entry| {
+            let has_room = size < PARCEL_SIZE;
+            size += entry.size as usize;
+            has_room
+        });
+        let mut entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
+        let ends_request = request.entries.is_empty();
+        self.requested -= entries.len();
+        if let Some(ration) = ration {
+            entries.retain(|entry| ration.lets_out(entry));
+        }
+        self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
+        if ends_request {
+            requests.pop_front();
+        }
+        context.output(Output::Serve { link, parcel: Parcel { entries, lane, ends_request } });
+        true
     }
 }

@@ -100,6 +100,7 @@ impl Scenario {
         within("node.outbound", node.outbound as f64, 1.0..=1000.0)?;
         within("node.max_inbound", node.max_inbound as f64, 1.0..=10_000.0)?;
         within("node.short_id_bits", node.short_id_bits.map(f64::from), 8.0..=28.0)?;
+        within("node.max_upload", node.max_upload.map(|size| size.as_u64() as f64), 1e5..=1e12)?;
         lasts("node.ttl", node.ttl, Duration::from_secs(1))?;
         lasts("node.max_clock_error", node.max_clock_error, Duration::from_secs(1))?;
         share("limits.busy", limits.busy)?;

@@ -158,6 +158,7 @@ pub struct NodeSettings {
     #[serde(with = "humantime_serde")]
     pub max_clock_error: Duration,
     pub max_pool_size: Option<ByteSize>,
+    pub max_upload: Option<ByteSize>,
     pub feeds: Option<usize>,
     pub max_subscribers: Option<usize>,
     pub first_announcements: Option<usize>,
@@ -177,6 +178,7 @@ impl Default for NodeSettings {
             ttl: Duration::from_millis(lifetime.ttl_ms),
             max_clock_error: Duration::from_millis(lifetime.max_clock_error_ms),
             max_pool_size: None,
+            max_upload: None,
             feeds: None,
             max_subscribers: None,
             first_announcements: None,

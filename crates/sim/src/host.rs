@@ -231,6 +231,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             advertised: listens.then(|| address_of(self.node)),
             outbound: settings.outbound,
             max_inbound: settings.max_inbound,
+            max_upload: settings.max_upload.and_then(|size| size.as_u64().try_into().ok()),
             feeds: settings.feeds.unwrap_or(default.feeds),
             max_subscribers: settings.max_subscribers.unwrap_or(default.max_subscribers),
             first_announcements: settings.first_announcements.unwrap_or(default.first_announcements),

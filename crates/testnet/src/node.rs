@@ -262,6 +262,7 @@ fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item =
         ("ttl", Some(time(settings.ttl))),
         ("max-clock-error", Some(time(settings.max_clock_error))),
         ("max-pool-size", settings.max_pool_size.map(|size| format!("{}B", size.as_u64()))),
+        ("max-upload", settings.max_upload.map(|size| format!("{}B", size.as_u64()))),
         ("feeds", settings.feeds.map(text)),
         ("max-subscribers", settings.max_subscribers.map(text)),
         ("first-announcements", settings.first_announcements.map(text)),

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -71,6 +72,9 @@ struct LinkFlags {
     /// The most links to accept
     #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_inbound)]
     max_inbound: usize,
+    /// The most to send to all peers together in a second, written like 12MB. Live relay comes before history [default: no limit]
+    #[arg(long, value_name = "SIZE", value_parser = parse_upload)]
+    max_upload: Option<NonZeroU64>,
     /// Dial peers through this SOCKS5 proxy, such as Tor's
     #[arg(long, value_name = "IP:PORT")]
     proxy: Option<SocketAddr>,
@@ -160,6 +164,7 @@ impl Flags {
             discovers: !links.no_discovery,
             outbound: links.outbound,
             max_inbound: links.max_inbound,
+            max_upload: links.max_upload,
             feeds: tuning.feeds,
             max_subscribers: tuning.max_subscribers,
             first_announcements: tuning.first_announcements,
@@ -204,6 +209,12 @@ fn read_seeds(path: &Path) -> Result<Vec<Address>> {
         .filter(|(_, line)| !line.is_empty())
         .map(|(number, line)| line.parse().map_err(|error| anyhow!("line {number}, {line:?}: {error}")))
         .collect()
+}
+
+fn parse_upload(text: &str) -> Result<NonZeroU64> {
+    const LEAST: ByteSize = ByteSize::kb(100);
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    NonZeroU64::new(size.as_u64()).filter(|_| size >= LEAST).context("it must be at least 100kB")
 }
 
 fn parse_time(text: &str) -> Result<Duration> {

@@ -32,8 +32,10 @@ pub(super) fn answer(stage: &mut Stage, link: LinkId, exchange: ExchangeId, ques
             short_ids.sort_unstable();
             Answer::Offer { claim, short_ids }
         }
-        (Question::Trade { .. }, _) => Answer::NeedSyndromes(
-            (0..256).map(|prefix| SyndromeRequest { bits: 8, prefix, from: 0, to: CAPACITY }).collect(),
+        (Question::Trade { description, .. }, _) => Answer::NeedSyndromes(
+            (0..(description.count / u64::from(CAPACITY)).min(256) as u16)
+                .map(|prefix| SyndromeRequest { bits: 8, prefix, from: 0, to: CAPACITY })
+                .collect(),
         ),
         _ => return,
     };

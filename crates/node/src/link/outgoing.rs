@@ -14,8 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 use super::frame::{self, Sealer};
 use super::{Facts, LinkError, Network, News};
 
-/// The memory that may wait for one peer: at 7,000 tx/s, ten seconds of requests for everything.
-const QUEUED_BYTES_MAX: usize = 4 << 20;
+/// The memory that may wait for one peer: at 7,000 tx/s, most of a minute of announcements. Bodies do not wait here.
+const QUEUED_BYTES_MAX: usize = 1 << 20;
 
 /// Something to send.
 pub(crate) enum Outgoing {

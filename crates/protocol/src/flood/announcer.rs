@@ -111,6 +111,12 @@ impl Announcer {
         self.subscribers.iter().filter(|&&link| !self.is_idle(link)).count()
     }
 
+    /// Whether a peer subscribes, and has shown that it takes its share of the bodies.
+    pub fn is_feeding(&self, link: LinkId) -> bool {
+        let takes = |told: &Told| told.taken * IDLE_RATIO >= told.announced.max(IDLE_EVIDENCE);
+        self.is_subscriber(link) && self.told.get(&link).is_some_and(takes)
+    }
+
     fn is_idle(&self, link: LinkId) -> bool {
         self.told
             .get(&link)

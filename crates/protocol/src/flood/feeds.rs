@@ -17,13 +17,15 @@ use super::prefer;
 use crate::context::Context;
 use crate::downloads::Downloads;
 use crate::links::{Links, Peer};
+use crate::standing::Rank;
+use crate::wire::Lane;
 use crate::{Event, Instant, LinkId, Message, NodeKey};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer transactions than this say nothing about a feed.
 const EVIDENCE_MIN: u64 = 8;
-/// A feed that takes longer to send what it has announced is doing poorly too.
-const DELAY_MAX: Duration = Duration::from_secs(1);
+/// If the repair has had to bring this many, of which a feed announced next to none, it needs no second review.
+const EVIDENCE_CONCLUSIVE: u64 = 64;
 /// One poor review may only mean that a burst reached the other feed first.
 const POOR_REVIEWS_MAX: u8 = 2;
 /// A pause in which this many transactions were to be expected, and no shorter than this, calls for that question.
@@ -35,6 +37,8 @@ const ANSWER_TIME: Duration = Duration::from_millis(400);
 const ROLL_CALL_LASTS: Duration = Duration::from_secs(4);
 /// How long a peer that failed as a feed, or declined, is passed over.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
+/// After that, one that failed is still drawn last for this long. It may claim to be the least loaded of all.
+const FAILURE_REMEMBERED_FOR: Duration = Duration::from_secs(120);
 /// Even a good feed is drawn again now and then, so that load evens out and no unlucky graph lasts.
 const TENURE: Duration = Duration::from_secs(300);
 
@@ -42,6 +46,10 @@ pub(crate) struct Feeds {
     /// The near one first.
     slots: Vec<Slot>,
     shunned: BTreeMap<LinkId, Instant>,
+    /// The peers that have failed as feeds, and when they are as good as any again.
+    failures: BTreeMap<LinkId, Instant>,
+    /// When one last failed by more than being slow.
+    cheated_at: Option<Instant>,
     review_at: Instant,
     roll_call_at: Option<Instant>,
 }
@@ -67,16 +75,32 @@ struct Feed {
     /// Those of them that no feed had announced. Unlike what it announces, a feed cannot fake this.
     missed: u64,
     poor_reviews: u8,
+    /// As of its last review, it announces next to nothing.
+    is_useless: bool,
+    /// One that has not is never taken for the victim of a cut, or it could win its place back by hanging up.
+    has_announced: bool,
 }
 
 impl Feeds {
     pub fn new(context: &Context) -> Self {
         let slots = std::iter::repeat_with(Slot::default).take(context.config.feeds).collect();
-        Self { slots, shunned: BTreeMap::new(), review_at: context.now, roll_call_at: None }
+        Self {
+            slots,
+            shunned: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            cheated_at: None,
+            review_at: context.now,
+            roll_call_at: None,
+        }
     }
 
     fn links(&self) -> impl Iterator<Item = LinkId> {
         self.slots.iter().flat_map(|slot| &slot.feed).map(|feed| feed.link)
+    }
+
+    /// Whether the node has lately had a feed that was there, and did not feed it.
+    pub fn has_been_cheated(&self, now: Instant) -> bool {
+        self.cheated_at.is_some_and(|at| now - at < FAILURE_REMEMBERED_FOR)
     }
 
     pub fn is_feed(&self, link: LinkId) -> bool {
@@ -89,7 +113,10 @@ impl Feeds {
     }
 
     pub fn announced(&mut self, link: LinkId, count: usize) {
-        self.feeds().filter(|feed| feed.link == link).for_each(|feed| feed.announced += count as u64);
+        for feed in self.feeds().filter(|feed| feed.link == link) {
+            feed.announced += count as u64;
+            feed.has_announced = true;
+        }
     }
 
     /// A peer supplied a transaction that every good feed has announced, or is about to.
@@ -111,9 +138,10 @@ impl Feeds {
 
     pub fn link_down(&mut self, link: LinkId) {
         self.shunned.remove(&link);
+        self.failures.remove(&link);
         if let Some(slot) = self.slot_of(link).map(|slot| &mut self.slots[slot]) {
             let gone = slot.feed.take();
-            slot.missed = slot.missed.or(gone.map(|feed| feed.key));
+            slot.missed = slot.missed.or(gone.filter(|feed| feed.has_announced).map(|feed| feed.key));
         }
     }
 
@@ -131,12 +159,18 @@ impl Feeds {
     pub fn failed(&mut self, context: &mut Context, links: &Links, link: LinkId) {
         let Some(slot) = self.slot_of(link) else { return };
         let silent = links.get(link).map(|peer| &peer.link).filter(|link| context.now - link.heard_at > PAUSE_MIN);
+        let Some(&Feed { has_announced, is_useless, .. }) = self.slots[slot].feed.as_ref() else { return };
+        let silent = silent.filter(|_| has_announced || !is_useless);
         let Some(successor) = self.draw(context, links, slot, silent.map(|link| link.heard_at)) else { return };
-        if silent.is_none() && links.get(successor).is_some_and(|peer| peer.audience.is_strained) {
+        // A feed that is merely slow is no worse than a strained one.
+        let is_bearable = silent.is_none() && !is_useless && links.rank(link, context.now) != Rank::Doubted;
+        if is_bearable && links.get(successor).is_some_and(|peer| peer.audience.is_strained) {
             return;
         }
-        self.slots[slot].missed = self.slots[slot].missed.or(silent.map(|link| link.key));
+        self.slots[slot].missed = self.slots[slot].missed.or(silent.filter(|_| has_announced).map(|link| link.key));
         context.counters.count(Event::FeedReplaced, 1);
+        self.cheated_at = (silent.is_none() && !is_bearable).then_some(context.now).or(self.cheated_at);
+        self.failures.extend(silent.is_none().then_some((link, context.now + FAILURE_REMEMBERED_FOR)));
         self.shunned.insert(link, context.after_about(SHUNNED_FOR));
         self.appoint(context, links, slot, successor);
     }
@@ -177,6 +211,7 @@ impl Feeds {
         let now = context.now;
         self.review_at = now + REVIEW_INTERVAL;
         self.shunned.retain(|_, until| *until > now);
+        self.failures.retain(|_, until| *until > now);
         if self.links().next().is_none() && !self.slots.is_empty() {
             let shunned: Vec<_> = self.shunned.keys().copied().filter(|&link| links.is_lively(link, now)).collect();
             if let Some(&link) = shunned.choose(&mut context.random) {
@@ -187,7 +222,8 @@ impl Feeds {
         for feed in self.feeds() {
             // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
             let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
-            if !feed.review(downloads.live_delay(feed.link, now)) && !is_excused || !links.is_lively(feed.link, now) {
+            let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
+            if !feed.review(is_late) && !is_excused || !links.is_lively(feed.link, now) {
                 failing = Some(feed.link);
             }
         }
@@ -231,10 +267,17 @@ impl Feeds {
         }
         prefer(&mut candidates, |peer| !peer.is_backed_up);
         prefer(&mut candidates, |peer| peer.standing.letdowns(context.now) == 0);
+        if candidates.iter().any(|(link, _)| !self.failures.contains_key(link)) {
+            candidates.retain(|(link, _)| !self.failures.contains_key(link));
+        }
         prefer(&mut candidates, |peer| !peer.audience.is_strained);
         // Whatever silenced the last feed may have silenced others too.
         if let Some(silent_since) = silent_since {
             prefer(&mut candidates, |peer| peer.link.heard_at > silent_since + PAUSE_MIN);
+        }
+        // After a failure, what a peer has done counts for more than what it says.
+        if !self.failures.is_empty() {
+            prefer(&mut candidates, |peer| peer.rank(context.now) == Rank::Proven);
         }
         if slot == 0 {
             candidates.sort_by_key(|(_, peer)| peer.link.round_trip);
@@ -258,6 +301,8 @@ impl Feeds {
             expected: 0,
             missed: 0,
             poor_reviews: 0,
+            is_useless: false,
+            has_announced: false,
         };
         context.send(link, Message::Subscribe { insists: self.shunned.contains_key(&link) });
         if let Some(predecessor) = self.slots[slot].feed.replace(successor).filter(|feed| feed.link != link) {
@@ -288,12 +333,13 @@ impl Feed {
         true
     }
 
-    /// Whether it is still good enough, given how long it has been keeping a request waiting.
-    fn review(&mut self, delay: Duration) -> bool {
+    /// Whether it is still good enough, given whether it is keeping a request waiting too long.
+    fn review(&mut self, is_late: bool) -> bool {
         if self.expected >= EVIDENCE_MIN {
-            let is_poor =
-                delay > DELAY_MAX || self.announced * 4 < self.expected * 3 || self.missed * 4 > self.expected;
-            self.poor_reviews = if is_poor { self.poor_reviews.saturating_add(1) } else { 0 };
+            let is_poor = is_late || self.announced * 4 < self.expected * 3 || self.missed * 4 > self.expected;
+            self.is_useless = self.missed >= EVIDENCE_CONCLUSIVE && self.announced * 16 < self.missed;
+            self.poor_reviews =
+                if is_poor { self.poor_reviews.saturating_add(1 + u8::from(self.is_useless)) } else { 0 };
             (self.announced, self.expected, self.missed) = (0, 0, 0);
         }
         self.poor_reviews < POOR_REVIEWS_MAX

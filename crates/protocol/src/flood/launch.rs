@@ -5,13 +5,14 @@
 //! none is a dead end. It keeps the same few, so that their batches are full and TCP's window is open, and changes one
 //! every few seconds, so that no bad choice lasts. If all of them are **backed up**, it tries one other in their place.
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::{Feeds, prefer};
 use crate::context::Context;
 use crate::links::{Links, Peer};
+use crate::standing::Rank;
 use crate::uploads::Uploads;
 use crate::{Instant, LinkId};
 
@@ -119,6 +120,13 @@ impl Launch {
     fn fill(&mut self, context: &mut Context, links: &Links, feeds: &Feeds, subscribers: &BTreeSet<LinkId>) {
         let (now, bands) = (context.now, self.chosen.len());
         let is_eligible = |link: LinkId| links.is_lively(link, now) && !subscribers.contains(&link);
+        // Among attackers, one of the few has to be a peer that has shown itself to be part of the network.
+        let is_proven = |&link: &LinkId| links.rank(link, now) == Rank::Proven;
+        if feeds.has_been_cheated(now) && bands > 0 && !self.chosen().any(|link| is_proven(&link)) {
+            let proven =
+                links.iter().filter(|(link, peer)| is_proven(link) && is_eligible(*link) && !peer.is_backed_up);
+            self.chosen[0] = proven.map(|(link, _)| link).choose(&mut context.random).or(self.chosen[0]);
+        }
         for band in 0..bands {
             if self.chosen[band].is_some_and(is_eligible) {
                 continue;

@@ -216,6 +216,7 @@ impl<P: Pool> Relay<P> {
         self.probes.review_readiness(now, self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
+        self.node.uploads.resume(&mut self.node.context);
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {

@@ -1,6 +1,5 @@
 //! Which machine each of a peer's messages goes to.
 
-use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use super::Relay;
@@ -11,12 +10,8 @@ use crate::flood::Hearing;
 use crate::holdings::Source;
 use crate::intake::Receipt;
 use crate::repair::{Asker, Bounds};
-use crate::standing::Standing;
 use crate::wire::{Answer, ExchangeId, Lane, Probe, Question, Selection};
 use crate::{Event, LinkId, Message, Pool, Traffic};
-
-/// A peer that takes longer than this, beside the round trip, to send what it announced loses its credit.
-const PROMPT: Duration = Duration::from_millis(500);
 
 impl<P: Pool> Relay<P> {
     pub(super) fn receive(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
@@ -85,7 +80,10 @@ impl<P: Pool> Relay<P> {
     fn receive_request(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<(), Violation> {
         let (now, node) = (self.node.context.now, &mut self.node);
         let age = self.announcer.age_of(link, skipped, now);
-        self.pressure.sent(&node.links, link, age, now);
+        // Any other peer could answer late on purpose and at no cost, and the node would lose its subscribers as strained.
+        if self.announcer.is_feeding(link) {
+            self.pressure.sent(&node.links, link, age, now);
+        }
         if self.announcer.answered(link, age, now) {
             self.pressure.launch_answered(now);
         }
@@ -145,9 +143,6 @@ impl<P: Pool> Relay<P> {
             let (now, round_trip) = (node.context.now, node.links.round_trip(link));
             let delay = node.downloads.live_delay(link, now);
             self.pressure.flooded(transactions.len());
-            if delay > round_trip + PROMPT {
-                node.links.judge(link, Standing::was_late);
-            }
             if self.feeds.is_feed(link) {
                 self.pressure.fed(&node.links, link, delay, now);
                 self.seeker.flood_came(now, delay.saturating_sub(round_trip));
@@ -177,7 +172,8 @@ impl<P: Pool> Relay<P> {
         if new > 0 {
             node.links.supplied(link, node.context.now);
         }
-        node.links.judge(link, |standing| standing.delivered(new));
+        let is_late = node.downloads.is_late(&node.links, link, lane, node.context.now);
+        node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
         let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
         if !is_honoured && purpose == Purpose::Flood {
             self.let_down(link);

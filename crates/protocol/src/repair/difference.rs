@@ -55,7 +55,7 @@ impl Elements {
             let (part, wanted) = (self.part(request.bits, request.prefix), request.from.into()..request.to.into());
             elements_visited += part.len();
             if wanted.end > CAPACITY_MAX
-                || answer.len() + wanted.len() > SYNDROMES_MAX
+                || answer.len() + wanted.len() > SYNDROMES_MAX.min(self.0.len())
                 || elements_visited > self.0.len()
             {
                 return None;

@@ -141,15 +141,16 @@ impl Leads {
     /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood has
     /// just missed does not wait behind a backlog.
     ///
-    /// But rank comes before all that. And strangers take their turns by how long they have been clean, so that one who
-    /// has lied goes to the back of the queue whether it stays or comes back under a new key.
+    /// But rank comes before all that. And since a liar can make its leads as urgent as it likes, peers that are not
+    /// proven take their turns by how long they have been clean. One that has lied goes to the back of the queue, whether
+    /// it stays or comes back under a new key.
     ///
     /// Age goes by a stretch's end, which puts a part before the whole. So one peer is followed all the way down before
     /// the next is asked the same wide question.
     pub fn sure(&self, can_park: bool) -> Vec<Lead> {
         let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
         sure.sort_by_key(|lead| {
-            let turn = (Reverse(lead.rank), (lead.rank == Rank::Stranger).then_some(lead.clean_since));
+            let turn = (Reverse(lead.rank), (lead.rank < Rank::Proven).then_some(lead.clean_since));
             (turn, !(can_park && lead.place.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
         });
         sure

@@ -20,6 +20,8 @@ use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
 
 /// The peers that are served a backlog at one time.
 const CATCHING_UP_MAX: usize = 8;
+/// One of them loses its place to another that asks, if it leaves an offer or a parcel lying for this long.
+const DAWDLING_MAX: Duration = Duration::from_secs(2);
 /// A peer that lacks more than this in one trade is catching up.
 const BACKLOG_MIN: usize = 1024;
 /// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
@@ -141,7 +143,7 @@ impl Responder {
         let is_too_wide = stretch.width() > 1 && admitted > 2 * SHORT_IDS_MAX as u64;
         // An asker that timed out has forgotten trades that are still remembered here.
         let open = self.trades.range((asker.link, ExchangeId(0))..=(asker.link, ExchangeId(u16::MAX))).count();
-        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.can_serve_backlog(node, asker) {
+        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.find_place(node, asker) {
             return (Answer::Refusal, None);
         }
         if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
@@ -160,14 +162,24 @@ impl Responder {
         proceed(node, asker, snapshot, Box::new(decoder), progress)
     }
 
-    fn can_serve_backlog(&self, node: &Node<impl Pool>, asker: Asker) -> bool {
-        let about_to_be_served = self.trades.iter().filter(|(_, (_, trade))| match trade {
+    fn find_place(&self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
+        let now = node.context.now;
+        let moving = self.trades.iter().filter(|(_, (since, _))| now - *since < DAWDLING_MAX);
+        let about_to_be_served = moving.filter(|(_, (_, trade))| match trade {
             Trade::Decoding(snapshot, _) => snapshot.claim.count > snapshot.their_count + BACKLOG_MIN as u64,
             Trade::Offered(offered) => offered.len() > BACKLOG_MIN,
         });
         let served: BTreeSet<_> =
             about_to_be_served.map(|(&(link, _), _)| link).chain(node.uploads.catching_up()).collect();
-        served.len() < CATCHING_UP_MAX || served.contains(&asker.link)
+        let is_dawdling = |&link: &LinkId| node.uploads.delay(link, now) > DAWDLING_MAX;
+        if is_dawdling(&asker.link) {
+            return false;
+        }
+        if served.len() < CATCHING_UP_MAX || served.contains(&asker.link) {
+            return true;
+        }
+        let dawdler = node.uploads.catching_up().find(is_dawdling);
+        dawdler.inspect(|&link| node.uploads.cancel(link, Lane::Bulk)).is_some()
     }
 
     /// One trade is let be even if it is too large by itself, or a stuffed slice could never be repaired.

@@ -3,7 +3,7 @@
 //! Three rules keep the cost flat and make a storm impossible:
 //!
 //! - Each stretch is traded with **one peer at a time**.
-//! - Exchanges that bring nothing draw on **one budget for the whole node**. More links bring more leads, but no more
+//! - Exchanges that bring nothing draw on **budgets for the whole node**. More links bring more leads, but no more
 //!   spending.
 //! - Trades that bring transactions pay for themselves, and are paced only by a **window** of transactions on their way.
 //!
@@ -165,7 +165,8 @@ impl Seeker {
         let mut held_up = BTreeSet::new();
         // A lead that waits for its stretch is next, or lower ranks could pass the stretch from one to another for ever.
         let mut waiting = Vec::<Lead>::new();
-        for lead in self.leads.sure(can_park) {
+        let leads = self.leads.sure(can_park);
+        for &lead in &leads {
             let mut betters = waiting.iter().take_while(|other| other.rank > lead.rank);
             if held_up.contains(&lead.link) || betters.any(|other| other.stretch.overlaps(&lead.stretch)) {
                 continue;
@@ -174,9 +175,17 @@ impl Seeker {
                 waiting.extend(lead.calls_for_trade().then_some(lead));
                 continue;
             }
-            // A strained peer would hold the stretch up for long, unless all are like that.
-            let is_strained = node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained);
-            let is_unwise = is_strained && lead.is_large_trade() && !node.links.is_congested;
+            // A strained peer would hold the stretch up for long, but may be the only one that has it.
+            let is_strained = |lead: &Lead| node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained);
+            let is_better = |other: &Lead| {
+                other.stretch.overlaps(&lead.stretch)
+                    && other.rank >= lead.rank.min(Rank::Chosen)
+                    && !is_strained(other)
+            };
+            let is_unwise = is_strained(&lead)
+                && lead.is_large_trade()
+                && !node.links.is_congested
+                && leads.iter().chain(self.exchanges.values().map(|exchange| &exchange.lead)).any(is_better);
             let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park, now);
             if !has_room {
                 held_up.insert(lead.link);

@@ -4,6 +4,7 @@ mod clocks;
 mod collisions;
 mod discovery;
 mod flood;
+mod hostile;
 mod links;
 mod network;
 mod parents;

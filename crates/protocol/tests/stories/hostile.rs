@@ -1,0 +1,82 @@
+use tidewire_protocol::wire::{Claim, Lane};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Traffic};
+use tidewire_transaction::Transaction;
+
+use crate::network::{Network, never_announce};
+use crate::*;
+
+#[test]
+fn an_altered_body_is_not_held_and_the_true_one_still_is() {
+    let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[], &[]], |_, _| {});
+    let transaction = network.transaction();
+    let altered = Transaction::new(transaction.id().created_ms, &[], b"pay Mallory").unwrap();
+    let transactions = vec![altered.clone()];
+    network.meddle(MALLORY, move |_, message| match message {
+        Message::Bodies { .. } => {
+            Some(Message::Bodies { lane: Lane::Live, ends_request: true, transactions: transactions.clone() })
+        }
+        other => Some(other),
+    });
+    network.accept(MALLORY, &transaction);
+    network.run_for(seconds(1));
+    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("another transaction than was requested")]);
+
+    network.accept(ALICE, &transaction);
+    network.run_for(milliseconds(400));
+    assert!(network.holds(BOB, &transaction) && !network.holds(BOB, &altered));
+}
+
+#[test]
+fn a_liar_cannot_clear_its_record_by_coming_back() {
+    let letdowns = |restarts: bool| {
+        let mut network = Network::new(&[&[], &[MALLORY], &[], &[]], |_, _| {});
+        network.meddle(MALLORY, |_, mut message| {
+            if let Message::Probe(probe) = &mut message {
+                probe.zones[1].1 = Claim { count: 100, fingerprint: 1 };
+            }
+            Some(message)
+        });
+        for _ in 0..12 {
+            network.run_for(seconds(5));
+            if restarts {
+                network.restart(MALLORY);
+            }
+        }
+        network.events(BOB, Event::Letdown)
+    };
+    assert!((3..=5).contains(&letdowns(false)), "each spell of doubt is twice the last");
+    assert!((3..=5).contains(&letdowns(true)));
+}
+
+#[test]
+fn a_peer_that_has_often_been_too_slow_is_still_repaired_from() {
+    let mut network = Network::line(2);
+    network.meddle(ALICE, |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Reply { .. })));
+    let transactions = network.load(&[ALICE], 10, seconds(50));
+    assert!(network.events(BOB, Event::Letdown) >= 4);
+
+    network.meddle(ALICE, never_announce);
+    network.run_for(seconds(10));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn under_a_cap_on_upload_history_gets_what_live_traffic_leaves() {
+    const CAP: u64 = 400_000;
+    let mut network = Network::new(&[&[], &[ALICE]], |node, config| {
+        config.max_upload = CAP.try_into().ok().filter(|_| node == ALICE);
+    });
+    let history = network.load(&[ALICE], 1000, seconds(40));
+    let newcomer = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    let received = |network: &Network| [BOB, newcomer].map(|node| network.received(node, Traffic::Transactions));
+    let before: u64 = received(&network).iter().sum();
+    for _ in 0..10 {
+        let live = network.load(&[ALICE], 1000, milliseconds(500));
+        let are_prompt = live[..200].iter().all(|transaction| network.holds(BOB, transaction));
+        assert!(are_prompt, "live traffic waited behind history");
+    }
+    let sent = received(&network).iter().sum::<u64>() - before;
+    assert!((4 * CAP..=5 * CAP + CAP / 4).contains(&sent), "{sent} B in 5 s");
+    network.run_for(seconds(20));
+    network.assert_everywhere(&history);
+}

@@ -1,0 +1,33 @@
+//! Small forms of the scenarios with attackers.
+
+use tidewire_scenario::{Outcome, Plan, Report, Scenario, Way};
+use tidewire_sim::Machines;
+
+const SMALL: &str = "warm_up = '8s'\nduration = '6s'\nload.rate = 300\nnode.outbound = 12\nlimits.busy = 0\n";
+
+fn passes(text: &str, ways: &[Way]) -> Report {
+    let mut scenario = Scenario::parse(&format!("{SMALL}{text}"), &[]).unwrap();
+    scenario.hostile.ways = ways.into();
+    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    assert_eq!(report.outcome, Outcome::Pass, "{ways:?}\n{report}");
+    report
+}
+
+#[test]
+fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack() {
+    for way in Way::ALL {
+        let report = passes("network = { nodes = 18, listening = 0.5 }\nhostile = { share = 0.3, pace = 2 }", &[way]);
+        let is_caught_out = report.counters["letdowns"] > 0;
+        let breaks_its_word = [Way::Withholding, Way::Phantoms, Way::Lying, Way::Orphans, Way::Altering].contains(&way);
+        assert!(is_caught_out || !breaks_its_word, "{way:?} attackers went unnoticed, or did nothing");
+    }
+}
+
+#[test]
+fn one_honest_link_is_enough_in_both_directions() {
+    let siege = "network = { nodes = 8, listening = 0.5 }\nnode.max_inbound = 44\nhostile = { siege = true, pace = 2 }";
+    for ways in [&Way::ALL[..], &[Way::Selective]] {
+        let report = passes(siege, ways);
+        assert!(["victim", "chosen"].iter().all(|&promise| report.verdicts.iter().any(|it| it.promise == promise)));
+    }
+}
