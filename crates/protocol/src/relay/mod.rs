@@ -252,7 +252,9 @@ impl<P: Pool> Relay<P> {
             }
             let is_flooding = matches!(source, Source::Client | Source::Flood(_));
             if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
-                self.feeds.supplied(is_flooding);
+                // What a feed sends in another's place, when that one has failed, it had announced too.
+                let is_fallback = matches!(source, Source::Repair(link) if self.feeds.is_feed(link));
+                self.feeds.supplied(is_flooding || is_fallback);
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(self.node.context.now, is_latecomer);

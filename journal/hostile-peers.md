@@ -1,0 +1,66 @@
+# Hostile peers
+
+## Attackers first
+
+The code had been written with attackers in mind, and several comments said what one could not gain. Nobody had tried. So
+the attackers came first, at `0baf814`, against the protocol as it was. Of sixteen ways, **two** left every promise
+standing. These are 80 nodes and 12 attackers at 1,500 tx/s, as are all figures here unless they say otherwise:
+
+    tidewire sim scenarios/hostile.toml --seed 1 --rate 1500 --nodes 80 --warm-up 10s --duration 10s \
+        --set drain=12s --set 'hostile.ways=["lying"]'
+
+| Way | What happened |
+|---|---|
+| `selective`, `alarmist` | Passed |
+| `silent`, and the nine others that hold nothing | Over 200,000 `busy` answers for 30,000 transactions. A dozen peers that answered announcements 1.2 s late convinced every node that its uplink was clogged |
+| `withholding` | Median delivery 15 s; over 1% had not arrived when the run ended |
+| `trickling` | Over half had not |
+| `lagging` | 25,123 `busy` |
+| `altering` | Nodes admitted the altered bodies, as new transactions: nothing tied a body to its request |
+
+An attacker wraps an honest `Relay` and rewrites what goes in and out. That keeps misbehaviour out of the node, and lets one
+attacker run in both drivers. Those that need no real transactions hold none, which makes them cheap to run and, being black
+holes as well, worse. They are extra machines numbered after the nodes, so the checker, the load and the faults did not have to
+learn whom to leave out.
+
+## One rule, and what it was chosen over
+
+These were only reasoned about:
+
+- **A score and a ban**, by key or address. Keys are free, so a ban costs an attacker one handshake; and an honest peer on a bad
+  line does just what a trickler does.
+- **Probation for new links.** After a partition every useful link is new, and what only a dial-only node holds has to be
+  fetched over an inbound link.
+- **Asking a second peer whenever the first is unproven.** It needs no memory, but a duplicate body costs as much as a hundred
+  announcements, and in a large network nearly every first announcement comes from a stranger.
+
+What was built is [rank](../docs/threat-model.md#three-rules): a new link starts at the bottom, so there is nothing to
+reset, and the bottom is still served, so nobody needs banning. Work is the same idea: savings that start at nothing, and a
+commons.
+
+## Wrong guesses, in the order found
+
+- **That a doubted peer could return to its rank when the doubt ended.** Liars came back every few seconds, claimed the most urgent
+  leads, and emptied the purse with 49 kB of syndromes a time. One node fell 21,000 transactions behind, and p99 was 10.8 s. Now a letdown
+  costs a rank until it is made up for, peers that are not proven go by seniority and not by what they claim, and no more
+  syndromes may be asked than the set has elements. With the next point, p99 became 1.2 s.
+- **That "strained" was harmless once it no longer led to `busy`.** Late answers still made every honest listener say it. Nodes then
+  would neither move to such a feed nor trade with it, and less than half of the load was delivered. Only subscribers that take
+  bodies are witnesses now, and a strained peer is passed over only for a better one.
+- **That delivering proves a peer.** A trickler delivers. It stayed proven, and held stretches and claims at one parcel a second:
+  the median was 10.3 s. With late deliveries counting against a peer, and its requests going to a proven peer that offers the same, 1.1 s.
+  Raising the least rate for everyone would have been simpler, but honest listeners are that slow in a capped heal.
+- **That a feed which returns should have its place back.** That is how the graph recovers from a partition. Under siege, liars
+  hung up, came back, and pushed the one honest feed out, again and again: 3,622 `busy`, and 13.4 s for the victim's own transactions.
+- **That what the flood did not bring, the feeds had missed.** Withholders claimed everything first, the honest feed then sent it
+  in their place, and was dismissed for it: 11.3 s at p99 under siege.
+- **That only admitted transactions should count as delivered.** A new node catching up on one long chain parks nearly all of
+  it, so its peers' ranks stayed uneven, and it dropped 17,647 parked children and fetched them again.
+
+## Left as it is
+
+`selective` attackers are never found out. Moving to the peer that supplied what the feeds had missed would do it, but
+any peer can make a transaction and hand it over by the repair, so it would also be a way to capture feeds. The chosen
+few take the repair's few seconds instead.
+
+The figures for the final code are in [the results](../docs/results-simulated.md#hostile-peers).
