@@ -223,7 +223,7 @@ impl Feeds {
             // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
             let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
             let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
-            if !feed.review(is_late) && !is_excused || !links.is_lively(feed.link, now) {
+            if !feed.review(is_late) && (feed.is_useless || !is_excused) || !links.is_lively(feed.link, now) {
                 failing = Some(feed.link);
             }
         }
