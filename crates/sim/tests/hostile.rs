@@ -1,5 +1,6 @@
 //! Small forms of the scenarios with attackers.
 
+use rayon::prelude::*;
 use tidewire_scenario::{Outcome, Plan, Report, Scenario, Way};
 use tidewire_sim::Machines;
 
@@ -15,12 +16,12 @@ fn passes(text: &str, ways: &[Way]) -> Report {
 
 #[test]
 fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack() {
-    for way in Way::ALL {
+    Way::ALL.into_par_iter().for_each(|way| {
         let report = passes("network = { nodes = 18, listening = 0.5 }\nhostile = { share = 0.3, pace = 2 }", &[way]);
         let is_caught_out = report.counters["letdowns"] > 0;
         let breaks_its_word = [Way::Withholding, Way::Phantoms, Way::Lying, Way::Orphans, Way::Altering].contains(&way);
         assert!(is_caught_out || !breaks_its_word, "{way:?} attackers went unnoticed, or did nothing");
-    }
+    });
 }
 
 #[test]

@@ -304,7 +304,9 @@ impl Feeds {
             is_useless: false,
             has_announced: false,
         };
-        context.send(link, Message::Subscribe { insists: self.shunned.contains_key(&link) });
+        // Attackers never decline, so a node among them would never find that everyone has.
+        let insists = self.shunned.contains_key(&link) || self.has_been_cheated(context.now);
+        context.send(link, Message::Subscribe { insists });
         if let Some(predecessor) = self.slots[slot].feed.replace(successor).filter(|feed| feed.link != link) {
             context.send(predecessor.link, Message::Unsubscribe);
         }
