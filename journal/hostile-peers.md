@@ -53,7 +53,9 @@ commons.
 - **That a feed which returns should have its place back.** That is how the graph recovers from a partition. Under siege, liars
   hung up, came back, and pushed the one honest feed out, again and again: 3,622 `busy`, and 13.4 s for the victim's own transactions.
 - **That what the flood did not bring, the feeds had missed.** Withholders claimed everything first, the honest feed then sent it
-  in their place, and was dismissed for it: 11.3 s at p99 under siege.
+  in their place, and would have been dismissed for it. I took that for the reason why withholders held a victim to 11.3 s
+  at p99, and fixing it gave 10.4 s. The real one: the victim's honest peer had nine subscribers and declined, and a node insisted only when
+  it had no feed at all. Attackers never decline. Insisting after having been cheated gave 1.6 s.
 - **That only admitted transactions should count as delivered.** A new node catching up on one long chain parks nearly all of
   it, so its peers' ranks stayed uneven, and it dropped 17,647 parked children and fetched them again.
 
