@@ -56,6 +56,8 @@ commons.
   in their place, and would have been dismissed for it. I took that for the reason why withholders held a victim to 11.3 s
   at p99, and fixing it gave 10.4 s. The real one: the victim's honest peer had nine subscribers and declined, and a node insisted only when
   it had no feed at all. Attackers never decline. Insisting after having been cheated gave 1.6 s.
+- **That parked children are as good as held.** They counted towards what a node has, so forged ones hid real misses from the
+  counts. At 7,000 tx/s five nodes still lacked a transaction 15 s after the load. Those whose parent has had to be asked for no longer count.
 - **That only admitted transactions should count as delivered.** A new node catching up on one long chain parks nearly all of
   it, so its peers' ranks stayed uneven, and it dropped 17,647 parked children and fetched them again.
 

@@ -175,7 +175,9 @@ impl<P: Pool> Holdings<P> {
         if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
             return None;
         }
-        Some(Gap { theirs: claim.count, ours: admitted + self.parked.ids_in(stretch).count() as u64, held_back })
+        // A child whose parent had to be asked for may be a forgery, and counting those would hide as many misses.
+        let parked = self.parked.notes_in(stretch).filter(|note| note.asked == 0).count() as u64;
+        Some(Gap { theirs: claim.count, ours: admitted + parked, held_back })
     }
 }
 
@@ -218,5 +220,24 @@ impl Gap {
 
     pub fn larger(&self) -> u64 {
         self.theirs.max(self.ours)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, MemoryPool};
+
+    #[test]
+    fn a_child_of_a_lost_parent_does_not_hide_a_miss() {
+        let lacking = |asked| {
+            let (now, parent) = (Instant::default(), TransactionId { created_ms: 0, hash: [0; 32] });
+            let mut holdings = Holdings::new(&mut Context::new(Config::default(), [0; 32], now), MemoryPool::default());
+            let note = Parked { source: Source::Flood(LinkId(1)), asked, ask_at: now };
+            holdings.parked.add(&Transaction::new(1, &[parent], b"").unwrap(), parent, note, now);
+            let gap = holdings.gap(Stretch::of_slice(Slice(0)), Claim { count: 1, fingerprint: 1 }, &Salt([0; 16]));
+            gap.unwrap().lacking()
+        };
+        assert_eq!((lacking(0), lacking(1)), (0, 1));
     }
 }

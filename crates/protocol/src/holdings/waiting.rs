@@ -99,6 +99,10 @@ impl<T> Waiting<T> {
         self.awaited.iter().filter(|(parent, _)| !self.contains(parent)).map(|&(_, child)| child)
     }
 
+    pub fn notes_in(&self, stretch: Stretch) -> impl Iterator<Item = &T> {
+        self.children.range(stretch.ids()).map(|(_, child)| &child.note)
+    }
+
     pub fn ids_in(&self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
         self.children.range(stretch.ids()).map(|(&id, _)| id)
     }

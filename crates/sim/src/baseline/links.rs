@@ -61,16 +61,15 @@ impl Links {
         self.unused.push(address);
     }
 
-    /// Takes a link on, or says how to turn it away. There are so many `transactions` in the catalog.
-    pub fn connected(&mut self, connection: Connection, transactions: usize) -> Result<(), Output> {
+    /// Takes a link on, or says why not. There are so many `transactions` in the catalog.
+    pub fn connected(&mut self, connection: Connection, transactions: usize) -> Result<(), CloseReason> {
         let Connection { link, dialled, key, .. } = connection;
         if key == self.key {
             self.vacancies_out += usize::from(dialled.is_some());
-            return Err(Output::Close { link, reason: CloseReason::SelfDial });
+            return Err(CloseReason::SelfDial);
         }
         if dialled.is_none() {
-            let full = Output::Close { link, reason: CloseReason::NoRoom };
-            self.vacancies_in = self.vacancies_in.checked_sub(1).ok_or(full)?;
+            self.vacancies_in = self.vacancies_in.checked_sub(1).ok_or(CloseReason::NoRoom)?;
         }
         let (knows, (untold, announce_at, reconciliation)) = (FixedBitSet::with_capacity(transactions), <_>::default());
         self.peers.insert(link, Peer { dialled, knows, is_flooded: true, untold, announce_at, reconciliation });

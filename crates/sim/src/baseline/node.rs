@@ -137,7 +137,7 @@ impl Node {
         let (link, is_outbound) = (connection.link, connection.dialled.is_some());
         match self.links.connected(connection, self.seen.len()) {
             Ok(()) => self.send(link, Message::Hello),
-            Err(refusal) => return self.actions.push_back(Action::Other(refusal)),
+            Err(reason) => return self.actions.push_back(Action::Other(Output::Close { link, reason })),
         }
         self.turns.extend(is_outbound.then_some(link));
         if let Some(erlay) = &self.baseline.erlay {
