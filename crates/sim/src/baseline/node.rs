@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tidewire_protocol::{Connection, Input, Instant, LinkId, Now};
+use tidewire_protocol::{Connection, Input, Instant, LinkId, Now, Output};
 
 use super::intake::Intake;
 use super::links::Links;
