@@ -1,0 +1,140 @@
+"""Clients of the HTTP API: wallets, followers, and readers that look for a wrong answer."""
+
+import base64
+import collections
+import contextlib
+import json
+import random
+
+from node import NO_ANSWER
+from record import check, log, now, sleep
+from transactions import digest, id_of, make, parents_of, stamp
+
+
+def wallet(network, node):
+    """Ten times a second, submits a shuffled batch in which half have parents. What got no answer is sent again."""
+    history, recent, unanswered = network.history, collections.deque(maxlen=30), []
+    while network.is_loaded:
+        sleep(0.1)
+        if not node.takes_clients:
+            continue
+        confirmed, bodies = node.confirmed, unanswered[:20]
+        usable = [id for id in recent if id in confirmed and now() - stamp(id) / 1000 < history.ttl_s / 2]
+        for _ in range(max(1, round(network.rate / len(network.nodes) / 30))):
+            choice = sorted({*usable, *(id for id in map(id_of, bodies[-2:]) if now() - stamp(id) / 1000 < 1)})
+            parents = random.sample(choice, min(len(choice), random.choice([0, 0, 0, 1, 1, 3])))
+            bodies.append(history.send(make(parents, random.randint(network.size // 2, network.size * 3 // 2))))
+        random.shuffle(bodies)
+        sent_at, unanswered = now(), []
+        try:
+            answers = node.submit_batch(bodies) if len(bodies) > 1 else [node.submit(bodies[0])]
+        except NO_ANSWER:
+            log("no answer", node.number, list(map(id_of, bodies)))
+            history.codes["none"] += len(bodies)
+            unanswered = bodies
+            continue
+        for id, answer in zip(map(id_of, bodies), answers):
+            history.codes[answer["code"]] += 1
+            if answer["code"] == "accepted":
+                is_right = (answer["id"], answer["expires_at_ms"]) == (id, stamp(id) + history.life_s * 1000)
+                check("an OK names the ID and the expiry", is_right, answer)
+                history.accepted.setdefault(id, (now(), {node}))
+                confirmed.setdefault(id, now())
+                recent.append(id)
+            else:
+                check("every refusal has a cause", has_cause(history, node, id, sent_at, answer), (node, id, answer))
+
+
+def has_cause(history, node, id, sent_at, answer):
+    if answer["code"] == "clock":
+        return now() - stamp(id) / 1000 > history.clock_error_s
+    if answer["code"] == "missing_parents":
+        missing = set(answer["missing"])
+        owed = [parent for parent in history.unexpired(missing) if node.confirmed.get(parent, sent_at) < sent_at]
+        return missing and missing <= set(history.parents(id)) and (node.is_damaged or not owed)
+    return answer["code"] == "busy"  # These are counted at the end.
+
+
+def follower(history, node):
+    query, stream = "", history.streams[node]
+    while True:
+        with contextlib.suppress(*NO_ANSWER):
+            folder, rest = node.folders, b""
+            with node.open("/v1/admissions" + query, timeout=None) as response:
+                while response.status == 200 and (chunk := response.read1(1 << 20)):
+                    *lines, rest = (rest + chunk).split(b"\n")
+                    for line in map(json.loads, lines):
+                        query = "?after=" + line["cursor"]
+                        stream.append((now(), folder, line["id"], line["admitted_at_ms"]))
+                        log("admitted", node.number, line["id"])
+        sleep(0.05)
+
+
+def reader(network, node):
+    """Asks for any transaction that the node confirmed, for the latest, and for one that is about to expire."""
+    history = network.history
+
+    def judge_gone(asked_at, is_gone, example):
+        if now() - asked_at < 1 and now() > node.woke_at + 2:
+            check("the expired is gone from every answer", is_gone, (node, example))
+
+    while network.is_loaded:
+        sleep(0.05)
+        confirmed = node.confirmed
+        ids = list(confirmed)
+        if not ids or not node.takes_clients:
+            continue
+        expiring = [id for id in ids[-3000:] if 0.3 < history.expiry(id) - now() < 1]
+        with contextlib.suppress(*NO_ANSWER):
+            for id in [random.choice(ids), ids[-1], *expiring[:1]]:
+                asked_at = now()
+                status, body = node.request("/v1/transactions/" + id)
+                if status == 200:
+                    check("bodies match their IDs", id_of(body) == id, (node, id))
+                if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
+                    check("what was accepted is served until it expires", status == 200, (node, id, status))
+                if history.expiry(id) + 5 < asked_at:
+                    judge_gone(asked_at, status == 404, id)
+            asked_at = now()
+            expired = node.json(f"/v1/digest?from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
+            judge_gone(asked_at, expired == digest([]), expired)
+
+
+def survey(history, node, is_still):
+    """Lists a node, judges the listing, and gives its IDs. If nothing is arriving, all other answers must agree."""
+    asked_at, lines = now(), node.listing("&bodies=true")
+    places = {line["id"]: place for place, line in enumerate(lines)}
+    log("listed", node.number, len(lines))
+    check("nothing is listed twice", len(places) == len(lines), node)
+    for place, line in enumerate(lines):
+        id, body = line["id"], base64.b64decode(line["body"])
+        check("bodies match their IDs", id_of(body) == id, (node, id))
+        check("the expired is gone from every answer", history.expiry(id) + 5 > asked_at, (node, id))
+        is_ordered = all(places.get(parent, place) < place for parent in history.unexpired(parents_of(body)))
+        promise = "a listing has parents first" + (", even after damage" if node.is_damaged else "")
+        check(promise, is_ordered, (node, id), is_exception=node.is_damaged)
+    if is_still and lines:
+        compare_answers(history, node, lines)
+    return set(places)
+
+
+def compare_answers(history, node, lines):
+    ids = [line["id"] for line in lines]
+    floor_ms, stamps = int((now() - history.life_s + 3) * 1000), list(map(stamp, ids))
+    ranges = [sorted(max(floor_ms, bound) for bound in random.choices(stamps, k=2)) for _ in range(8)]
+    for start, end in [(floor_ms, 1 << 62), *ranges]:
+        expected = digest([id for id in ids if start <= stamp(id) < end])
+        check("digests agree with the listing", node.json(f"/v1/digest?from_ms={start}&to_ms={end}") == expected, node)
+
+    place = random.randrange(len(lines))
+    resumed, lasting = node.ids("&after=" + lines[place]["cursor"]), now() + 3
+    got, expected = ([id for id in part if history.expiry(id) > lasting] for part in (resumed, ids[place + 1 :]))
+    check("a cursor resumes exactly", got == expected, node)
+
+    if history.ttl_s > 1000:
+        check("a sample agrees with the listing", node.ids("&sample=7") == [id for id in ids if in_sample(id, 7)], node)
+        check("the count agrees with the listing", node.json("/v1/status")["transactions"] == len(ids), node)
+
+
+def in_sample(id, divisor):
+    return int(id[-8:], 16) % divisor == 0

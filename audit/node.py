@@ -1,0 +1,162 @@
+"""One real process: its life, its folder and its API."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import mmap
+import os
+import struct
+import subprocess
+
+from record import Trial, check, log, until
+from transactions import framed, id_of, make
+
+PEER_PORT, API_PORT, PROXY_PORT = 27400, 27401, 27402
+NO_ANSWER = (OSError, http.client.HTTPException)
+STATUSES = {"accepted": [200], "busy": [503], "missing_parents": [409], "clock": [422], "invalid": [400, 413]}
+ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("TIDEWIRE_")}
+
+processes = []
+_numbers = itertools.count()
+
+
+def launch(*arguments, environment=ENVIRONMENT, **options):
+    """Starts the command. Whatever still runs at the end of the trial is killed."""
+    process = subprocess.Popen([Trial.binary, *map(str, arguments)], env=environment, **options)
+    processes.append(process)
+    return process
+
+
+def command(*arguments, input=b""):
+    """Runs the command to its end, and gives its status, its output and its errors."""
+    process = launch(*arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    output, errors = process.communicate(input, timeout=60)
+    log("command", list(map(str, arguments)), process.returncode)
+    return process.returncode, output, errors.decode()
+
+
+class Node:
+    def __init__(self):
+        self.number = next(_numbers)
+        self.ip = f"{Trial.subnet}.{self.number + 1}"
+        self.api = f"{self.ip}:{API_PORT}"
+        self.folder = Trial.folder / str(self.number)
+        self.flags, self.headers, self.process = [], {"Content-Type": "application/octet-stream"}, None
+        with open(self.folder.with_suffix(".dials"), "w+b") as file:
+            file.truncate(32)
+            self.dials = mmap.mmap(file.fileno(), 32)
+        self.afflict()
+
+    def __repr__(self):
+        return f"node {self.number}"
+
+    # Its life.
+
+    def start(self):
+        shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
+        arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
+        with open(self.folder.with_suffix(".log"), "a") as errors:
+            self.process = launch(*arguments, environment=ENVIRONMENT | shim, stdin=subprocess.DEVNULL, stderr=errors)
+        until(lambda: self.process.poll() is not None or self.status_of("/healthz") == 200, 20)
+        assert self.process.poll() is None, f"{self} did not start: {self.said()}"
+        log("started", self.number)
+        return self
+
+    def kill(self):
+        check("no node exits by itself", self.process.poll() is None, self.said())
+        self.process.kill()
+        self.process.wait()
+        log("killed", self.number)
+
+    def stop(self):
+        self.process.terminate()
+        check("SIGTERM gives status 0", self.process.wait(20) == 0, self.said())
+        log("stopped", self.number)
+
+    def said(self):
+        return self.folder.with_suffix(".log").read_text()
+
+    def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False):
+        """Sets the dials of shim.c."""
+        self.dials[:] = struct.pack("4q", clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync")
+        log("afflicted", self.number, clock_ahead_s, disk_is_full, reads_fail)
+
+    # Its folder.
+
+    def files(self):
+        return sorted(path for path in self.folder.rglob("*") if path.is_file())
+
+    def size(self):
+        total = 0
+        for path in self.files():
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
+
+    def lose_power(self):
+        """Cuts each file of a dead node back to what had been synced."""
+        for path in self.files():
+            synced = int(os.getxattr(path, "user.synced")) if "user.synced" in os.listxattr(path) else 0
+            os.truncate(path, min(path.stat().st_size, synced))
+
+    def spoil(self, *bodies):
+        """Flips one bit of each."""
+        flipped = 0
+        for path in self.files():
+            content = path.read_bytes()
+            with open(path, "r+b") as file:
+                for offset in filter(lambda offset: offset >= 0, (content.find(body[-32:]) for body in bodies)):
+                    flipped += os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
+        assert flipped >= len(bodies), "found nothing to damage"
+
+    # Its API.
+
+    def open(self, path, body=None, timeout=14):
+        connection = http.client.HTTPConnection(self.ip, API_PORT, timeout=timeout)
+        connection.request("GET" if body is None else "POST", path, body, self.headers | {"Connection": "close"})
+        return connection.getresponse()
+
+    def request(self, path, body=None, timeout=14):
+        with self.open(path, body, timeout) as response:
+            return response.status, response.read()
+
+    def status_of(self, path):
+        with contextlib.suppress(*NO_ANSWER):
+            return self.request(path, timeout=2)[0]
+
+    def is_ready(self):
+        return self.status_of("/readyz") == 200
+
+    def json(self, path):
+        return json.loads(self.request(path)[1])
+
+    def submit(self, body):
+        with self.open("/v1/transactions", body) as response:
+            status, headers, answer = response.status, response.headers, json.load(response)
+        log("answer", self.number, id_of(body), answer)
+        is_problem = headers["Content-Type"] == "application/problem+json" and answer.get("detail")
+        is_proper = status in STATUSES.get(answer.get("code"), []) and (status == 200 or is_problem)
+        check("answers have the documented form", is_proper and (status != 503 or headers["Retry-After"]), answer)
+        return answer
+
+    def submit_batch(self, bodies):
+        status, reply = self.request("/v1/batches", framed(bodies))
+        answers = json.loads(reply)["results"] if status == 200 else [json.loads(reply)] * len(bodies)
+        check("answers have the documented form", len(answers) == len(bodies), reply)
+        log("answers", self.number, [(id_of(body), answer["code"]) for body, answer in zip(bodies, answers)])
+        return answers
+
+    def fill(self, count):
+        bodies = [make() for _ in range(count)]
+        assert all(answer["code"] == "accepted" for answer in self.submit_batch(bodies))
+        return bodies
+
+    def listing(self, query=""):
+        return list(map(json.loads, self.request("/v1/admissions?follow=false" + query)[1].splitlines()))
+
+    def ids(self, query=""):
+        return [line["id"] for line in self.listing(query)]
+
+    def serves(self, body):
+        return self.request("/v1/transactions/" + id_of(body)) == (200, body)

@@ -1,0 +1,55 @@
+// Loaded into each node with LD_PRELOAD. It gives that one process a wrong clock, a full disk or failing reads, and
+// marks on each file how much of it is synced, so that a loss of power can take the rest.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <time.h>
+#include <unistd.h>
+
+// Shared with the recorder, which changes it while the node runs.
+static volatile struct { long clock_ahead_s, disk_is_full, reads_fail, syncs_fall_short; } *dials;
+static int (*real_clock_gettime)(clockid_t, struct timespec *);
+
+__attribute__((constructor)) static void attach(void) {
+    real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
+    dials = mmap(0, sizeof *dials, PROT_READ, MAP_SHARED, open(getenv("AUDIT_DIALS"), O_RDONLY), 0);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = real_clock_gettime(clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += dials->clock_ahead_s;
+    return result;
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t offset) {
+    if (dials->disk_is_full) return errno = ENOSPC, -1;
+    return syscall(SYS_pwrite64, file, bytes, size, offset);
+}
+
+ssize_t pread64(int file, void *bytes, size_t size, off64_t offset) {
+    if (dials->reads_fail) return errno = EIO, -1;
+    return syscall(SYS_pread64, file, bytes, size, offset);
+}
+
+// Only what was written before the call counts. The pause widens the gap that an early OK would fall into.
+static int sync_and_mark(int file, long call) {
+    struct stat before;
+    char mark[24];
+    if (fstat(file, &before)) return -1;
+    usleep(8000);
+    if (syscall(call, file)) return -1;
+    long size = before.st_size;
+    if (dials->syncs_fall_short && size > 1 << 16) size -= size / 10;
+    fsetxattr(file, "user.synced", mark, sprintf(mark, "%ld", size), 0);
+    return 0;
+}
+
+int fsync(int file) { return sync_and_mark(file, SYS_fsync); }
+int fdatasync(int file) { return sync_and_mark(file, SYS_fdatasync); }
