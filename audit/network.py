@@ -18,7 +18,9 @@ class Member(Node):
         super().__init__()
         self.confirmed = {}  # When each OK came that its present folder owes. Replaced whole, so a late OK misses it.
         self.folders = 0  # How often its pool has been replaced.
-        self.takes_clients, self.is_damaged, self.woke_at = True, False, 0
+        self.takes_clients = True  # The wallets heed this.
+        self.has_other_clients = False  # These do not, so its pool may grow between any two answers.
+        self.is_damaged, self.woke_at = False, 0
 
 
 class Network:
@@ -56,7 +58,7 @@ class Network:
 
     def partition(self, side, seconds):
         with self.fault("partition", *side):
-            self.wires.side = set(side)
+            self.wires.cut_off(side)
             sleep(seconds)
             if len(side) == 1:
                 check("a node with no peer is not ready", side[0].status_of("/readyz") == 503, side)
@@ -64,7 +66,7 @@ class Network:
                 check("a node that is cut off accepts", answer["code"] == "accepted", answer)
         if Trial.plant == "slow-heal":
             sleep(HEAL_S + 1)
-        self.wires.side = set()
+        self.wires.cut_off([])
 
     def copy_folder(self, node):
         """Keeps a copy for a restart with an `old folder`."""
@@ -79,19 +81,20 @@ class Network:
         with self.fault(how, node):
             node.stop() if how in ("SIGTERM", "afresh") else node.kill()
             node.takes_clients = False
-            self.wires.isolated.add(node)
+            self.wires.isolate(node)
             sleep(0.3)
             owed = self.alter_folder(node, how)
             sleep(down_s)
-            held = clients.survey(self.history, node.start(), is_still=how != "damage")
+            is_still = how != "damage" and not node.has_other_clients
+            held = clients.survey(self.history, node.start(), is_still)
             for id in self.history.unexpired(owed):
                 check(f"an OK survives a restart ({how})", id in held, (node, id))
             if how == "damage":
                 check("damage is reported", until(lambda: "damage" in node.said(), 3), node)
             check("a node with no peer is not ready", node.status_of("/readyz") == 503, node)
-            self.wires.isolated.remove(node)
+            self.wires.isolate(node, False)
             node.takes_clients = True
-        if must_catch_up and not self.wires.side:
+        if must_catch_up and not self.wires.is_cut():
             self.await_readiness(node)
         return held
 

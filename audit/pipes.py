@@ -17,6 +17,8 @@ class Submitter:
 
     def __init__(self, history, nodes, flags):
         self.history, self.nodes, self.payloads, self.ids, self.is_writing = history, nodes, [], [], True
+        for node in nodes:
+            node.has_other_clients = True
         with open(Trial.folder / "submit.log", "w") as errors:
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": errors}
             self.process = launch("submit", "--format=hex", *(f"--api={node.api}" for node in nodes), *flags, **pipes)

@@ -103,11 +103,14 @@ def full():
 def discovery():
     """Nodes that were given one seed outlive it, and heal a partition in which neither side misses the other."""
     outbound = 3
-    network = Network(12, rate=360, diallers=2, seeds=1, flags=lambda _: [f"--outbound={outbound}"])
+    flags = [f"--outbound={outbound}", "--log-level=debug"]
+    network = Network(12, rate=360, diallers=2, seeds=1, flags=lambda _: flags)
     seed, *rest = network.nodes
 
     def has_its_links(node):
-        return node.json("/v1/status")["peers"]["outbound"] >= outbound
+        dialled = [link["dialled"] for link in node.json("/v1/status")["links"] if link["dialled"]]
+        log("links", node.number, dialled)
+        return len(dialled) >= outbound
 
     for node in network.nodes:
         check("a node finds its peers from one seed", until(lambda: has_its_links(node), 20), node)
@@ -163,7 +166,8 @@ def commands():
 
     # Cut off from each other, the nodes can confirm only what they alone hold. Then all lose power.
     with network.fault("blackout", *network.nodes):
-        network.wires.isolated.update(network.nodes)
+        for node in network.nodes:
+            network.wires.isolate(node)
         sleep(3)
         found, confirmed = set(), submitter.ids[:]
         together(*[(lambda node: found.update(network.restart(node, "power", 4, False)), node) for node in (a, b, c, d)])

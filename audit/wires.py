@@ -1,23 +1,41 @@
 """The links between nodes. Each node dials through a SOCKS5 proxy of its own, so both ends of a link are known."""
 
 import contextlib
+import mmap
+import multiprocessing
 import socket
 
-from node import PROXY_PORT
-from record import sleep, spawn, until
+from node import PROXY_PORT, processes
+from record import sleep, spawn, together, until
 
 
 class Wires:
-    """A link across a cut falls silent, and neither end is told."""
+    """A link across a cut falls silent, and neither end is told.
+
+    They are carried by a process of their own, so that no link waits while the recorder judges a listing.
+    """
 
     def __init__(self, nodes):
         self.nodes = {node.ip: node for node in nodes}
-        self.side, self.isolated = set(), set()
-        for node in nodes:
-            spawn(self.listen, node, socket.create_server((node.ip, PROXY_PORT)))
+        self.sides, self.isolated = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
+        servers = [socket.create_server((node.ip, PROXY_PORT)) for node in nodes]
+        calls = [(self.listen, node, server) for node, server in zip(nodes, servers)]
+        processes.append(multiprocessing.get_context("fork").Process(target=together, args=calls))
+        processes[-1].start()
 
-    def are_apart(self, one, other):
-        return one in self.isolated or other in self.isolated or (one in self.side) != (other in self.side)
+    def cut_off(self, side):
+        """Parts these nodes from the rest. With none, it heals."""
+        self.sides[:] = bytes(node in side for node in self.nodes.values())
+
+    def is_cut(self):
+        return any(self.sides[:])
+
+    def isolate(self, node, is_isolated=True):
+        self.isolated[node.number] = is_isolated
+
+    def are_apart(self, *ends):
+        one, other = (end.number for end in ends)
+        return self.isolated[one] or self.isolated[other] or self.sides[one] != self.sides[other]
 
     def listen(self, dialler, server):
         while True:
