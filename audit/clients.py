@@ -1,12 +1,12 @@
 """Clients of the HTTP API: wallets, followers, and readers that look for a wrong answer."""
 
 import base64
+import bisect
 import collections
 import contextlib
-import json
 import random
 
-from node import NO_ANSWER
+from node import NO_ANSWER, parse_lines
 from record import check, log, now, sleep
 from transactions import digest, id_of, make, parents_of, stamp
 
@@ -63,10 +63,10 @@ def follower(history, node):
             with node.open("/v1/admissions" + query, timeout=None) as response:
                 while response.status == 200 and (chunk := response.read1(1 << 20)):
                     *lines, rest = (rest + chunk).split(b"\n")
-                    for line in map(json.loads, lines):
-                        query = "?after=" + line["cursor"]
-                        stream.append((now(), folder, line["id"], line["admitted_at_ms"]))
-                        log("admitted", node.number, line["id"])
+                    if admissions := parse_lines(lines):
+                        query, heard_at = "?after=" + admissions[-1]["cursor"], now()
+                        stream.extend((heard_at, folder, line["id"], line["admitted_at_ms"]) for line in admissions)
+                        log("admitted", node.number, [line["id"] for line in admissions])
         sleep(0.05)
 
 
@@ -84,7 +84,9 @@ def reader(network, node):
         ids = list(confirmed)
         if not ids or not node.takes_clients:
             continue
-        expiring = [id for id in ids[-3000:] if 0.3 < history.expiry(id) - now() < 1]
+        # They were confirmed in nearly the order of their stamps.
+        place = bisect.bisect(ids, now() + 0.5, key=history.expiry)
+        expiring = [id for id in ids[place : place + 20] if 0.3 < history.expiry(id) - now() < 1]
         with contextlib.suppress(*NO_ANSWER):
             for id in [random.choice(ids), ids[-1], *expiring[:1]]:
                 asked_at = now()
@@ -106,13 +108,13 @@ def survey(history, node, is_still):
     places = {line["id"]: place for place, line in enumerate(lines)}
     log("listed", node.number, len(lines))
     check("nothing is listed twice", len(places) == len(lines), node)
+    order = "a listing has parents first" + (", even after damage" if node.is_damaged else "")
     for place, line in enumerate(lines):
         id, body = line["id"], base64.b64decode(line["body"])
         check("bodies match their IDs", id_of(body) == id, (node, id))
         check("the expired is gone from every answer", history.expiry(id) + 5 > asked_at, (node, id))
-        is_ordered = all(places.get(parent, place) < place for parent in history.unexpired(parents_of(body)))
-        promise = "a listing has parents first" + (", even after damage" if node.is_damaged else "")
-        check(promise, is_ordered, (node, id), is_exception=node.is_damaged)
+        late = [parent for parent in parents_of(body) if places.get(parent, place) >= place]
+        check(order, not (late and history.unexpired(late)), (node, id), is_exception=node.is_damaged)
     if is_still and lines:
         compare_answers(history, node, lines)
     return set(places)
@@ -120,10 +122,11 @@ def survey(history, node, is_still):
 
 def compare_answers(history, node, lines):
     ids = [line["id"] for line in lines]
-    floor_ms, stamps = int((now() - history.life_s + 3) * 1000), list(map(stamp, ids))
-    ranges = [sorted(max(floor_ms, bound) for bound in random.choices(stamps, k=2)) for _ in range(8)]
+    floor_ms, ascending = int((now() - history.life_s + 3) * 1000), sorted(ids)
+    ranges = [sorted(max(floor_ms, stamp(id)) for id in random.choices(ids, k=2)) for _ in range(8)]
     for start, end in [(floor_ms, 1 << 62), *ranges]:
-        expected = digest([id for id in ids if start <= stamp(id) < end])
+        first, last = (bisect.bisect_left(ascending, bound, key=stamp) for bound in (start, end))
+        expected = digest(ascending[first:last])
         check("digests agree with the listing", node.json(f"/v1/digest?from_ms={start}&to_ms={end}") == expected, node)
 
     place = random.randrange(len(lines))

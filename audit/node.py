@@ -36,6 +36,10 @@ def command(*arguments, input=b""):
     return process.returncode, output, errors.decode()
 
 
+def parse_lines(lines):
+    return json.loads(b"[%s]" % b",".join(lines))  # Several times as fast as one by one.
+
+
 class Node:
     def __init__(self):
         self.number = next(_numbers)
@@ -153,7 +157,7 @@ class Node:
         return bodies
 
     def listing(self, query=""):
-        return list(map(json.loads, self.request("/v1/admissions?follow=false" + query)[1].splitlines()))
+        return parse_lines(self.request("/v1/admissions?follow=false" + query)[1].splitlines())
 
     def ids(self, query=""):
         return [line["id"] for line in self.listing(query)]

@@ -30,7 +30,7 @@ def parents_of(body):
 
 
 def digest(ids):
-    return {"count": len(ids), "sha256": hashlib.sha256(b"".join(map(bytes.fromhex, sorted(ids)))).hexdigest()}
+    return {"count": len(ids), "sha256": hashlib.sha256(bytes.fromhex("".join(sorted(ids)))).hexdigest()}
 
 
 def framed(bodies):

@@ -119,6 +119,7 @@ def discovery():
     sleep(12)
     with network.fault("gone", seed):
         seed.kill()
+        seed.takes_clients = False
         for node, how in [(rest[0], "kill"), (rest[-1], "power"), (rest[1], "SIGTERM"), (afresh, "afresh")]:
             sleep(max(0, emptied_at - now()) if node is afresh else 0)
             network.restart(node, how)
