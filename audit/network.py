@@ -133,7 +133,8 @@ class Network:
         old = [(id, at, origins) for id, (at, origins) in list(history.accepted.items()) if at < began - DELIVERY_S]
         if check("a linked node becomes ready", until(node.is_ready, HEAL_S), node) and not node.is_damaged:
             held = set(node.ids())
-            due = (id for id, at, origins in old if id not in held and (history.excused_until(origins, at) or 0) <= began)
+            absent = (entry for entry in old if entry[0] not in held)
+            due = (id for id, at, origins in absent if (history.excused_until(origins, at) or 0) <= began)
             lacking = history.unexpired(due, margin_s=1)
             check("a ready node has caught up", not lacking, (node, f"lacks {len(lacking)} of {len(old)}"))
 

@@ -44,7 +44,8 @@ def refusals(node):
 def paused_request(node):
     body, answer = make(), b""
     with socket.create_connection((node.start().ip, API_PORT), timeout=5) as client:
-        client.sendall(b"POST /v1/transactions HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % len(body) + body[:50])
+        client.sendall(b"POST /v1/transactions HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % len(body))
+        client.sendall(body[:50])
         sleep(1)
         node.process.send_signal(signal.SIGSTOP)
         client.sendall(body[50:200])

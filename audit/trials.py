@@ -24,8 +24,7 @@ def storm():
     sleep(3)
     partition = spawn(network.partition, [a, b, f], 22)
     sleep(6)
-    network.restart(a, "power")
-    network.restart(d, "kill")
+    together((network.restart, a, "power"), (network.restart, d, "kill"))
     partition.join()
     sleep(1)
     network.restart(e, "power", down_s=0.1)
@@ -85,7 +84,8 @@ def full():
         with network.fault("full disk", other):
             other.afflict(disk_is_full=True)
             sleep(5)
-            check("a full disk is busy and not ready", (submit_large(other), other.status_of("/readyz")) == ("busy", 503))
+            outcome = submit_large(other), other.status_of("/readyz")
+            check("a full disk is busy and not ready", outcome == ("busy", 503), outcome)
             check("refusals come in order", other.submit(repeat(other))["code"] == "accepted", "with a full disk")
             other.afflict()
             sleep(2)
@@ -150,6 +150,9 @@ def commands():
         node.headers["Authorization"] = f"Bearer {token}"
         return flags
 
+    def cut_power(node, found):
+        found.update(network.restart(node, "power", down_s=4, must_catch_up=False))
+
     network = Network(4, rate=240, flags=lock)
     history, (a, b, c, d) = network.history, network.nodes
     submitter = Submitter(history, [a, b, c], flags)
@@ -171,7 +174,7 @@ def commands():
             network.wires.isolate(node)
         sleep(3)
         found, confirmed = set(), submitter.ids[:]
-        together(*[(lambda node: found.update(network.restart(node, "power", 4, False)), node) for node in (a, b, c, d)])
+        together(*[(cut_power, node, found) for node in network.nodes])
     for id in confirmed:
         check("an ID from submit survives a blackout", id in found, id)
 
@@ -201,5 +204,5 @@ def try_exits(network, submitter, flags):
     second.kill()
     body = make()
     status, output, errors = command("submit", "--whole", "--patience=1s", *apis, *flags, input=body)
-    check("with no node, submit ends with 3 and names the ID", (status, output, id_of(body) in errors) == (3, b"", True))
+    check("with no node, submit ends with 3 and names the ID", status == 3 and not output and id_of(body) in errors)
     check("with no node, get ends with 3", command("get", "--patience=1s", *apis, *flags, ids[0])[:2] == (3, b""))
