@@ -148,7 +148,7 @@ class Node:
         status, reply = self.request("/v1/batches", framed(bodies))
         answers = json.loads(reply)["results"] if status == 200 else [json.loads(reply)] * len(bodies)
         check("answers have the documented form", len(answers) == len(bodies), reply)
-        log("answers", self.number, [(id_of(body), answer["code"]) for body, answer in zip(bodies, answers)])
+        log("answers", self.number, [(id_of(body), it["code"], it.get("detail")) for body, it in zip(bodies, answers)])
         return answers
 
     def fill(self, count):

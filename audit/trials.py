@@ -17,9 +17,13 @@ def storm():
     a, b, c, d, e, f = network.nodes
     sleep(8)
     network.copy_folder(b)
+    catching_up = []
     for node, how in [(a, "kill"), (c, "power"), (f, "power"), (d, "SIGTERM"), (e, "power")]:
-        network.restart(node, how)
+        network.restart(node, how, must_catch_up=False)
+        catching_up.append(spawn(network.await_readiness, node))
         sleep(1)
+    for thread in catching_up:
+        thread.join()
     network.pause(c, 13)
     sleep(3)
     partition = spawn(network.partition, [a, b, f], 22)
