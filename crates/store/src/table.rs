@@ -201,6 +201,16 @@ impl Table {
         (fences.is_sorted() && trailer.agrees_with(&listings)).then_some((Self { fences, trailer }, listings))
     }
 
+    /// Whether a file of this size is what [`Self::write`] leaves if it is stopped before the directory.
+    ///
+    /// The first block's checksum depends on where it lies, so it proves that no record is missing before it.
+    pub fn is_unfinished(file: &dyn File, checksum: Checksum, rows: &Rows, size: u32) -> bool {
+        let start = rows.records_end();
+        let trailer = Trailer { records_end: start, rows: rows.count(), listings: 0, compacted: false };
+        let first_block = read(file, start, (trailer.block_offset(1) - start) as usize);
+        size <= trailer.directory_offset() && first_block.is_some_and(|bytes| checksum.verify(start, &bytes).is_some())
+    }
+
     pub fn count(&self) -> u32 {
         self.trailer.rows
     }

@@ -33,7 +33,7 @@ pub enum Flaw {
     LostBytes(u64),
     /// Its index is damaged or unfinished.
     Index,
-    /// The log ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
+    /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
 
@@ -90,7 +90,8 @@ fn check_sealed(file: &dyn File, checksum: Checksum, table: &Table) -> (u64, [Op
     (intact, [(lost > 0).then_some(Flaw::LostTransactions(lost)), listed.is_none().then_some(Flaw::Index)])
 }
 
-/// Only the newest segment can end in a torn write, and `synced` says where that may begin.
+/// Only the newest segment can end in a torn record, and `synced` says where that may begin. An older one may end in the
+/// start of its index.
 fn check_unsealed(file: &dyn File, checksum: Checksum, size: u32, synced: Option<u32>) -> (u64, [Option<Flaw>; 2]) {
     let (mut intact, mut lost, mut end) = (0, 0, 0);
     for (offset, record) in Scanner::new(file, checksum, 0..size) {
@@ -102,6 +103,9 @@ fn check_unsealed(file: &dyn File, checksum: Checksum, size: u32, synced: Option
     let sound_until = end.max(synced.unwrap_or(0));
     lost += sound_until - end;
     let rest = size.checked_sub(sound_until).filter(|&rest| rest > 0);
-    let ending = rest.map(|rest| if synced.is_some() { Flaw::TornEnd(rest.into()) } else { Flaw::Index });
+    let was_being_sealed =
+        || Table::is_unfinished(file, checksum, &Scanner::new(file, checksum, 0..end).collect(), size);
+    let is_torn = rest.is_some() && (synced.is_some() || was_being_sealed());
+    let ending = rest.map(|rest| if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index });
     (intact, [(lost > 0).then_some(Flaw::LostBytes(lost.into())), ending])
 }

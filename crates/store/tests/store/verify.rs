@@ -5,6 +5,9 @@ use tidewire_store::{Flaw, OpenError, verify};
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::SimulatedDisk;
 
+/// The rows of a hundred transactions, in two blocks with a checksum each.
+const BLOCKS_SIZE: usize = 100 * 50 + 2 * 4;
+
 /// The intact transactions and the flaws, having made sure that finding them changed nothing.
 fn findings(disk: &SimulatedDisk) -> (u64, Vec<Flaw>) {
     let disk = SimulatedDisk::holding(disk.image()).recording();
@@ -36,6 +39,19 @@ fn an_unfinished_write_is_told_from_a_file_that_was_cut_short() {
     assert_eq!(findings(&disk), (100, vec![Flaw::TornEnd(50)]));
     disk.tamper(&name, |bytes| bytes.truncate(98 * RECORD_SIZE));
     assert_eq!(findings(&disk), (98, vec![Flaw::LostBytes(2 * RECORD_SIZE as u64)]));
+}
+
+#[test]
+fn a_crash_between_an_index_and_its_directory_is_no_damage() {
+    let (pristine, name, _) = closed_pool(true);
+    let cut_to = |size| {
+        let disk = SimulatedDisk::holding(pristine.image());
+        disk.tamper(&name, |bytes| bytes.truncate(size));
+        findings(&disk)
+    };
+    assert_eq!(cut_to(100 * RECORD_SIZE + BLOCKS_SIZE), (100, vec![Flaw::TornEnd(BLOCKS_SIZE as u64)]));
+    // A file that has lost part of a record is as short, and must not pass for that.
+    assert_eq!(cut_to(100 * RECORD_SIZE - 1), (99, vec![Flaw::Index]));
 }
 
 #[test]
