@@ -115,7 +115,7 @@ class Network:
                 node.confirmed = dict(node.old_copy[1])
         if how in ("empty folder", "old folder", "damage"):  # Not `afresh`: the runbook's way must lose nothing.
             self.history.destructions.append((node, now()))
-        if how != "power" and Trial.plant == "lost-addresses":
+        if Trial.plant == "lost-addresses":
             (node.folder / "addresses.txt").unlink(missing_ok=True)
         if node.folder.exists() and how != "afresh":
             self.verify(node, how)

@@ -34,6 +34,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | Testing | |
 |---|---|
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
+| [audit-of-promises](audit-of-promises.md) | An outsider's recorder, what it found, and which tests had been eased |
 | [fleet](fleet.md) | One verdict from many machines that never compare notes |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](html-report.md) | A page that may be forwarded without its author |
