@@ -17,6 +17,7 @@ mod api;
 mod clock;
 mod config;
 mod driver;
+mod errands;
 mod identity;
 mod link;
 mod node;

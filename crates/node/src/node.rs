@@ -16,16 +16,21 @@ use tracing::{info, warn};
 use crate::address_file::AddressFile;
 use crate::api::Api;
 use crate::driver::{self, Driver, GoBetween};
+use crate::errands::Errands;
 use crate::identity::Identity;
-use crate::link::{self, Network};
+use crate::link::Network;
 use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{Config, RelayConfig, SystemClock, WallClock, rule_name, socket};
 
 /// The pool's folder, within the node's.
 const POOL: &str = "pool";
-/// Reads from the disk that links may have under way at once, and as many again for the API.
+/// Threads that read the disk for links, and as many again for the API.
 const READERS_MAX: usize = 4;
+/// Reads that those have in hand: enough that they never wait for a busy thread to give them the next.
+const READS_MAX: usize = 8 * READERS_MAX;
+/// A look-up of a name blocks a thread and cannot be cancelled. A dead name server may tie up this many, and no more.
+const LOOKUPS_MAX: usize = 2;
 /// Requests that may wait for the driver. The rest wait in the API, which accounts for their memory.
 const REQUESTS_MAX: usize = 64;
 
@@ -93,7 +98,7 @@ impl Node {
         let key_path = config.data_dir.join("node.key");
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
-        let mut relay_runtime = runtime(READERS_MAX + link::LOOKUPS_MAX);
+        let mut relay_runtime = runtime(READERS_MAX + LOOKUPS_MAX);
         let pace = Pace::set_on(&mut relay_runtime);
         let (api_runtime, relay_runtime) = (runtime(READERS_MAX).build()?, relay_runtime.build()?);
         let api_listener = listen(config.api, &api_runtime)?;
@@ -110,6 +115,8 @@ impl Node {
             identity,
             proxy: config.proxy,
             bodies: store.reader(),
+            reads: Errands::at_most(READS_MAX),
+            lookups: Errands::at_most(LOOKUPS_MAX),
             meter: Arc::default(),
             checker: checker.clone(),
             inbox: news,
@@ -121,6 +128,7 @@ impl Node {
             driver: to_driver,
             pace: network.pace.clone(),
             pool: store.reader(),
+            reads: Errands::at_most(READS_MAX),
             clock: clock.clone(),
             relay: relay.clone(),
             max_pool_size: config.max_pool_size,

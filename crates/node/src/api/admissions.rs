@@ -12,14 +12,15 @@ use data_encoding::BASE64;
 use serde::Deserialize;
 use std::fmt::Write;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Duration;
-use tidewire_store::{Admission, Admissions, Progress, Reader};
-use tokio::task::{JoinError, spawn_blocking};
+use tidewire_store::{Admission, Admissions, Progress};
+use tokio::task::JoinError;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Hex, Problem};
 use super::crowd::{Client, Purpose};
-use super::{Query, Shared};
+use super::{Api, Query, Shared};
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -79,7 +80,7 @@ pub(super) async fn stream(
     let sample = options.sample.unwrap_or(NonZeroU64::MIN);
     let stream = Stream {
         log: api.pool.admissions(after, sample),
-        pool: api.pool.clone(),
+        api,
         sample,
         progress: Progress::More,
         follow: options.follow.unwrap_or(true),
@@ -92,7 +93,7 @@ pub(super) async fn stream(
 
 struct Stream {
     log: Admissions,
-    pool: Reader,
+    api: Arc<Api>,
     sample: NonZeroU64,
     progress: Progress,
     follow: bool,
@@ -117,11 +118,12 @@ impl Stream {
                 chunk = self.write_lines(&found, size_max);
             } else {
                 let _loan = self.client.lend(Purpose::Reading, size_max).secure();
+                let reads = self.api.reads.clone();
                 let step = move || {
                     self.progress = self.log.read(&mut found);
                     (self.write_lines(&found, size_max), self)
                 };
-                (chunk, self) = spawn_blocking(step).await?;
+                (chunk, self) = reads.run(step).await?;
             }
         }
         self.client.note_activity();
@@ -134,7 +136,8 @@ impl Stream {
         for admission in found {
             write_line(&mut text, admission, self.bodies);
             if text.len() >= size_max {
-                (self.log, self.progress) = (self.pool.admissions(Some(admission.cursor), self.sample), Progress::More);
+                self.log = self.api.pool.admissions(Some(admission.cursor), self.sample);
+                self.progress = Progress::More;
                 break;
             }
         }

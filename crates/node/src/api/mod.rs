@@ -28,6 +28,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Request;
+use crate::errands::Errands;
 use crate::link::Meter;
 use crate::pace::Pace;
 use crate::validator::Checker;
@@ -49,6 +50,7 @@ pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
     pub pace: Arc<Pace>,
     pub pool: Reader,
+    pub reads: Errands,
     pub clock: Arc<dyn WallClock>,
     pub relay: RelayConfig,
     pub max_pool_size: u64,
@@ -87,6 +89,11 @@ impl Api {
         self.pace.interrupt();
         replied.await.map_err(|_| stopping())
     }
+
+    /// Runs something that may wait for the disk, without holding up other clients.
+    async fn off_thread<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+        self.reads.run(work).await.map_err(|_| stopping())
+    }
 }
 
 async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
@@ -103,11 +110,6 @@ async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
     // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
     let _ = stream.shutdown().await;
     let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
-}
-
-/// Runs something that may wait for the disk, without holding up other clients.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
-    tokio::task::spawn_blocking(work).await.map_err(|_| stopping())
 }
 
 fn stopping() -> Problem {

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::answer::{Hex, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Purpose};
 use super::openapi::Binary;
-use super::{Query, Shared, off_thread};
+use super::{Query, Shared};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;
@@ -34,7 +34,7 @@ pub(super) async fn transaction(
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
     let pool = api.pool.clone();
-    let found = off_thread(move || pool.get(&id)).await?;
+    let found = api.off_thread(move || pool.get(&id)).await?;
     let found = found.ok_or_else(|| Problem::not_found("this node does not hold it, or not any more"))?;
     Ok(respond("application/octet-stream", client.lend_until_sent(Purpose::Reading, found.bytes().to_vec())))
 }
@@ -72,12 +72,12 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
     }
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
-        let hashed;
-        (hashed, ids, hasher) = off_thread(move || {
+        let step = move || {
             let hashed = ids.by_ref().take(DIGEST_STEP).map(|id| hasher.update(id.to_bytes())).count();
             (hashed, ids, hasher)
-        })
-        .await?;
+        };
+        let hashed;
+        (hashed, ids, hasher) = api.off_thread(step).await?;
         count += hashed;
         if hashed < DIGEST_STEP {
             return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));

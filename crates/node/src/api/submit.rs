@@ -18,7 +18,7 @@ use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::crowd::{Client, Loan, Purpose};
 use super::openapi::Binary;
-use super::{Api, Shared, off_thread};
+use super::{Api, Shared};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE, Synced};
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
@@ -143,7 +143,7 @@ impl Api {
             return ids;
         }
         let (pool, all) = (self.pool.clone(), ids.clone());
-        let read = off_thread(move || {
+        let read = self.off_thread(move || {
             ids.retain(|id| pool.get(id).is_none());
             ids
         });

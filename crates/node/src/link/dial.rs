@@ -5,7 +5,6 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use tidewire_protocol::{Address, DIAL_TIMEOUT};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
 use tokio_socks::tcp::Socks5Stream;
 use tracing::debug;
 
@@ -13,15 +12,11 @@ use super::handshake::Role;
 use super::{LinkError, Network, News};
 use crate::socket;
 
-/// A look-up blocks a thread and cannot be cancelled. A dead name server may tie up this many, and no more.
-pub(crate) const LOOKUPS_MAX: usize = 2;
-static LOOKUPS: Semaphore = Semaphore::const_new(LOOKUPS_MAX);
-
 impl Network {
     /// Dials a listener, and reports [`News::Connected`] or [`News::DialFailed`].
     pub async fn dial(self, address: Address) {
         let attempt = async {
-            let stream = tokio::time::timeout(DIAL_TIMEOUT, connect(&address, self.proxy)).await??;
+            let stream = tokio::time::timeout(DIAL_TIMEOUT, self.connect(&address)).await??;
             socket::tune(&stream)?;
             self.shake_hands(stream, Role::Dialler).await
         };
@@ -33,27 +28,23 @@ impl Network {
             }
         }
     }
-}
 
-async fn connect(address: &Address, proxy: Option<SocketAddr>) -> Result<TcpStream, LinkError> {
-    Ok(match proxy {
-        // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
-        Some(proxy) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
-        None => TcpStream::connect(&resolve(address).await?[..]).await?,
-    })
-}
-
-async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
-    if let Some(literal) = address.socket() {
-        return Ok(vec![literal]);
+    async fn connect(&self, address: &Address) -> Result<TcpStream, LinkError> {
+        Ok(match self.proxy {
+            // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
+            Some(proxy) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
+            None => TcpStream::connect(&self.resolve(address).await?[..]).await?,
+        })
     }
-    let (address, permit) = (address.to_string(), LOOKUPS.acquire().await);
-    let look_up = move || {
-        let _permit = permit;
-        address.to_socket_addrs()
-    };
-    let mut found: Vec<_> = tokio::task::spawn_blocking(look_up).await??.collect();
-    // One that does not answer uses up the whole attempt, so it must not always come first.
-    found.shuffle(&mut rand::rng());
-    Ok(found)
+
+    async fn resolve(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
+        if let Some(literal) = address.socket() {
+            return Ok(vec![literal]);
+        }
+        let name = address.to_string();
+        let mut found: Vec<_> = self.lookups.run(move || name.to_socket_addrs()).await??.collect();
+        // One that does not answer uses up the whole attempt, so it must not always come first.
+        found.shuffle(&mut rand::rng());
+        Ok(found)
+    }
 }

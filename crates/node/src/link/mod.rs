@@ -24,10 +24,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::debug;
 
+use crate::errands::Errands;
 use crate::identity::Identity;
 use crate::pace::Pace;
 use crate::validator::{Checker, Refusal};
-pub(crate) use dial::LOOKUPS_MAX;
 use handshake::{Role, Session};
 pub(crate) use outgoing::{Outbox, Outgoing};
 
@@ -40,6 +40,8 @@ pub(crate) struct Network {
     pub identity: Identity,
     pub proxy: Option<SocketAddr>,
     pub bodies: Reader,
+    pub reads: Errands,
+    pub lookups: Errands,
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
     pub inbox: mpsc::Sender<News>,

@@ -118,6 +118,6 @@ impl Network {
             parcel.into_message(transactions)
         };
         self.pace.hurry();
-        Ok(tokio::task::spawn_blocking(read).await?)
+        Ok(self.reads.run(read).await?)
     }
 }
