@@ -95,16 +95,16 @@ pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Clien
 
 impl Api {
     /// One answer for each member, in order. By then all that are accepted are on the disk.
-    async fn submit(&self, client: &Client, members: Vec<Bytes>, bodies: Loan) -> Result<Vec<Answer>, Problem> {
-        let _answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
+    async fn submit(&self, client: &Client, members: Vec<Bytes>, for_bodies: Loan) -> Result<Vec<Answer>, Problem> {
+        let for_answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
         let mut transactions = Vec::with_capacity(members.len());
         let parse = |bytes| Transaction::parse(bytes).map(|transaction| transactions.push(transaction));
         let refusals = members.into_iter().map(parse).map(|parsed| parsed.err().map(|rule| Problem::from(rule).into()));
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let Judgement { verdicts, synced, repeats } =
-            self.ask(|reply| Request::Submit(transactions, bodies, reply)).await?;
+        let Judgement { verdicts, synced, repeats, loan: _loan } =
+            self.ask(|reply| Request::Submit { transactions, for_bodies, for_answers, reply }).await?;
         let durable = match synced {
             Synced::Done => Ok(()),
             Synced::Failed(error) => Err(Problem::busy(error)),

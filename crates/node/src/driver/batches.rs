@@ -6,6 +6,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::oneshot;
 
 use super::pool::{DiskPool, Synced};
+use crate::api::Loan;
 
 /// What became of a batch.
 pub(crate) struct Judgement {
@@ -15,9 +16,11 @@ pub(crate) struct Judgement {
     pub synced: Synced,
     /// Those that were on the disk already. It may have damaged them since.
     pub repeats: Vec<TransactionId>,
+    /// Covers all this, and the answers that are made of it.
+    pub loan: Loan,
 }
 
-/// The batches that still lack a verdict. The API bounds them, with the memory that it lends to each.
+/// The batches that still lack a verdict. Each holds a loan, and the API lends only so much.
 #[derive(Default)]
 pub(super) struct Batches {
     /// By the ticket of their first member. The others have the tickets that follow it.
@@ -28,6 +31,7 @@ pub(super) struct Batches {
 struct Batch {
     verdicts: Vec<(TransactionId, Verdict)>,
     unjudged: usize,
+    loan: Loan,
     reply: oneshot::Sender<Judgement>,
 }
 
@@ -36,15 +40,16 @@ impl Batches {
     pub fn open(
         &mut self,
         members: &[Transaction],
+        loan: Loan,
         reply: oneshot::Sender<Judgement>,
     ) -> impl Iterator<Item = Ticket> + use<> {
         let verdicts: Vec<_> = members.iter().map(|member| (*member.id(), Verdict::Busy(Busy::NoRoom))).collect();
         let first = self.next_ticket;
         self.next_ticket += verdicts.len() as u64;
         if verdicts.is_empty() {
-            let _ = reply.send(Judgement { verdicts, synced: Synced::Done, repeats: Vec::new() });
+            let _ = reply.send(Judgement { verdicts, synced: Synced::Done, repeats: Vec::new(), loan });
         } else {
-            self.open.insert(first, Batch { unjudged: verdicts.len(), verdicts, reply });
+            self.open.insert(first, Batch { unjudged: verdicts.len(), verdicts, loan, reply });
         }
         (first..self.next_ticket).map(Ticket)
     }
@@ -55,19 +60,15 @@ impl Batches {
         batch.verdicts[(ticket.0 - first) as usize].1 = verdict;
         batch.unjudged -= 1;
         if batch.unjudged == 0
-            && let Some(Batch { verdicts, reply, .. }) = self.open.remove(&first)
+            && let Some(batch) = self.open.remove(&first)
         {
-            reply_when_durable(verdicts, reply, pool);
+            reply_when_durable(batch, pool);
         }
     }
 }
 
 /// The API hears nothing until the sync is over, which spares its thread a wake-up.
-fn reply_when_durable(
-    mut verdicts: Vec<(TransactionId, Verdict)>,
-    reply: oneshot::Sender<Judgement>,
-    pool: &mut DiskPool,
-) {
+fn reply_when_durable(Batch { mut verdicts, loan, reply, .. }: Batch, pool: &mut DiskPool) {
     let held = verdicts.iter_mut().filter(|(_, verdict)| *verdict == Verdict::Held);
     let (saved, unsaved): (Vec<_>, Vec<_>) = held.partition(|(id, _)| pool.store.is_synced(id));
     let repeats = saved.into_iter().map(|(id, _)| *id).collect();
@@ -77,6 +78,6 @@ fn reply_when_durable(
         unsaved.into_iter().for_each(|(_, verdict)| *verdict = Verdict::Busy(Busy::NoRoom));
     }
     // A client that has hung up is owed nothing.
-    let done = move |synced| drop(reply.send(Judgement { verdicts, synced, repeats }));
+    let done = move |synced| drop(reply.send(Judgement { verdicts, synced, repeats, loan }));
     if will_sync { pool.sync(done) } else { done(Synced::Done) }
 }

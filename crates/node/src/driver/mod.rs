@@ -39,8 +39,15 @@ pub(crate) const INBOX_SIZE: usize = 32;
 
 /// What the API asks of the driver.
 pub(crate) enum Request {
-    /// Submit these. The loan covers their bytes, and ends once the protocol has seen them.
-    Submit(Vec<Transaction>, Loan, oneshot::Sender<Judgement>),
+    /// Submit these. The driver holds their loans, since its work goes on even if the client hangs up.
+    Submit {
+        transactions: Vec<Transaction>,
+        /// Ends once the protocol has seen them.
+        for_bodies: Loan,
+        /// Comes back with the judgement.
+        for_answers: Loan,
+        reply: oneshot::Sender<Judgement>,
+    },
     /// Describe the node.
     Inspect(oneshot::Sender<Snapshot>),
 }
@@ -143,11 +150,12 @@ impl Driver {
         let now = self.clocks.now();
         self.relay.pool_mut().check_syncs();
         match request {
-            Request::Submit(transactions, _loan, reply) => {
-                let tickets = self.batches.open(&transactions, reply);
+            Request::Submit { transactions, for_bodies, for_answers, reply } => {
+                let tickets = self.batches.open(&transactions, for_answers, reply);
                 for (ticket, transaction) in tickets.zip(transactions) {
                     self.handle(now, Input::Submitted { ticket, transaction });
                 }
+                drop(for_bodies);
             }
             Request::Inspect(reply) => {
                 // A process that has just been woken must not answer with what it knew before.

@@ -96,6 +96,11 @@ pub fn payment(payload_size: usize) -> Transaction {
     Transaction::new(SystemClock.unix_ms(), &[], &payload).unwrap()
 }
 
+/// As a member of a batch.
+pub fn framed(transaction: &Transaction) -> Vec<u8> {
+    [&(transaction.size() as u32).to_be_bytes()[..], transaction.bytes()].concat()
+}
+
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();

@@ -12,8 +12,9 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use tidewire_node::DiskError;
+use tidewire_transaction::Transaction;
 
-use harness::{Health, TestNode, eventually, payment};
+use harness::{Health, TestNode, eventually, framed, payment};
 
 #[test]
 fn payments_cross_a_link_both_ways_and_every_byte_is_accounted_for() {
@@ -86,9 +87,29 @@ fn half_finished_batches_do_not_starve_a_submitter() {
         hoarders.push(node.begin("POST", "/v1/batches", 4 << 20));
         let _ = hoarders.last().unwrap().write_all(&vec![0; (4 << 20) - 1]);
     }
-    let largest = payment(65_000);
-    let batch = [&(largest.size() as u32).to_be_bytes()[..], largest.bytes()].concat().repeat(64);
+    let batch = framed(&payment(65_000)).repeat(64);
     eventually("it is accepted", || node.json("POST", "/v1/batches", &batch)["results"][63]["code"] == "accepted");
+}
+
+#[test]
+fn a_batch_that_waits_for_a_parent_counts_against_memory_after_its_client_has_gone() {
+    let node = TestNode::start(|_| {});
+    let stale = framed(&Transaction::new(0, &[], b"").unwrap()).repeat(999);
+    // So few at a time are far from the limit, unless those before them still count.
+    let leave_some_waiting = || {
+        let _clients = [(); 16].map(|()| {
+            let parent = *payment(8).id();
+            let batch = [&stale[..], &framed(&Transaction::new(parent.created_ms, &[parent], b"").unwrap())].concat();
+            let mut client = node.begin("POST", "/v1/batches", batch.len());
+            client.write_all(&batch).unwrap();
+            client
+        });
+        node.json("POST", "/v1/transactions", payment(8).bytes())["detail"].take()
+    };
+    eventually("memory runs short", || {
+        leave_some_waiting().as_str().is_some_and(|detail| detail.starts_with("too many submissions are under way"))
+    });
+    node.accept(&payment(100));
 }
 
 #[test]
