@@ -28,12 +28,12 @@ impl Network {
         &self,
         link: LinkId,
         facts: &Facts,
-        mut socket: ReadHalf<'_>,
+        socket: &mut ReadHalf<'_>,
         mut opener: Opener,
     ) -> Result<Infallible, LinkError> {
         let mut plain = BytesMut::new();
         loop {
-            let size = poll_fn(|context| self.poll_frames(context, &mut socket, &mut opener, &mut plain)).await?;
+            let size = poll_fn(|context| self.poll_frames(context, socket, &mut opener, &mut plain)).await?;
             facts.received.fetch_add(size as u64, Relaxed);
             while let Some(message) = Message::decode(&mut plain)? {
                 if message.is_backlog() || self.checker.is_some() {

@@ -20,6 +20,7 @@ use std::time::Duration;
 use tidewire_protocol::{Address, Input, LinkId, NodeKey, WireError};
 use tidewire_store::Reader;
 use tokio::net::TcpStream;
+use tokio::net::tcp::ReadHalf;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::debug;
@@ -115,19 +116,20 @@ impl Network {
         let handles = (outbox, facts.clone());
         tokio::spawn(async move {
             let (sealer, opener) = frame::split(session.keys);
-            let (reader, writer) = stream.split();
-            let farewell = async {
-                let _ = dropped.await;
-                tokio::time::sleep(FAREWELL).await;
-            };
+            let (mut reader, writer) = stream.split();
             let sending = network.send(link, &facts, queue, sealer, writer);
-            let receiving = network.receive(link, &facts, reader, opener);
+            let receiving = async {
+                tokio::select! {
+                    biased;
+                    _ = dropped => {}
+                    Err(error) = network.receive(link, &facts, &mut reader, opener) => return error,
+                }
+                see_off(reader).await
+            };
             tokio::select! {
                 biased;
                 Err(error) = sending => debug!(link = link.0, %error, "cannot send"),
-                Err(error) = receiving => debug!(link = link.0, %error, "cannot receive"),
-                // Otherwise the kernel would go on for minutes, offering what is left to a peer that is not there.
-                () = farewell => drop(socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))),
+                error = receiving => debug!(link = link.0, %error, "cannot receive"),
             }
             network.report(News::OnLink(link, Input::Closed(link))).await;
         });
@@ -147,6 +149,19 @@ impl Network {
     }
 }
 
+/// Waits for a peer that we have hung up on to do the same. What it still sends must be read, or the kernel would reset
+/// the connection and lose our last words. But it is not opened: a peer that has been thrown out gets no more work done.
+async fn see_off(mut reader: ReadHalf<'_>) -> LinkError {
+    match tokio::time::timeout(FAREWELL, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await {
+        Ok(read) => read.map_or_else(LinkError::Io, |_| LinkError::HungUp),
+        Err(elapsed) => {
+            // Otherwise the kernel would go on for minutes, offering what is left to a peer that is not there.
+            let _ = socket2::SockRef::from(reader.as_ref()).set_linger(Some(Duration::ZERO));
+            elapsed.into()
+        }
+    }
+}
+
 impl Meter {
     fn count_transport_received(&self, bytes: usize) {
         self.transport_received.fetch_add(bytes as u64, Relaxed);
@@ -154,5 +169,45 @@ impl Meter {
 
     fn count_sent(&self, bytes: usize) {
         self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewire_protocol::Message;
+    use tidewire_store::{Directory, Store};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    #[tokio::test]
+    async fn a_peer_is_heard_only_until_its_link_is_closed() {
+        let folder = tempfile::tempdir().unwrap();
+        let limits = tidewire_store::Config { max_size: 1 << 30, lifetime: Default::default() };
+        let store = Store::open_on(Box::new(Directory::lock(folder.path()).unwrap()), limits, 0).unwrap();
+        let (inbox, mut news) = mpsc::channel(1);
+        let network = Network {
+            identity: Identity::from_secret([2; 32]),
+            proxy: None,
+            bodies: store.reader(),
+            reads: Errands::at_most(1),
+            lookups: Errands::at_most(1),
+            meter: Arc::default(),
+            checker: None,
+            inbox,
+            pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
+        };
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        let (stream, (theirs, session)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
+        let (outbox, _) = network.open(LinkId(0), Channel { session, ip: None, stream });
+        let (mut sealer, mut message) = (frame::split(theirs.keys).0, Vec::new());
+        Message::Subscribe { insists: false }.encode(&mut message);
+
+        peer.write_all(&sealer.seal(&message).unwrap()).await.unwrap();
+        assert!(matches!(news.recv().await, Some(News::OnLink(_, Input::Received { .. }))));
+        drop(outbox);
+        peer.write_all(&sealer.seal(&message).unwrap()).await.unwrap();
+        assert!(matches!(news.recv().await, Some(News::OnLink(_, Input::Closed(_)))));
     }
 }
