@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use tidewire_protocol::Input;
-use tidewire_protocol::MalformedNetworkName;
+use tidewire_protocol::{Input, MalformedNetworkName};
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -91,10 +90,8 @@ impl Node {
         clock: Arc<dyn WallClock>,
     ) -> Result<Self, StartError> {
         config.relay.network = rule_name::network(&config)?;
-        let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
-        let store = Store::open_on(disk, limits, clock.unix_ms());
-        let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
-        let checker = start_checker(&config, &store)?;
+        let store = open_pool(&config, disk, clock.unix_ms())?;
+        let checker = start_checker(&config)?;
         let key_path = config.data_dir.join("node.key");
         let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
@@ -123,7 +120,7 @@ impl Node {
             pace,
         };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
-        let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay };
+        let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay.clone() };
         let api = Api {
             driver: to_driver,
             pace: network.pace.clone(),
@@ -138,13 +135,12 @@ impl Node {
             checker,
             submissions: Default::default(),
         };
+
         if config.api_token.is_none() && !api_address.ip().is_loopback() {
             warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
         }
         let addresses = AddressFile::new(&config.data_dir);
-        let recalled = if relay.discovers { addresses.load() } else { Vec::new() };
-        let known = config.seeds.into_iter().map(Input::Seed).chain(recalled.into_iter().map(Input::Recalled));
-        let known: Vec<_> = known.collect();
+        let known = known_listeners(&config, &addresses);
         let stands_alone = known.is_empty() && config.listen.is_none();
         if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
@@ -156,16 +152,12 @@ impl Node {
         let mut driver = Driver::new(relay, store, network, addresses, clock, stands_alone);
         driver.go_between = go_between;
 
-        let ((keep_serving, stopped), (alive, relaying)) = (oneshot::channel(), watch::channel(()));
-        let relay = thread::Builder::new().name("relay".into()).spawn(move || {
+        let (alive, relaying) = watch::channel(());
+        let threads = Threads::start(api_runtime, relay_runtime, async move {
             let _alive = alive;
-            let outcome = relay_runtime.block_on(driver.run(known, inbox, requests));
-            // A look-up of a name may hang for half a minute, and is not worth waiting for.
-            relay_runtime.shutdown_background();
-            outcome
+            driver.run(known, inbox, requests).await
         })?;
-        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime.block_on(stopped)))?;
-        Ok(Self { api_address, listen_address, relaying, threads: Some(Threads { keep_serving, api, relay }) })
+        Ok(Self { api_address, listen_address, relaying, threads: Some(threads) })
     }
 
     /// Where it serves HTTP.
@@ -196,6 +188,22 @@ impl Drop for Node {
 }
 
 impl Threads {
+    fn start(
+        api_runtime: Runtime,
+        relay_runtime: Runtime,
+        drive: impl Future<Output = Result<(), DiskError>> + Send + 'static,
+    ) -> io::Result<Self> {
+        let relay = thread::Builder::new().name("relay".into()).spawn(move || {
+            let outcome = relay_runtime.block_on(drive);
+            // A look-up of a name may hang for half a minute, and is not worth waiting for.
+            relay_runtime.shutdown_background();
+            outcome
+        })?;
+        let (keep_serving, stopped) = oneshot::channel();
+        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime.block_on(stopped)))?;
+        Ok(Self { keep_serving, api, relay })
+    }
+
     fn stop(self) -> Result<(), DiskError> {
         drop(self.keep_serving);
         let outcome = self.api.join().and(self.relay.join());
@@ -214,10 +222,23 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
     tidewire_store::verify(&Directory::lock(&pool)?, progress)
 }
 
-fn start_checker(config: &Config, store: &Store) -> Result<Option<Arc<Checker>>, StartError> {
+fn open_pool(config: &Config, disk: Box<dyn Disk>, now_ms: u64) -> Result<Store, StartError> {
+    let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+    let store = Store::open_on(disk, limits, now_ms);
+    let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
     rule_name::claim_pool(config, store.reader().stats().transactions == 0)?;
+    Ok(store)
+}
+
+/// The seeds, and what earlier runs learnt.
+fn known_listeners(config: &Config, addresses: &AddressFile) -> Vec<Input> {
+    let recalled = if config.relay.discovers { addresses.load() } else { Vec::new() };
+    config.seeds.iter().cloned().map(Input::Seed).chain(recalled.into_iter().map(Input::Recalled)).collect()
+}
+
+fn start_checker(config: &Config) -> io::Result<Option<Arc<Checker>>> {
     let start = |validator| Checker::start(validator, config.validator_threads).map(Arc::new);
-    Ok(config.validator.clone().map(start).transpose()?)
+    config.validator.clone().map(start).transpose()
 }
 
 fn runtime(blocking_threads: usize) -> Builder {
