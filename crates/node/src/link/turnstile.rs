@@ -8,13 +8,13 @@ use tidewire_protocol::is_local;
 use tokio::time::Instant;
 
 /// Enough to refill a listener at once after a partition, and then 400 a second.
-const FOR_ALL: Pace = Pace { interval: Duration::from_micros(2500), burst: 256 };
+const FOR_ALL: Rate = Rate { interval: Duration::from_micros(2500), burst: 256 };
 /// Enough for a few dozen nodes behind one NAT.
-const FOR_EACH: Pace = Pace { interval: Duration::from_millis(250), burst: 32 };
+const FOR_EACH: Rate = Rate { interval: Duration::from_millis(250), burst: 32 };
 /// Sources share these by a secret hash, so there is no table to overflow.
 const BUCKETS: usize = 1024;
 
-struct Pace {
+struct Rate {
     interval: Duration,
     burst: u32,
 }
@@ -47,7 +47,7 @@ impl Turnstile {
     }
 }
 
-impl Pace {
+impl Rate {
     fn wait(&self, paid_at: Instant, now: Instant) -> Duration {
         (paid_at - now).saturating_sub(self.interval * (self.burst - 1))
     }
