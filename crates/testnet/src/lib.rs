@@ -3,7 +3,6 @@
 //! Everything is done to the nodes from outside. They dial each other through SOCKS5 ports of this process, where
 //! latency, caps and partitions are applied and bytes are counted; clients use their HTTP API; and faults are signals.
 //! Only a faulty disk or clock has to be inside the process: see [`start_faulty_node`].
-#![cfg(unix)]
 
 mod abuse;
 mod counters;

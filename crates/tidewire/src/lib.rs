@@ -24,7 +24,6 @@
 
 mod connect;
 mod experiment;
-#[cfg(unix)]
 mod fleet;
 mod logs;
 mod node;
@@ -33,7 +32,6 @@ mod report;
 mod settings;
 mod sim;
 mod status;
-#[cfg(unix)]
 mod testnet;
 mod verify;
 
@@ -77,18 +75,14 @@ enum Command {
     /// Print the IDs or payloads of the transactions that a node holds, and then of new ones as they come
     Watch(pipes::watch::Flags),
     /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
-    #[cfg(unix)]
     Testnet(Box<testnet::Flags>),
     /// Do the same on many machines
-    #[cfg(unix)]
     #[command(subcommand)]
     Fleet(fleet::Command),
     /// A node whose disk and clock obey `tidewire testnet`
-    #[cfg(unix)]
     #[command(hide = true)]
     FaultyNode(Box<node::Flags>),
     /// An attacker for `tidewire testnet`
-    #[cfg(unix)]
     #[command(hide = true)]
     HostileNode(Box<node::Flags>),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
@@ -126,13 +120,9 @@ fn run(validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
         Command::Submit(flags) => pipes::submit::run(flags),
         Command::Get(flags) => Ok(pipes::get::run(flags)),
         Command::Watch(flags) => Ok(pipes::watch::run(flags)),
-        #[cfg(unix)]
         Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
-        #[cfg(unix)]
         Command::HostileNode(flags) => node::run(*flags, tidewire_testnet::start_hostile_node),
-        #[cfg(unix)]
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
-        #[cfg(unix)]
         Command::Fleet(command) => Ok(command.run()),
         Command::Sim(flags) => sim::run(*flags),
         Command::Report(flags) => report::run(flags),

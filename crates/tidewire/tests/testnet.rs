@@ -1,5 +1,4 @@
 //! `tidewire testnet`, run as a user would, on a network small enough for any machine.
-#![cfg(unix)]
 
 use serde_json::Value;
 use std::fs;
