@@ -32,7 +32,7 @@ a time that is certain: the steady clock has covered a whole life, or most outbo
 The catalog used to forget a slice as it expired. It now lists whatever is in the files, so the floor can move either way.
 
 That made a new way for a cursor to skip: past something hidden that later comes back. I first wrote it down as an
-exception, and the auditor rightly refused it. Voiding all cursors whenever a run begins with something hidden would do so
+exception, and the audit rightly refused it. Voiding all cursors whenever a run begins with something hidden would do so
 at nearly every restart. A cursor names the newest slice that was hidden from it instead, and is void only if that is back.
 
 ## A failed read proves nothing

@@ -7,7 +7,7 @@ are dialled again almost without pause and displace their stand-ins; and listene
 the date at which a peer was first linked, decides who makes way at both ends. Two cases were missed:
 
 - **Nodes that start during a partition** have lost nobody. Once full, they never dialled across. Now two addresses that
-  did not answer count as lost (`22465e1`). A reviewer found this by reading.
+  did not answer count as lost (`22465e1`). This was found by reading.
 - **A node that restarts where slots are scarce** found its own taken, for good. A full listener now lets a stranger
   displace one of its junior half every 10 s (`24abe54`). The search for bugs found this.
 

@@ -10,7 +10,7 @@ visible share of the bill. But a node also serves HTTP to readers that may be as
 
 **Links on worker threads** (commit `8a1d393`), which is what a tokio program does by default: two workers read,
 decrypt and hash, and the driver has a thread of its own. 60 nodes on loopback (24 listening, `--outbound 16`, folders
-in memory), ten of them loaded with `intake API 2 10 700 13` (the example in `crates/node`), and each thread's
+in memory), ten of them loaded with `intake API 2 10 700 13` (then an example in `crates/node`), and each thread's
 `/proc/PID/task/*/schedstat` read 6 s apart. Two runs each, alternately, on a machine that had other work too.
 
 | | µs per transaction, mean of all nodes | A listener's wake-ups a second, for relay |
