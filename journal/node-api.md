@@ -23,6 +23,23 @@ The batch was accepted within 10 ms every time. My mistake in the first version 
 memory: each stalled one took its turn at a megabyte for a second, and the honest reader queued behind them all.
 Now a stream that finds no room goes on in chunks of 16 kB. Heads were also cut from 32 to 16 kB.
 
+## Clients that hang up
+
+I had thought only of clients that stay. A client's loans ended with its connection, but two kinds of work went on without
+it, and so were counted nowhere. Both were found by reading, and then tried with a throwaway script that sends one request on
+each of 40 connections, waits 20 ms and closes them, for 8 s. One run each, in the dev profile, on a loaded machine:
+
+| The request | Before | Now |
+|---|---|---|
+| A batch of 999 stale transactions and one orphan, which keeps all their verdicts open for 8 s | **317 MB** resident | 23 MB |
+| `/v1/digest` of 60,000 transactions, whose first step stayed in the runtime's queue | The next read took **42 s** | 0.09 s |
+
+Now whoever does the work holds what it costs: the driver a batch's loan, and a blocking read its place in the queue.
+Cancelling reads instead would not do, since a cancelled one still sits in the queue while the disk is stalled (only reasoned about).
+
+What remains: about a hundred such batches use up the memory for submissions, and everyone hears `busy` until they are
+judged. Whoever can do that can also fill the pool, which is why the API is on loopback or behind a token.
+
 ## A disk whose syncs hang
 
 The store notices a backlog of bytes, but at a low rate a hung sync would take minutes to build one. So a client waits
