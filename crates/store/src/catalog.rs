@@ -48,6 +48,7 @@ pub(crate) struct Usage {
     /// The part of that for transactions that are not dead.
     pub alive: u64,
     pub rows: u64,
+    pub slices: u64,
 }
 
 impl Usage {
@@ -97,7 +98,7 @@ impl Catalog {
     /// Takes in a segment. Its summaries replace any that older segments gave, which could not know of its rows.
     pub fn insert(&mut self, segment: Arc<Segment>, listings: &[Listing], file_size: u64) {
         let (number, sealed) = (segment.number(), segment.is_sealed());
-        let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0 };
+        let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
         self.stats.disk_bytes += usage.size;
         self.segments.insert(number, Filed { segment, usage, damaged: false, filter: None });
         for listing in listings {
@@ -320,8 +321,10 @@ impl Catalog {
         }
         self.stats.disk_bytes += size;
         let usage = &mut self.filed_mut(segment).usage;
-        *usage =
-            Usage { size: usage.size + size, alive: usage.alive + alive, rows: usage.rows + u64::from(added.count) };
+        usage.size += size;
+        usage.alive += alive;
+        usage.rows += u64::from(added.count);
+        usage.slices += u64::from(before == 0);
         *usage
     }
 

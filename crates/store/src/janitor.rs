@@ -19,7 +19,7 @@ use crate::{Config, DiskError, File, Room};
 const TICK: Duration = Duration::from_millis(500);
 /// Expired records may take this fraction of what the living do. Nearly all segments die whole before that is reached,
 /// and are never copied.
-const DEAD_FRACTION: u64 = 8;
+const DEAD_FRACTION: u64 = 10;
 /// Less than this is not worth a rewrite.
 const DEAD_BYTES_MIN: u64 = 32 * 1024;
 const COPY_SIZE: usize = 256 * 1024;

@@ -2,12 +2,15 @@
 
 use tidewire_transaction::{Lifetime, Slice};
 
+use crate::catalog::Usage;
 use crate::record::Position;
 
 const MIB: u64 = 1 << 20;
 
 /// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 11 MB until it is sealed.
 const SEGMENT_ROWS_MAX: u64 = 160_000;
+/// A segment that is smaller than this costs too little to copy to be worth ending early.
+const WIDE_SEGMENT_SIZE_MIN: u64 = 4 * MIB;
 /// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
 const UNWRITTEN_MAX: u64 = 24 * MIB;
 /// Rows in memory that wait for the janitor, at 80 B each. Clients are refused one segment earlier.
@@ -55,9 +58,13 @@ impl Config {
         Slice::containing(self.lifetime.oldest_alive_ms(now_ms))
     }
 
-    /// Whether a segment of this size, index included, should take no more.
-    pub(crate) fn segment_is_full(&self, size: u64, rows: u64) -> bool {
-        size >= self.segment_size() || rows >= SEGMENT_ROWS_MAX
+    /// Whether a segment should take no more.
+    ///
+    /// Catching up crosses a lifetime in moments, so the clock does not keep such segments small. They end by the slices
+    /// that they reach into instead, but never so soon that scattered stamps could make many files.
+    pub(crate) fn segment_is_full(&self, usage: Usage, pool_size: u64) -> bool {
+        let is_wide = usage.slices > self.segment_slices() && usage.size >= (pool_size / 16).max(WIDE_SEGMENT_SIZE_MIN);
+        is_wide || usage.size >= self.segment_size() || usage.rows >= SEGMENT_ROWS_MAX
     }
 
     /// How many slices of time a segment stays open for. Space comes back a segment at a time, so each should be a

@@ -76,8 +76,10 @@ impl Store {
         // In this order, so that a reader who finds it in the index also finds its body.
         self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
         self.active.add(id, Place { origin, offset: origin, size });
-        let usage = self.shared.catalog().add(self.active.number(), id.slice(), size);
-        if self.shared.config.segment_is_full(usage.size, usage.rows) {
+        let mut catalog = self.shared.catalog();
+        let (usage, pool_size) = (catalog.add(self.active.number(), id.slice(), size), catalog.size());
+        drop(catalog);
+        if self.shared.config.segment_is_full(usage, pool_size) {
             self.begin_segment();
         }
         Entry { id, position: position.0, size }
