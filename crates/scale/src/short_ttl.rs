@@ -12,7 +12,7 @@ use crate::ledger::Ledger;
 use crate::load::{Load, Shape};
 use crate::node::Node;
 
-const ORDINARY: Lifetime = Lifetime { ttl_ms: 59_000, max_clock_error_ms: 1000 };
+const ORDINARY: Lifetime = Lifetime { ttl_ms: 55_000, max_clock_error_ms: 5000 };
 /// As long in all. Only a peer may date a transaction a whole `ttl` ahead, but with this a client can do nearly as much.
 const LENIENT: Lifetime = Lifetime { ttl_ms: 5000, max_clock_error_ms: 55_000 };
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
