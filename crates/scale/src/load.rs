@@ -7,6 +7,7 @@ use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -48,7 +49,8 @@ pub struct Load {
 #[derive(Default)]
 pub struct Answers {
     pub accepted: u64,
-    busy: u64,
+    /// How often each reason was given.
+    busy: BTreeMap<String, u64>,
     times: Vec<Duration>,
 }
 
@@ -142,20 +144,22 @@ impl Shared {
                     ensure!(id == *transaction.id(), "{} was accepted as {id}", transaction.id());
                     accepted.push(id);
                 }
-                Answer::Busy { .. } => refused.push(transaction),
+                Answer::Busy { detail } => {
+                    *self.answers.lock().busy.entry(detail).or_default() += 1;
+                    refused.push(transaction);
+                }
                 _ => bail!("{} was answered with {answer:?}", transaction.id()),
             }
         }
         self.accepted.lock().extend(&accepted);
-        let mut answers = self.answers.lock();
-        answers.accepted += accepted.len() as u64;
-        answers.busy += refused.len() as u64;
+        self.answers.lock().accepted += accepted.len() as u64;
         Ok(refused)
     }
 }
 
 impl fmt::Display for Answers {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "OK in {}, {} busy", Times::from_iter(self.times.iter().copied()), self.busy)
+        write!(formatter, "OK in {}", Times::from_iter(self.times.iter().copied()))?;
+        self.busy.iter().try_for_each(|(reason, count)| write!(formatter, "; {count} busy ({reason})"))
     }
 }
