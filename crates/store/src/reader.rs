@@ -62,7 +62,7 @@ impl Reader {
         transactions
     }
 
-    /// [`Reader::read`] if all of them are in memory, as those of the last second or more are. Never waits.
+    /// [`Reader::read`] if all of them are in memory, as those of the last two to five seconds are. Never waits.
     pub fn read_recent(&self, entries: &[Entry]) -> Option<Vec<Transaction>> {
         let floor = self.shared.catalog().floor();
         let tail = self.shared.tail();

@@ -11,10 +11,6 @@ use crate::record::{Position, Record};
 /// Records that are written already are kept for this long, and within this much memory: 2.3 s at 7,000 tx/s.
 const KEPT_MS: u64 = 5_000;
 const KEPT_BYTES: u64 = 8 << 20;
-/// Peers ask for a record a round trip after it was announced. If it has gone by then it is read and hashed again for
-/// each of them, which slows the node just when it is busiest. So the youngest may take more: 0.9 s of ten times the peak.
-const WANTED_MS: u64 = 1_000;
-const WANTED_BYTES: u64 = 32 << 20;
 /// Stepping over this many records costs less than a search, whose every step misses the cache.
 const NEAR_RECORDS: usize = 48;
 /// What a record costs beyond its body: its place in the queue, and its part of what is left over in a block.
@@ -193,7 +189,7 @@ impl Tail {
         let now_ms = self.records.back().map_or(0, |newest| newest.admitted_at_ms);
         while let Some(oldest) = self.records.front()
             && oldest.position <= self.written
-            && self.bytes > bytes_kept(oldest.admitted_at_ms.abs_diff(now_ms))
+            && (self.bytes > KEPT_BYTES || oldest.admitted_at_ms.abs_diff(now_ms) > KEPT_MS)
         {
             self.bytes -= weight(oldest);
             self.dropped = oldest.position;
@@ -221,15 +217,6 @@ impl Packer {
             self.block = BytesMut::with_capacity(Self::BLOCK_SIZE);
         }
         transaction.copied_into(&mut self.block)
-    }
-}
-
-/// How large the tail may be before a record of this age is dropped from it.
-fn bytes_kept(age_ms: u64) -> u64 {
-    match age_ms {
-        ..WANTED_MS => WANTED_BYTES,
-        WANTED_MS..=KEPT_MS => KEPT_BYTES,
-        _ => 0,
     }
 }
 

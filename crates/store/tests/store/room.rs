@@ -176,16 +176,3 @@ fn history_that_came_all_at_once_still_expires_a_little_at_a_time() {
     assert_holds(&store, &alive_at(START_MS + 3_000, &held));
     assert!(disk.size() < size * 9 / 10 && disk.size_peak() < size * 12 / 10);
 }
-
-#[test]
-fn a_burst_stays_in_memory_until_peers_have_had_time_to_ask_for_it() {
-    let config = Config { max_size: 32 << 30, ..CONFIG };
-    let mut store = Store::open_on(Box::new(SimulatedDisk::default()), config, START_MS).unwrap();
-    let first = [store.insert(&transaction(START_MS, 0, 400), START_MS)];
-    fill(&mut store, START_MS + 1, 500, 20_000);
-    sync(&store).unwrap();
-    for (age_ms, is_kept) in [(900, true), (1_100, false)] {
-        store.insert(&transaction(START_MS + age_ms, 0, 400), START_MS + age_ms);
-        assert_eq!(store.reader().read_recent(&first).is_some(), is_kept);
-    }
-}
