@@ -117,7 +117,9 @@ impl<P: Pool> Relay<P> {
                 self.node.clock.heard(link, Bounds::sent_no_sooner_than_ms(&probe));
             }
         }
-        if self.node.charge(link, probe.zones.len() * price::STRETCH)
+        if !self.probes.keeps_pace(link, self.node.context.now) {
+            self.node.context.counters.count(Event::WorkRefused, 1);
+        } else if self.node.charge(link, probe.zones.len() * price::STRETCH)
             && let Some(probe) = self.probes.received(link, probe, self.bounds())
         {
             self.compare(link, &probe);

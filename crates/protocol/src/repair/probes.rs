@@ -18,6 +18,10 @@ const INTERVAL_MAX_SECONDS: f32 = 4.0;
 const EAGER_FOR: Duration = Duration::from_secs(3);
 /// A new link carries a probe every second for this long, since the peer may be waiting for them to become ready.
 const NEW_LINK_EAGER_FOR: Duration = Duration::from_secs(6);
+/// No honest peer keeps up a faster pace. A probe is small, but comparing it has the leads of all peers weighed anew.
+const INTERVAL_MIN: Duration = Duration::from_millis(500);
+/// More than can have piled up on a link that has not been given up as silent.
+const BURST_MAX: u32 = 16;
 /// The newest zone is about as wide as one survey can resolve into beats.
 const NEWEST_WIDTH: u64 = 15 * BEAT;
 /// Slices this close to expiry, or this little ahead of now, are left out, since good clocks differ by a little.
@@ -91,6 +95,8 @@ struct Probing {
     send_at: Instant,
     new_until: Instant,
     eager_until: Instant,
+    /// When its probes so far would have been over, had they come at the fastest pace that is allowed.
+    paced_until: Instant,
     /// Probes that cover slices which have not settled here yet.
     early: VecDeque<Probe>,
     /// What its last probe showed this node to lack.
@@ -152,6 +158,12 @@ impl Probes {
             let is_first = probing.send_at == Instant::default();
             probing.send_at = if is_first { context.after_about(interval) } else { context.now + interval };
         }
+    }
+
+    /// Notes that a probe has come, unless that is too soon after the last few. Then it is to be ignored.
+    pub fn keeps_pace(&mut self, link: LinkId, now: Instant) -> bool {
+        let probing = self.links.get_mut(&link).filter(|it| it.paced_until - now < BURST_MAX * INTERVAL_MIN);
+        probing.map(|probing| probing.paced_until = probing.paced_until.max(now) + INTERVAL_MIN).is_some()
     }
 
     /// Returns the probe if it can be compared now. Otherwise it comes out of [`Self::take_ripe`]:

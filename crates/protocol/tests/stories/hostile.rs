@@ -1,6 +1,6 @@
-use tidewire_protocol::wire::{Claim, Lane};
-use tidewire_protocol::{CloseReason, Config, Event, Message, Traffic};
-use tidewire_transaction::Transaction;
+use tidewire_protocol::wire::{Audience, Claim, Lane, Probe};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Stretch, Traffic};
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::{Network, never_announce};
 use crate::*;
@@ -79,4 +79,18 @@ fn under_a_cap_on_upload_history_gets_what_live_traffic_leaves() {
     assert!((4 * CAP..=5 * CAP + CAP / 4).contains(&sent), "{sent} B in 5 s");
     network.run_for(seconds(20));
     network.assert_everywhere(&history);
+}
+
+#[test]
+fn a_flood_of_probes_is_ignored_and_a_burst_after_a_stall_is_not() {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
+    let zones = [(Stretch { start: Slice(0), end: Slice(0) }, Claim { count: 0, fingerprint: 0 }); 3];
+    let mut ignored_after = |count| {
+        let probe = Message::Probe(Probe { audience: Audience::default(), zones });
+        (0..count).for_each(|_| network.forge(MALLORY, BOB, probe.clone()));
+        network.run_for(seconds(10));
+        network.events(BOB, Event::WorkRefused)
+    };
+    assert_eq!(ignored_after(12), 0);
+    assert!(ignored_after(1000) >= 980);
 }

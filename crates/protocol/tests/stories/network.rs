@@ -156,6 +156,12 @@ impl Network {
         self.nodes[node].meddler = Some(Box::new(meddler));
     }
 
+    /// Sends a message of the story's own on the newest link between two nodes.
+    pub fn forge(&mut self, from: usize, to: usize, message: Message) {
+        let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
+        self.send(from, LinkId(link as u64), message);
+    }
+
     /// Takes a transaction out of a node's pool, as damage to its disk would.
     pub fn damage(&mut self, node: usize, transaction: &Transaction) {
         self.pool(node).remove(transaction.id());
