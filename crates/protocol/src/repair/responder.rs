@@ -74,6 +74,12 @@ impl Responder {
                 }
                 return node.uploads.serve(&mut node.context, asker.link, lane, taken);
             }
+            // Answers are never held back, so they would spend the operator's cap ahead of live traffic.
+            (Question::Survey(_) | Question::Trade { .. }, _)
+                if !node.context.upload_cap.allows(Lane::Bulk, node.context.now) =>
+            {
+                (Answer::Refusal, None)
+            }
             (Question::Survey(stretch), _) if node.charge(asker.link, stretch.parts().len() * price::STRETCH) => {
                 (survey(node, asker, stretch), None)
             }

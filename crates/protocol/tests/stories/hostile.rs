@@ -1,5 +1,5 @@
-use tidewire_protocol::wire::{Audience, Claim, Lane, Probe};
-use tidewire_protocol::{CloseReason, Config, Event, Message, Stretch, Traffic};
+use tidewire_protocol::wire::{Audience, Claim, Description, ExchangeId, Lane, Probe, Question, TALLIES};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, Stretch, Traffic};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::{Network, never_announce};
@@ -93,4 +93,27 @@ fn a_flood_of_probes_is_ignored_and_a_burst_after_a_stall_is_not() {
     };
     assert_eq!(ignored_after(12), 0);
     assert!(ignored_after(1000) >= 980);
+}
+
+/// Opens a trade about everything up to now, as if the asker had none of it.
+fn trade_everything(network: &Network) -> Message {
+    let stretch = Stretch { start: Slice(1), end: Slice::containing(network.now_ms()) };
+    let description = Description { count: 0, tallies: [0; TALLIES], syndromes: Vec::new() };
+    let question = Question::Trade { stretch, salt: Salt([0; 16]), description };
+    Message::Ask { exchange: ExchangeId(u16::MAX), question }
+}
+
+#[test]
+fn offers_that_are_never_taken_do_not_use_up_the_cap_on_upload() {
+    const CAP: u64 = 200_000;
+    let mut network = Network::new(&[&[], &[ALICE], &[], &[ALICE]], |node, config| {
+        config.max_upload = CAP.try_into().ok().filter(|_| node == ALICE);
+    });
+    network.load(&[ALICE], 200, seconds(10));
+    let transactions = network.load_with(&[ALICE], 100, seconds(5), |network| {
+        network.forge(MALLORY, ALICE, trade_everything(network));
+        network.transaction()
+    });
+    assert!(transactions[..450].iter().all(|transaction| network.holds(BOB, transaction)));
+    assert!(network.received(MALLORY, Traffic::Offers) <= 5 * CAP);
 }
