@@ -19,7 +19,9 @@ const COMMONS_MAX: f64 = 2_000_000.0;
 
 /// What things cost, in entries.
 pub(crate) mod price {
-    /// Summing up one stretch, or opening one slice, which may have to be read from the disk.
+    use crate::Stretch;
+
+    /// Summing up one node of the tree, or opening one slice, which may have to be read from the disk.
     pub const STRETCH: usize = 50;
     /// Looking for one transaction by its full ID.
     pub const LOOK_UP: usize = 5;
@@ -27,6 +29,11 @@ pub(crate) mod price {
     pub const SYNDROME: usize = 100;
     /// Considering one short ID.
     pub const SHORT_ID: usize = 1;
+
+    /// Summing up the ragged ends of a stretch, which take up to 30 nodes from each of the tree's four lower levels.
+    pub fn ends_of(stretch: Stretch) -> usize {
+        30 * stretch.width().max(1).ilog2().min(16) as usize
+    }
 }
 
 pub(crate) struct Effort {

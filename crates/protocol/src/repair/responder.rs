@@ -80,10 +80,14 @@ impl Responder {
             {
                 (Answer::Refusal, None)
             }
-            (Question::Survey(stretch), _) if node.charge(asker.link, stretch.parts().len() * price::STRETCH) => {
+            (Question::Survey(stretch), _)
+                if node.charge(asker.link, stretch.parts().len() * price::STRETCH + price::ends_of(stretch)) =>
+            {
                 (survey(node, asker, stretch), None)
             }
-            (Question::Trade { stretch, salt, description }, _) if node.charge(asker.link, price::STRETCH) => {
+            (Question::Trade { stretch, salt, description }, _)
+                if node.charge(asker.link, price::STRETCH + price::ends_of(stretch)) =>
+            {
                 self.open(node, asker, stretch, salt, description)
             }
             (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder)))

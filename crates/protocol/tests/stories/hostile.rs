@@ -117,3 +117,11 @@ fn offers_that_are_never_taken_do_not_use_up_the_cap_on_upload() {
     assert!(transactions[..450].iter().all(|transaction| network.holds(BOB, transaction)));
     assert!(network.received(MALLORY, Traffic::Offers) <= 5 * CAP);
 }
+
+#[test]
+fn a_wide_stretch_is_paid_for_even_if_nothing_comes_of_it() {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
+    (0..10_000).for_each(|_| network.forge(MALLORY, BOB, trade_everything(&network)));
+    network.run_for(seconds(1));
+    assert!(network.events(BOB, Event::WorkRefused) > 5000);
+}
