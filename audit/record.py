@@ -11,7 +11,7 @@ now, sleep = time.time, time.sleep
 class Trial:
     """Where the trial runs. Set before it begins."""
 
-    binary = shim = folder = subnet = plant = None
+    binary = shim = folder = subnet = plant = patience_s = None
 
 
 @dataclasses.dataclass
