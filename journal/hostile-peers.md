@@ -58,6 +58,8 @@ commons.
   it had no feed at all. Attackers never decline. Insisting after having been cheated gave 1.6 s.
 - **That parked children are as good as held.** They counted towards what a node has, so forged ones hid real misses from the
   counts. At 7,000 tx/s five nodes still lacked a transaction 15 s after the load. Those whose parent has had to be asked for no longer count.
+- **That a doubted peer should have no credit at all.** An honest node is doubted after a short pause. All its announcements
+  then waited 0.4 s, which it took for a clogged uplink: seed 156 of the search gave 11% `busy`. It now earns credit even while doubted.
 - **That only admitted transactions should count as delivered.** A new node catching up on one long chain parks nearly all of
   it, so its peers' ranks stayed uneven, and it dropped 17,647 parked children and fetched them again.
 

@@ -75,9 +75,9 @@ impl Standing {
     }
 
     /// How many transactions the node will wait for at once on the peer's word alone. To hold up so many, a peer must
-    /// first have delivered about as many.
+    /// first have delivered about as many. One that is doubted gets no loan, but can earn.
     pub fn credit(&self, now: Instant) -> usize {
-        if now < self.doubted_until { 0 } else { LOAN + self.credit }
+        self.credit + if now < self.doubted_until { 0 } else { LOAN }
     }
 
     /// Those that have not been forgiven.
@@ -98,6 +98,7 @@ impl Standing {
 
     /// It has failed to back up its word. All that fails within one spell of doubt counts as one letdown.
     pub fn let_down(&mut self, now: Instant) {
+        self.credit = 0;
         if self.doubted_until <= now {
             let letdowns = self.letdowns(now).min(DOUBLINGS_MAX);
             *self = Self { letdowns: letdowns + 1, doubted_until: now + DOUBT_MIN * (1 << letdowns), ..Self::new(now) };
