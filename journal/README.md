@@ -30,6 +30,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [cpu](cpu.md) | Where the time goes |
+| [scale](scale.md) | A full pool and ten times the peak, on real nodes |
 
 | Testing | |
 |---|---|
