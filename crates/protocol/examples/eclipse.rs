@@ -165,12 +165,13 @@ impl Trial {
             }
         }
         let Some(Hello { wants_addresses, is_visit, .. }) = greeting else { return };
+        let is_full = !is_hostile && (listener >= LISTENERS || self.random.random_bool(world.full));
         // The attacker sends them unasked.
-        let count = if wants_addresses || is_hostile { ADDRESSES_MAX } else { 0 };
+        let count = if wants_addresses || is_full || is_hostile { ADDRESSES_MAX } else { 0 };
         let among = if is_hostile { world.hostile } else { LISTENERS };
         let named = (0..count).map(|_| world.address(self.random.random_range(0..among))).collect();
         self.relay.handle(self.now, received(link, Message::Addresses(named)));
-        if is_visit || (!is_hostile && (listener >= LISTENERS || self.random.random_bool(world.full))) {
+        if is_visit || is_full {
             return self.relay.handle(self.now, Input::Closed(link));
         }
         self.outbound.insert(link, listener);

@@ -30,6 +30,8 @@ const REACHED_PER_RANGE_MAX: usize = 4;
 const REACHED_WHEN_MATURE: usize = 256;
 const INTRODUCED_ONE_IN: usize = 8;
 const GUESTS_NAMED_MAX: usize = ADDRESSES_MAX * 3 / 4;
+/// A node has heard of so many within a few hours, if there are so many.
+const HEARD_WHEN_BROAD: usize = 1024;
 /// The pause after a first failure, which doubles up to the cap.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
@@ -87,6 +89,16 @@ impl Book {
     /// How many ranges have an address that is free to be dialled, with no reason to doubt it.
     pub fn promising(&self) -> usize {
         self.ranges().filter(|(_, entries)| entries.iter().any(Entry::is_promising)).count()
+    }
+
+    /// Whether a draw from it is no better than one from what a single listener names.
+    pub fn is_small(&self) -> bool {
+        self.entries.iter().filter(|entry| entry.trust != Trust::Introduced).count() < HEARD_WHEN_BROAD
+    }
+
+    /// Whether an address is in use, or gave no link the last time.
+    pub fn is_spent(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|entry| entry.is_out || entry.failures > 0)
     }
 
     pub fn is_seed(&self, address: &Address) -> bool {
@@ -232,6 +244,12 @@ impl Book {
         let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
         let is_hopeless = finding == Finding::Foreign || (finding == Finding::Silent && entry.failures >= failures_max);
         if is_hopeless && !entry.is_seed {
+            self.entries.remove(at);
+        }
+    }
+
+    pub fn forget(&mut self, address: &Address) {
+        if let Some(at) = self.find(address).ok().filter(|&at| !self.entries[at].is_seed) {
             self.entries.remove(at);
         }
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::book::{Book, Finding};
+use super::referral::Referral;
 use super::remembered::Remembered;
 use super::visits::Visits;
 use crate::address::Range;
@@ -43,6 +44,8 @@ pub(super) struct Dialer {
     lost: BTreeMap<Address, Lost>,
     /// Addresses that are of no use while there is a link to this key, or if it is the node's own.
     aliases: VecDeque<(Address, NodeKey)>,
+    /// From listeners that have just turned the node away. Each has a slot waiting for it.
+    referrals: Vec<Referral>,
     /// Those of the last run.
     anchors: Vec<Address>,
     first_dial_at: Option<Instant>,
@@ -51,6 +54,10 @@ pub(super) struct Dialer {
 struct Place {
     slot: usize,
     range: Range,
+    /// What led to this dial, unless it was drawn from the book.
+    referral: Option<Referral>,
+    /// Where to go next, should the listener have no room.
+    onward: Option<Referral>,
     /// Once it is linked, the date that decides who makes way.
     seniority: Option<Instant>,
 }
@@ -110,13 +117,15 @@ impl Dialer {
     /// it is asked: a full seed may be the only honest listener that the node knows.
     ///
     /// Nor is one that is only being tested. An attacker names his own kind, who would be tested and asked in turn, until
-    /// the book held little else.
+    /// the book held little else. The same goes for one that the node was referred to.
     pub fn wants_addresses(&self, random: &mut impl Rng, address: &Address, is_visit: bool) -> bool {
         if is_visit {
             return self.expects(address);
         }
+        let is_referred = self.busy.get(address).is_some_and(|place| place.referral.is_some());
         let is_first_try = !self.lost.contains_key(address) && self.book.failures(address) == 0;
         (is_first_try || self.linked_addresses().next().is_none() || random.random_ratio(1, 8))
+            && !is_referred
             && self.needs_addresses()
     }
 
@@ -132,11 +141,21 @@ impl Dialer {
         self.book.promising() < PROMISING_MIN
     }
 
+    /// Notes whom a listener has named, before it is known whether it has room.
+    pub fn referred(&mut self, context: &mut Context, listener: &Address, source: Range, named: &[Address]) {
+        let taken = self.taken_ranges();
+        let Some(place) = self.busy.get_mut(listener).filter(|_| self.book.is_small()) else { return };
+        let is_open = |it: &&Address| !taken.contains(&it.range()) && !self.book.is_spent(it);
+        place.onward =
+            Referral::choose(&mut context.random, source, named.iter().filter(is_open), place.referral.as_ref());
+    }
+
     /// Gives a link its slot. If there are now too many, returns the one that has to make way.
     pub fn linked(&mut self, address: &Address, range: Range, seniority: Instant, slots: usize) -> Option<Address> {
         let lost = self.lost.remove(address).map(|lost| lost.slot);
         let slot = lost.or_else(|| Some(self.busy.get(address)?.slot)).unwrap_or(0);
-        self.busy.insert(address.clone(), Place { slot, range, seniority: Some(seniority) });
+        self.busy
+            .insert(address.clone(), Place { slot, range, referral: None, onward: None, seniority: Some(seniority) });
         self.book.reached(address);
         self.book.note(address, Finding::Sound);
         let linked = || self.busy.iter().filter(|(_, place)| place.seniority.is_some());
@@ -148,7 +167,12 @@ impl Dialer {
     }
 
     pub fn ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
-        let slot = self.busy.remove(address).map_or(0, |place| place.slot);
+        let (slot, referral, onward) =
+            self.busy.remove(address).map_or((0, None, None), |it| (it.slot, it.referral, it.onward));
+        self.referrals.extend(onward);
+        if referral.is_some_and(|it| it.is_stranger) {
+            return self.book.forget(address);
+        }
         let (lost, now) = (self.lost.remove(address), context.now);
         let (lost, pause) = match (&ending, lost) {
             (&Ending::Lost { seniority }, _) => (Lost { slot, since: now, seniority, dial_at: None }, LOST_PAUSE),
@@ -187,14 +211,14 @@ impl Dialer {
         }
         if self.first_dial_at.is_none() {
             let anchors = self.anchors.iter().take(context.config.outbound);
-            let anchors = anchors.filter_map(|anchor| self.book.take(anchor)).collect();
-            self.dial(context, anchors);
+            let anchors: Vec<_> = anchors.filter_map(|anchor| self.book.take(anchor)).collect();
+            anchors.into_iter().for_each(|anchor| self.dial(context, anchor, None));
         }
+        self.follow_referrals(context);
         let vacancies = context.config.outbound.saturating_sub(self.busy.len());
         if vacancies > 0 {
-            let taken: Vec<_> = self.busy.values().map(|place| place.range).collect();
-            let drawn = self.book.draw(context, vacancies, &taken, self.awaits_seeds(now));
-            self.dial(context, drawn);
+            let drawn = self.book.draw(context, vacancies, &self.taken_ranges(), self.awaits_seeds(now));
+            drawn.into_iter().for_each(|address| self.dial(context, address, None));
         }
         if !self.busy.is_empty() {
             self.first_dial_at.get_or_insert(now);
@@ -212,13 +236,26 @@ impl Dialer {
             && self.busy.iter().any(|(address, place)| place.seniority.is_none() && self.book.is_seed(address))
     }
 
-    fn dial(&mut self, context: &mut Context, addresses: Vec<Address>) {
-        for address in addresses {
-            let is_free = |slot: &usize| self.busy.values().all(|place| place.slot != *slot);
-            let slot = (0..context.config.outbound).find(is_free).unwrap_or(0);
-            self.busy.insert(address.clone(), Place { slot, range: address.range(), seniority: None });
-            context.output(Output::Dial(address));
+    fn follow_referrals(&mut self, context: &mut Context) {
+        let vacancies = context.config.outbound.saturating_sub(self.busy.len());
+        for mut referral in std::mem::take(&mut self.referrals).into_iter().take(vacancies) {
+            let taken = self.taken_ranges();
+            if let Some(address) = referral.take(&mut context.random, &mut self.book, &taken) {
+                self.dial(context, address, Some(referral));
+            }
         }
+    }
+
+    fn dial(&mut self, context: &mut Context, address: Address, referral: Option<Referral>) {
+        let is_free = |slot: &usize| self.busy.values().all(|place| place.slot != *slot);
+        let slot = (0..context.config.outbound).find(is_free).unwrap_or(0);
+        self.busy
+            .insert(address.clone(), Place { slot, range: address.range(), referral, onward: None, seniority: None });
+        context.output(Output::Dial(address));
+    }
+
+    fn taken_ranges(&self) -> Vec<Range> {
+        self.busy.values().map(|place| place.range).collect()
     }
 
     /// Asks a peer for addresses, or tests one of them. A node that has run out has none to test.

@@ -1,7 +1,7 @@
 //! From a finished handshake to a peer, or to a parting.
 //!
-//! The dialler greets first. The listener then sends addresses if it is asked, and greets in turn only if it has room. So
-//! a full listener still points the way, and nobody is displaced for a visitor or for a node of another network.
+//! The dialler greets first. The listener then sends addresses if it is asked or full, and greets in turn only if it has
+//! room. So a full listener still points the way, and nobody is displaced for a visitor or a node of another network.
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
@@ -121,13 +121,16 @@ impl Links {
     }
 
     /// A listener has sent addresses.
-    fn told(&mut self, context: &mut Context, id: LinkId, addresses: Vec<Address>) -> Unwanted {
+    fn told(&mut self, context: &mut Context, id: LinkId, mut addresses: Vec<Address>) -> Unwanted {
         let link = self.greeting.get_mut(&id)?;
         link.has_answered = true;
         self.dialer.book.reached(link.dialled.as_ref()?);
         let config = &context.config;
-        let credible = addresses.into_iter().filter(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
-        if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, credible) {
+        addresses.retain(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
+        if config.discovers && !link.is_visit {
+            self.dialer.referred(context, link.dialled.as_ref()?, link.range, &addresses);
+        }
+        if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, addresses) {
             self.dialer.visits.heard_news(context.now);
         }
         link.is_visit.then_some((id, CloseReason::Visited))
@@ -155,7 +158,7 @@ impl Links {
         };
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
-            let is_told = theirs.wants_addresses && context.config.discovers;
+            let is_told = context.config.discovers && (theirs.wants_addresses || !theirs.is_visit);
             let addresses = is_told.then(|| self.addresses_for(context, &link));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }

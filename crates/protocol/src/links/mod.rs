@@ -13,6 +13,7 @@ mod book;
 mod dialer;
 mod eviction;
 mod greeting;
+mod referral;
 mod remembered;
 mod visits;
 
@@ -65,7 +66,7 @@ pub(crate) struct Link {
     greets_first: bool,
     /// This node dialled without wanting a link.
     is_visit: bool,
-    /// This node has asked for addresses. It believes none that come unasked.
+    /// This node has asked for addresses. It keeps none that come unasked, though it may dial one.
     has_asked: bool,
     /// The listener has sent its addresses.
     has_answered: bool,
