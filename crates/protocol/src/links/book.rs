@@ -29,7 +29,6 @@ const REACHED_PER_RANGE_MAX: usize = 4;
 /// Until it has reached this many, a node has little but introductions to pass on. From then on they are one in eight.
 const REACHED_WHEN_MATURE: usize = 256;
 const INTRODUCED_ONE_IN: usize = 8;
-const GUESTS_NAMED_MAX: usize = ADDRESSES_MAX * 3 / 4;
 /// A node has heard of so many within a few hours, if there are so many.
 const HEARD_WHEN_BROAD: usize = 1024;
 /// The pause after a first failure, which doubles up to the cap.
@@ -255,25 +254,18 @@ impl Book {
     }
 
     /// Addresses to pass on: none that was last found dead or full. Local ones are only for a peer that is local too.
-    ///
-    /// `guests` are the listeners among the inbound peers. In a young network a book is mostly the listeners that were
-    /// known first, and so filled first. But every listener is a guest of equally many.
-    pub fn sample(&self, random: &mut impl Rng, with_local: bool, guests: &[Address]) -> Vec<Address> {
-        let is_fit = |address: &Address| with_local || !address.is_local();
+    pub fn sample(&self, random: &mut impl Rng, with_local: bool) -> Vec<Address> {
         let known_as = |trust| {
             let sound = self.entries.iter().filter(move |entry| entry.trust == trust && entry.failures == 0);
-            sound.map(|entry| &entry.address).filter(|address| is_fit(address)).collect::<Vec<_>>()
+            sound.map(|entry| &entry.address).filter(|address| with_local || !address.is_local()).collect::<Vec<_>>()
         };
         let (mut rest, mut introduced) = (known_as(Trust::Reached), known_as(Trust::Introduced));
-        let mut count = ADDRESSES_MAX / INTRODUCED_ONE_IN;
         if rest.len() < REACHED_WHEN_MATURE {
             rest.append(&mut introduced);
-            (introduced, count) = (guests.iter().filter(|address| is_fit(address)).collect(), GUESTS_NAMED_MAX);
         }
-        let mut sample: Vec<_> = introduced.choose_multiple(random, count).copied().collect();
-        rest.retain(|address| !sample.contains(address));
+        let mut sample: Vec<_> = introduced.choose_multiple(random, ADDRESSES_MAX / INTRODUCED_ONE_IN).collect();
         sample.extend(rest.choose_multiple(random, ADDRESSES_MAX - sample.len()));
-        sample.into_iter().cloned().collect()
+        sample.into_iter().copied().cloned().collect()
     }
 
     /// A full book gives up the worst of a few entries drawn at random.

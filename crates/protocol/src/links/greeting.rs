@@ -159,7 +159,7 @@ impl Links {
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
             let is_told = context.config.discovers && (theirs.wants_addresses || !theirs.is_visit);
-            let addresses = is_told.then(|| self.addresses_for(context, &link));
+            let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }
         if let Some(address) = link.introduction(&theirs).filter(|_| context.config.discovers) {
@@ -187,12 +187,6 @@ impl Links {
                 None
             }
         }
-    }
-
-    fn addresses_for(&self, context: &mut Context, asker: &Link) -> Vec<Address> {
-        let inbound = self.peers.values().filter(|peer| !peer.is_outbound());
-        let guests: Vec<_> = inbound.filter_map(|peer| peer.link.introduction(&peer.hello)).collect();
-        self.dialer.book.sample(&mut context.random, asker.is_local, &guests)
     }
 
     fn find_room(&mut self, context: &mut Context, link: &mut Link, insists: bool) -> Result<Unwanted, CloseReason> {

@@ -38,7 +38,7 @@ fn a_full_book_gives_up_introductions_before_what_it_has_reached() {
     }
     assert_eq!(book.len(), ENTRIES_MAX);
     assert!((0..1000).all(|range| book.get(&address(range, 1)).is_some()));
-    let sample = book.sample(&mut context.random, false, &[]);
+    let sample = book.sample(&mut context.random, false);
     assert_eq!(sample.iter().filter(|it| book.get(it).unwrap().trust == Trust::Introduced).count(), 4);
 }
 
