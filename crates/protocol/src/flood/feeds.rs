@@ -200,10 +200,7 @@ impl Feeds {
         let is_brisk = rate * PAUSE_MIN.as_secs_f32() >= PAUSE_TRANSACTIONS;
         if self.roll_call_at.is_none() && is_brisk && !links.is_congested && self.links().any(has_paused) {
             self.roll_call_at = Some(now);
-            links
-                .iter()
-                .filter(|(_, peer)| peer.is_outbound())
-                .for_each(|(link, _)| context.send(link, Message::RollCall));
+            links.outbound().for_each(|(link, _)| context.send(link, Message::RollCall));
         }
     }
 

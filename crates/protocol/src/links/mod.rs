@@ -126,8 +126,12 @@ impl Links {
         self.peers.iter().map(|(&link, peer)| (link, peer))
     }
 
+    pub fn outbound(&self) -> impl Iterator<Item = (LinkId, &Peer)> {
+        self.iter().filter(|(_, peer)| peer.is_outbound())
+    }
+
     pub fn outbound_count(&self) -> usize {
-        self.peers.values().filter(|peer| peer.is_outbound()).count()
+        self.outbound().count()
     }
 
     /// Whether a draw from so many outbound peers should be made again. The nearest answer first, so an early one is biased.

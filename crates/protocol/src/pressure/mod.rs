@@ -160,7 +160,7 @@ impl Pressure {
 
 /// It takes two at the least.
 fn are_most_peers_behind(links: &Links, now: Instant) -> bool {
-    let voters = || links.iter().filter(|(link, peer)| peer.is_outbound() && links.is_lively(*link, now));
+    let voters = || links.outbound().filter(|&(link, _)| links.is_lively(link, now));
     2 * voters().filter(|(_, peer)| peer.audience.is_behind).count() > voters().count().max(2)
 }
 

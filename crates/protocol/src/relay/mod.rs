@@ -177,14 +177,28 @@ impl<P: Pool> Relay<P> {
         self.node.holdings.pool
     }
 
+    /// Each step goes by what those before it have found.
     fn tick(&mut self) {
-        let now = self.node.context.now;
-        self.tick_at = now + TICK_INTERVAL;
-        let outbound = self.node.links.iter().filter(|(_, peer)| peer.is_outbound());
-        let outbound: Vec<_> = outbound.map(|(link, _)| link).collect();
+        self.tick_at = self.node.context.now + TICK_INTERVAL;
+        self.tick_time();
+        self.tick_links();
+        self.tick_flood();
+        self.tick_waiting();
+        self.tick_repair();
+        self.node.uploads.resume(&mut self.node.context);
+    }
+
+    /// Which slices have expired, and which have settled.
+    fn tick_time(&mut self) {
+        let outbound: Vec<_> = self.node.links.outbound().map(|(link, _)| link).collect();
         self.node.clock.poll(&outbound, &self.node.context.config.lifetime);
         self.node.holdings.tick(&self.node.context, &self.node.clock);
-        self.settling.tick(now);
+        self.settling.tick(self.node.context.now);
+    }
+
+    /// Which links are dead, and whether the rest are keeping up.
+    fn tick_links(&mut self) {
+        let now = self.node.context.now;
         self.node.links.probe_interval = Probes::interval(self.settling.rate());
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
@@ -194,6 +208,10 @@ impl<P: Pool> Relay<P> {
         self.node.uploads.tick(self.pressure.is_rationing(), now);
         self.node.links.is_clogged = self.pressure.is_rationing();
         self.node.links.is_congested = self.pressure.is_congested(now);
+    }
+
+    /// Who has kept the node waiting, and whom it asks instead.
+    fn tick_flood(&mut self) {
         for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
             match purpose {
                 Purpose::Trade(exchange) => self.seeker.stalled(&mut self.node, exchange),
@@ -205,10 +223,17 @@ impl<P: Pool> Relay<P> {
             node.links.unanswered(link);
         }
         self.requester.tick(&mut self.node);
+    }
+
+    /// What becomes of the children that wait for a parent.
+    fn tick_waiting(&mut self) {
         self.intake.sweep(&mut self.node, |link| self.feeds.is_feed(link));
         self.spread_admissions();
         self.request_lost_parents(self.node.holdings.parked.roots().collect());
-        let (bounds, audience) = (self.bounds(), self.audience());
+    }
+
+    fn tick_repair(&mut self) {
+        let (now, bounds, audience) = (self.node.context.now, self.bounds(), self.audience());
         self.probes.send_due(&mut self.node, bounds, audience);
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
@@ -216,7 +241,6 @@ impl<P: Pool> Relay<P> {
         self.probes.review_readiness(now, self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
-        self.node.uploads.resume(&mut self.node.context);
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
