@@ -58,16 +58,11 @@ impl Requester {
     }
 
     /// The node has got a transaction. Returns whether it has lately had another, or the same, by that name.
-    pub fn arrived(
-        &mut self,
-        node: &Node<impl Pool>,
-        short_id: ShortId,
-        source: Source,
-        announcer: Option<LinkId>,
-    ) -> bool {
+    pub fn arrived(&mut self, node: &Node<impl Pool>, short_id: ShortId, source: Source) -> bool {
         // Nobody announces history by short ID, and there is so much of it that it would crowd out the present.
         let age = Duration::from_millis(node.clock.unix_ms().saturating_sub(short_id.slice.start_ms()));
         let is_history = matches!(source, Source::CatchUp(_)) && age > 2 * REMEMBERED_FOR;
+        let announcer = if let Source::Flood(link) = source { Some(link) } else { None };
         !is_history && self.recents.add(short_id, announcer, node.context.now)
     }
 

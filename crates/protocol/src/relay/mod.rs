@@ -1,5 +1,6 @@
 //! The whole protocol behind four calls. It hands each event to the machines that it concerns.
 
+mod bodies;
 mod receive;
 
 use std::time::Duration;
@@ -264,7 +265,7 @@ impl<P: Pool> Relay<P> {
             match source {
                 Source::Client => {
                     let short_id = self.node.holdings.naming.short_id(&entry.id);
-                    self.requester.arrived(&self.node, short_id, source, None);
+                    self.requester.arrived(&self.node, short_id, source);
                 }
                 Source::Flood(link) if self.feeds.is_feed(link) => {
                     if let Some(age_ms) = age_ms {

@@ -4,11 +4,8 @@ use tidewire_transaction::Transaction;
 
 use super::Relay;
 use crate::context::Violation;
-use crate::downloads::Purpose;
 use crate::effort::price;
 use crate::flood::Hearing;
-use crate::holdings::Source;
-use crate::intake::Receipt;
 use crate::repair::{Asker, Bounds};
 use crate::wire::{Answer, ExchangeId, Lane, Probe, Question, Selection};
 use crate::{Event, LinkId, Message, Pool, Traffic};
@@ -124,66 +121,5 @@ impl<P: Pool> Relay<P> {
         {
             self.compare(link, &probe);
         }
-    }
-
-    fn receive_bodies(
-        &mut self,
-        link: LinkId,
-        lane: Lane,
-        transactions: &[Transaction],
-        ends_request: bool,
-    ) -> Result<(), Violation> {
-        let node = &mut self.node;
-        let short_ids: Vec<_> = transactions.iter().map(|it| node.holdings.naming.short_id(it.id())).collect();
-        let purpose = node.downloads.parcel(node.context.now, link, lane, transactions, &short_ids)?;
-        let (source, event) = match (purpose, lane) {
-            (Purpose::Flood, _) => (Source::Flood(link), Event::Flooded),
-            (_, Lane::Live) => (Source::Repair(link), Event::Repaired),
-            (_, Lane::Bulk) => (Source::CatchUp(link), Event::Repaired),
-        };
-        if purpose == Purpose::Flood {
-            let (now, round_trip) = (node.context.now, node.links.round_trip(link));
-            let delay = node.downloads.live_delay(link, now);
-            self.pressure.flooded(transactions.len());
-            if self.feeds.is_feed(link) {
-                self.pressure.fed(&node.links, link, delay, now);
-                self.seeker.flood_came(now, delay.saturating_sub(round_trip));
-            }
-        }
-        if lane == Lane::Bulk {
-            self.pressure.caught_up_on(transactions.len());
-        }
-        let announcer = (purpose == Purpose::Flood).then_some(link);
-        let (mut new, mut parked) = (0, Vec::new());
-        // Each table in a pass of its own, which is short enough for the processor to wait for many cache misses at once.
-        let are_familiar: Vec<_> =
-            short_ids.iter().map(|&it| self.requester.arrived(node, it, source, announcer)).collect();
-        for (transaction, is_familiar) in transactions.iter().zip(are_familiar) {
-            let receipt = self.intake.receive(node, transaction, source)?;
-            if receipt == Receipt::Useless {
-                node.context.counters.receive(Traffic::Duplicates, transaction.size());
-                continue;
-            }
-            new += 1;
-            node.context.counters.count(Event::Collision, is_familiar.into());
-            node.context.counters.receive(Traffic::Transactions, transaction.size());
-            // In a catch-up the parent is usually in the stretch before, so looking into it can wait for the next tick.
-            parked.extend((receipt == Receipt::Parked && lane == Lane::Live).then_some(*transaction.id()));
-        }
-        node.context.counters.count(event, new);
-        if new > 0 {
-            node.links.supplied(link, node.context.now);
-        }
-        let is_late = node.downloads.is_late(&node.links, link, lane, node.context.now);
-        node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
-        let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
-        if !is_honoured && purpose == Purpose::Flood {
-            self.let_down(link);
-        }
-        self.request_lost_parents(parked);
-        if let Purpose::Trade(exchange) = purpose {
-            self.seeker.fetched(&mut self.node, link, exchange, new, ends_request);
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,101 @@
+//! A parcel of transactions: taking it in, and what it shows about the load and about its sender.
+
+use tidewire_transaction::{Transaction, TransactionId};
+
+use super::Relay;
+use crate::context::Violation;
+use crate::downloads::Purpose;
+use crate::holdings::Source;
+use crate::intake::Receipt;
+use crate::wire::Lane;
+use crate::{Event, LinkId, Pool, ShortId, Traffic};
+
+/// What a parcel brought.
+#[derive(Default)]
+struct Gain {
+    /// How many were admitted or parked.
+    new: usize,
+    /// Those of the parked whose parents are to be looked into at once.
+    parked: Vec<TransactionId>,
+}
+
+impl<P: Pool> Relay<P> {
+    pub(super) fn receive_bodies(
+        &mut self,
+        link: LinkId,
+        lane: Lane,
+        transactions: &[Transaction],
+        ends_request: bool,
+    ) -> Result<(), Violation> {
+        let (now, naming) = (self.node.context.now, self.node.holdings.naming);
+        let short_ids: Vec<_> = transactions.iter().map(|transaction| naming.short_id(transaction.id())).collect();
+        let purpose = self.node.downloads.parcel(now, link, lane, transactions, &short_ids)?;
+        let source = match (purpose, lane) {
+            (Purpose::Flood, _) => Source::Flood(link),
+            (_, Lane::Live) => Source::Repair(link),
+            (_, Lane::Bulk) => Source::CatchUp(link),
+        };
+        self.note_load(source, transactions.len());
+        let Gain { new, parked } = self.take_in(source, transactions, &short_ids)?;
+        self.judge_sender(link, lane, new);
+
+        let node = &mut self.node;
+        let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
+        if !is_honoured && purpose == Purpose::Flood {
+            self.let_down(link);
+        }
+        self.request_lost_parents(parked);
+        if let Purpose::Trade(exchange) = purpose {
+            self.seeker.fetched(&mut self.node, link, exchange, new, ends_request);
+        }
+        Ok(())
+    }
+
+    /// Only feeds show how late the flood is. Any other peer could announce unasked, and then be late on purpose.
+    fn note_load(&mut self, source: Source, count: usize) {
+        match source {
+            Source::Flood(link) => {
+                self.pressure.flooded(count);
+                if self.feeds.is_feed(link) {
+                    let (now, links) = (self.node.context.now, &self.node.links);
+                    let delay = self.node.downloads.live_delay(link, now);
+                    self.pressure.fed(links, link, delay, now);
+                    self.seeker.flood_came(now, delay.saturating_sub(links.round_trip(link)));
+                }
+            }
+            Source::CatchUp(_) => self.pressure.caught_up_on(count),
+            Source::Client | Source::Repair(_) => {}
+        }
+    }
+
+    fn take_in(&mut self, source: Source, transactions: &[Transaction], names: &[ShortId]) -> Result<Gain, Violation> {
+        let (node, mut gain) = (&mut self.node, Gain::default());
+        // Each table in a pass of its own, which is short enough for the processor to wait for many cache misses at once.
+        let are_familiar: Vec<_> = names.iter().map(|&name| self.requester.arrived(node, name, source)).collect();
+        // In a catch-up the parent is usually in the stretch before, so looking into it can wait for the next tick.
+        let is_live = !matches!(source, Source::CatchUp(_));
+        for (transaction, is_familiar) in transactions.iter().zip(are_familiar) {
+            let receipt = self.intake.receive(node, transaction, source)?;
+            if receipt == Receipt::Useless {
+                node.context.counters.receive(Traffic::Duplicates, transaction.size());
+                continue;
+            }
+            node.context.counters.count(Event::Collision, is_familiar.into());
+            node.context.counters.receive(Traffic::Transactions, transaction.size());
+            gain.new += 1;
+            gain.parked.extend((receipt == Receipt::Parked && is_live).then_some(*transaction.id()));
+        }
+        let event = if matches!(source, Source::Flood(_)) { Event::Flooded } else { Event::Repaired };
+        node.context.counters.count(event, gain.new);
+        Ok(gain)
+    }
+
+    fn judge_sender(&mut self, link: LinkId, lane: Lane, new: usize) {
+        let (now, node) = (self.node.context.now, &mut self.node);
+        if new > 0 {
+            node.links.supplied(link, now);
+        }
+        let is_late = node.downloads.is_late(&node.links, link, lane, now);
+        node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
+    }
+}
