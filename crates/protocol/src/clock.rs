@@ -116,7 +116,7 @@ impl Clock {
 
     /// The time for timers.
     pub fn running(&self) -> Instant {
-        Instant::from_start(self.last.instant.since_start().saturating_sub(self.paused))
+        self.last.instant - self.paused
     }
 
     /// When a timer is due, on the driver's clock.

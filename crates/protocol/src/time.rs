@@ -52,3 +52,12 @@ impl Sub for Instant {
         Duration::from_micros(self.microseconds.saturating_sub(earlier.microseconds))
     }
 }
+
+/// The moment so long before, or the clock's start if that is later.
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self::from_start(self.since_start().saturating_sub(duration))
+    }
+}

@@ -70,7 +70,7 @@ impl Outsider {
             self.round_at = now + ROUND_INTERVAL;
             self.make_round(stage);
         }
-        self.strike_at = self.strike_at.max(Instant::from_start(now.since_start().saturating_sub(ROUND_INTERVAL)));
+        self.strike_at = self.strike_at.max(now - ROUND_INTERVAL);
         while self.strike_at <= now {
             self.strike_at += stage.role.interval;
             self.strike(stage);

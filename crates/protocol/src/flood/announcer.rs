@@ -186,7 +186,7 @@ impl Announcer {
 
     /// Notes an answer to an announcement of this age. Returns whether the peer is one that hears of submissions unasked.
     pub fn answered(&mut self, link: LinkId, age: Duration, now: Instant) -> bool {
-        self.launch.answered(link, Instant::from_start(now.since_start().saturating_sub(age)))
+        self.launch.answered(link, now - age)
     }
 
     pub fn tick(&mut self, now: Instant, links: &mut Links, uploads: &Uploads) -> Passage {

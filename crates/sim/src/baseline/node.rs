@@ -167,7 +167,7 @@ impl Node {
     }
 
     fn reconcile(&mut self, now: Instant, erlay: &Erlay) {
-        self.reconcile_at = self.reconcile_at.max(Instant::from_start(now.since_start().saturating_sub(TICK_INTERVAL)));
+        self.reconcile_at = self.reconcile_at.max(now - TICK_INTERVAL);
         while self.reconcile_at <= now
             && let Some(&link) = self.turns.front()
         {
