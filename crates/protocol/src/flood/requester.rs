@@ -24,7 +24,8 @@ use crate::{Event, Instant, LinkId, Message, Pool, ShortId};
 /// Less than the delay that the announcer would take for a clogged uplink.
 const DEFERRAL: Duration = Duration::from_millis(400);
 /// The announcements that may be deferred on one link, and the short IDs in them.
-const DEFERRED_MAX: (usize, usize) = (64, SHORT_IDS_MAX);
+const DEFERRED_MAX: usize = 64;
+const DEFERRED_IDS_MAX: usize = SHORT_IDS_MAX;
 /// So many submissions are answered even if none is new, or their node would take the silence for a link that is backed up.
 const KNOWN_MAX: usize = 16;
 
@@ -84,7 +85,7 @@ impl Requester {
         }
         let Unanswered { skipped, deferred, .. } = self.links.entry(link).or_default();
         deferred.push_back((node.context.now, short_ids));
-        while deferred.len() > DEFERRED_MAX.0 || deferred.iter().map(|(_, it)| it.len()).sum::<usize>() > DEFERRED_MAX.1
+        while deferred.len() > DEFERRED_MAX || deferred.iter().map(|(_, it)| it.len()).sum::<usize>() > DEFERRED_IDS_MAX
         {
             node.context.counters.count(Event::AnnouncementSkipped, deferred.pop_front().map_or(0, |(_, it)| it.len()));
             *skipped += 1;

@@ -12,9 +12,8 @@ use super::remembered::Trust;
 use super::{Link, Links, Peer};
 use crate::address::{Range, is_local};
 use crate::context::{Context, Violation};
-use crate::standing::Standing;
 use crate::wire::{Audience, Hello, Naming};
-use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, Output};
+use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, NodeKey, Output};
 
 /// Inbound links whose greeting has yet to come. It follows the handshake at once, so honest ones hardly ever wait here.
 const UNGREETED_MAX: usize = 64;
@@ -96,7 +95,7 @@ impl Links {
     }
 
     /// The key of this node or of an outbound peer, if a new link would add nothing to it.
-    fn find_original(&self, link: &Link) -> Option<(crate::NodeKey, CloseReason)> {
+    fn find_original(&self, link: &Link) -> Option<(NodeKey, CloseReason)> {
         if link.key == self.key {
             return Some((self.key, CloseReason::SelfDial));
         }
@@ -140,10 +139,7 @@ impl Links {
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
         let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
-        self.peers.insert(
-            id,
-            Peer { link, audience: hello.audience, hello, is_backed_up: false, standing: Standing::new(context.now) },
-        );
+        self.peers.insert(id, Peer::new(link, hello, context.now));
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
     }
@@ -170,16 +166,7 @@ impl Links {
                 if !link.greets_first {
                     context.send(id, Message::Hello(hello(context, &link, terms)));
                 }
-                self.peers.insert(
-                    id,
-                    Peer {
-                        link,
-                        audience: theirs.audience,
-                        hello: theirs,
-                        is_backed_up: false,
-                        standing: Standing::new(context.now),
-                    },
-                );
+                self.peers.insert(id, Peer::new(link, theirs, context.now));
                 displaced
             }
             Err(reason) => {

@@ -90,6 +90,10 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    fn new(link: Link, hello: Hello, now: Instant) -> Self {
+        Self { link, audience: hello.audience, hello, standing: Standing::new(now), is_backed_up: false }
+    }
+
     pub fn is_outbound(&self) -> bool {
         self.link.dialled.is_some()
     }

@@ -74,20 +74,10 @@ impl Responder {
                 }
                 return node.uploads.serve(&mut node.context, asker.link, lane, taken);
             }
-            // Answers are never held back, so they would spend the operator's cap ahead of live traffic.
-            (Question::Survey(_) | Question::Trade { .. }, _)
-                if !node.context.upload_cap.allows(Lane::Bulk, node.context.now) =>
-            {
-                (Answer::Refusal, None)
-            }
-            (Question::Survey(stretch), _)
-                if node.charge(asker.link, stretch.parts().len() * price::STRETCH + price::ends_of(stretch)) =>
-            {
+            (Question::Survey(stretch), _) if may_open(node, asker, stretch, stretch.parts().len()) => {
                 (survey(node, asker, stretch), None)
             }
-            (Question::Trade { stretch, salt, description }, _)
-                if node.charge(asker.link, price::STRETCH + price::ends_of(stretch)) =>
-            {
+            (Question::Trade { stretch, salt, description }, _) if may_open(node, asker, stretch, 1) => {
                 self.open(node, asker, stretch, salt, description)
             }
             (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder)))
@@ -215,6 +205,13 @@ impl Trade {
 
 /// What to answer, and what to remember if the trade goes on.
 type Step = (Answer, Option<Trade>);
+
+/// Whether there is upload to spare, and the asker has paid for summing up a stretch in so many parts. Answers are
+/// never held back, so they would otherwise spend the operator's cap ahead of live traffic.
+fn may_open(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch, parts: usize) -> bool {
+    node.context.upload_cap.allows(Lane::Bulk, node.context.now)
+        && node.charge(asker.link, parts * price::STRETCH + price::ends_of(stretch))
+}
 
 fn survey(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer {
     let salt = &asker.fingerprint_salt;
