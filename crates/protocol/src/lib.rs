@@ -17,6 +17,8 @@
 //! | `pressure`  | when the network is too loaded to take more from clients                      |
 //! | `standing`  | how far each peer's word is trusted                                           |
 //! | `effort`    | how much work peers may ask of the node                                       |
+//! | `ration`    | what still leaves while the uplink is clogged                                 |
+//! | `clock`     | how far the wall clock is believed, and so what has expired                   |
 //! | `parking`   | which early children are kept                                                 |
 //! | `parents`   | when a parked child's parent has to be asked for                              |
 //! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |

@@ -32,6 +32,7 @@ const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SI
 pub(crate) struct Uploads {
     /// Only links with something to send.
     links: BTreeMap<LinkId, Upload>,
+    /// Only while the uplink is clogged.
     pub ration: Option<Ration>,
 }
 

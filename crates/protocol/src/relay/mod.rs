@@ -295,7 +295,8 @@ impl<P: Pool> Relay<P> {
         }
     }
 
-    /// A peer has not sent what it announced, or the parents of what it sent.
+    /// A peer has not sent what it announced, or the parents of what it sent. That costs it its standing, its leads
+    /// and its place as a feed.
     fn let_down(&mut self, link: LinkId) {
         self.seeker.distrust(&mut self.node, link);
         self.feeds.failed(&mut self.node.context, &self.node.links, link);

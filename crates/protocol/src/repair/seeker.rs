@@ -127,7 +127,7 @@ impl Seeker {
             || self.leads.promise_around(slice)
     }
 
-    /// A peer has failed to back up its word.
+    /// [`Node::let_down`], and forgets the leads that the peer gave while it was still believed.
     pub fn distrust(&mut self, node: &mut Node<impl Pool>, link: LinkId) {
         if node.links.rank(link, node.context.now) != Rank::Doubted {
             node.let_down(link);

@@ -41,7 +41,7 @@ pub enum Message {
     /// What the sender holds, in brief. Also its sign of life.
     Probe(Probe),
     /// Announce everything to me. Sent again, it asks a silent feed whether it is still there. A node that has been
-    /// declined by everyone `insists`.
+    /// declined by everyone, or lately cheated by a feed, `insists`.
     Subscribe { insists: bool },
     /// Stop that.
     Unsubscribe,
@@ -49,7 +49,7 @@ pub enum Message {
     Confirm,
     /// A feed of the sender has fallen silent. Probe it now, and often for a while.
     RollCall,
-    /// I have too many subscribers.
+    /// I cannot feed you, or can no longer.
     Decline,
     /// I have just admitted these. Like every list of short IDs, in ascending order.
     Announce(Vec<ShortId>),
@@ -96,16 +96,16 @@ pub struct Hello {
     pub advertised: Option<Address>,
 }
 
-/// How many peers a node feeds.
+/// How many peers a node feeds, and how well it is keeping up.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Audience {
-    /// All of them, counted up to 31.
+    /// Those that are not idle, counted up to 31.
     pub subscribers: u8,
     /// Whether any of them is a listener, so that what the node is told goes further than one more hop.
     pub spreads: bool,
     /// Whether many of them are being kept waiting.
     pub is_strained: bool,
-    /// Whether the flood reaches the node itself late, or an overload has left it a backlog.
+    /// Whether the flood reaches the node itself late. This is its vote on whether the network is overloaded.
     pub is_behind: bool,
 }
 
