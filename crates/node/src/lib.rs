@@ -31,7 +31,7 @@ pub use api::{ApiToken, WeakToken};
 pub use clock::{SystemClock, WallClock};
 pub use config::Config;
 pub use driver::GoBetween;
-pub use node::{Node, StartError, verify};
+pub use node::{Node, POOL_FOLDER, StartError, verify};
 pub use tidewire_protocol::{Address, Config as RelayConfig, NetworkName};
 pub use tidewire_store::{Directory, Disk, DiskError, File, Flaw, OpenError, Verification};
 pub use validator::{Refusal, Validator};

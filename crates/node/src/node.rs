@@ -23,7 +23,7 @@ use crate::validator::Checker;
 use crate::{Config, RelayConfig, SystemClock, WallClock, rule_name, socket};
 
 /// The pool's folder, within the node's.
-const POOL: &str = "pool";
+pub const POOL_FOLDER: &str = "pool";
 /// Threads that read the disk for links, and as many again for the API.
 const READERS_MAX: usize = 4;
 /// Reads that those have in hand: enough that they never wait for a busy thread to give them the next.
@@ -72,7 +72,7 @@ pub enum StartError {
 impl Node {
     /// Recovers the pool, and returns once the ports are open.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let disk = Directory::lock(&config.data_dir.join(POOL));
+        let disk = Directory::lock(&config.data_dir.join(POOL_FOLDER));
         let disk = disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
         Self::start_on(config, Box::new(disk), Arc::new(SystemClock))
     }
@@ -214,7 +214,7 @@ impl Threads {
 
 /// Reads the whole pool in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
 pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
-    let pool = data_dir.join(POOL);
+    let pool = data_dir.join(POOL_FOLDER);
     // Locking would make the folder.
     if !pool.try_exists()? {
         return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());

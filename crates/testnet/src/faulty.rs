@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewire_node::{Config, Directory, Node, SystemClock, WallClock};
+use tidewire_node::{Config, Directory, Node, POOL_FOLDER, SystemClock, WallClock};
 use tidewire_scenario::Conditions;
 
 use disk::FaultyDisk;
@@ -29,7 +29,7 @@ pub(crate) enum Order {
 /// Starts a node that obeys the test network on this process's standard input.
 pub fn start_faulty_node(config: Config) -> Result<Node> {
     let conditions = Arc::new(Mutex::default());
-    let disk = FaultyDisk::new(Directory::lock(&config.data_dir.join("pool"))?, conditions.clone());
+    let disk = FaultyDisk::new(Directory::lock(&config.data_dir.join(POOL_FOLDER))?, conditions.clone());
     let clock = FaultyClock(conditions.clone());
     let obey_next = {
         let disk = disk.clone();

@@ -12,6 +12,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Client};
 use tidewire_hostile::Role;
+use tidewire_node::POOL_FOLDER;
 use tidewire_scenario::{Conditions, NodeSettings, Plan};
 use tokio::time::{sleep, timeout};
 
@@ -189,7 +190,7 @@ impl Node {
 
     /// The bytes of the files in its pool.
     pub fn disk_used(&self) -> u64 {
-        let files = fs::read_dir(self.data_dir.join("pool")).into_iter().flatten();
+        let files = fs::read_dir(self.data_dir.join(POOL_FOLDER)).into_iter().flatten();
         files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
     }
 
