@@ -180,7 +180,7 @@ impl<'a> Merge<'a> {
     /// The time to heal is that of the timed transactions. This holds all the others to the limit too.
     fn healed(&self) -> Option<Verdict> {
         let (heals, limit) = (self.fleet.heals(), self.fleet.scenario.limits.heal);
-        let mut late = Vec::new();
+        let mut late: Vec<usize> = Vec::new();
         for (nodes, heal) in self.records.iter().flat_map(|record| record.ending.unhealed.iter().zip(&heals)) {
             late.extend(nodes.iter().filter(|&&node| !self.checker.plan.is_stopped(node, heal.start, heal.end)));
         }
@@ -190,7 +190,7 @@ impl<'a> Merge<'a> {
                 format!("{limit:?} after a partition, {} nodes lacked some of it: {first} first", late.len())
             }
         };
-        (!heals.is_empty()).then(|| Verdict { promise: "healed".into(), kept: Vec::<&usize>::is_empty(&late), detail })
+        (!heals.is_empty()).then(|| Verdict { promise: "healed".into(), kept: late.is_empty(), detail })
     }
 
     fn attendance(&self, report: &Report) -> Verdict {
