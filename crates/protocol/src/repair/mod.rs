@@ -14,6 +14,7 @@ mod difference;
 mod exchange;
 mod leads;
 mod probes;
+mod queue;
 mod responder;
 mod searched;
 mod seeker;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
 use super::difference::{Decoder, Elements, Progress};
+use super::queue::Queue;
 use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
 use crate::context::Violation;
 use crate::effort::price;
@@ -32,6 +33,7 @@ const HELD_MAX: usize = 262_144;
 #[derive(Default)]
 pub(crate) struct Responder {
     trades: BTreeMap<(LinkId, ExchangeId), (Instant, Trade)>,
+    queue: Queue,
 }
 
 /// A trade that waits for the asker.
@@ -127,6 +129,7 @@ impl Responder {
 
     pub fn tick(&mut self, now: Instant) {
         self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
+        self.queue.tick(now);
     }
 
     fn open(
@@ -162,7 +165,7 @@ impl Responder {
         proceed(node, asker, snapshot, Box::new(decoder), progress)
     }
 
-    fn find_place(&self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
+    fn find_place(&mut self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
         let now = node.context.now;
         let moving = self.trades.iter().filter(|(_, (since, _))| now - *since < DAWDLING_MAX);
         let about_to_be_served = moving.filter(|(_, (_, trade))| match trade {
@@ -175,11 +178,12 @@ impl Responder {
         if is_dawdling(&asker.link) {
             return false;
         }
-        if served.len() < CATCHING_UP_MAX || served.contains(&asker.link) {
-            return true;
+        let has_room = served.len() < CATCHING_UP_MAX || served.contains(&asker.link);
+        let dawdler = node.uploads.catching_up().find(is_dawdling).filter(|_| !has_room);
+        if let Some(dawdler) = dawdler {
+            node.uploads.cancel(dawdler, Lane::Bulk);
         }
-        let dawdler = node.uploads.catching_up().find(is_dawdling);
-        dawdler.inspect(|&link| node.uploads.cancel(link, Lane::Bulk)).is_some()
+        self.queue.admits(asker.link, has_room || dawdler.is_some(), now)
     }
 
     /// One trade is let be even if it is too large by itself, or a stuffed slice could never be repaired.

@@ -125,3 +125,22 @@ fn a_wide_stretch_is_paid_for_even_if_nothing_comes_of_it() {
     network.run_for(seconds(1));
     assert!(network.events(BOB, Event::WorkRefused) > 5000);
 }
+
+#[test]
+fn peers_that_hold_every_place_for_backlogs_only_delay_a_catch_up() {
+    let mut seeds = [&[ALICE][..]; 9];
+    seeds[ALICE] = &[];
+    let mut network = Network::new(&seeds, |_, _| {});
+    let history = network.load(&[ALICE], 1000, seconds(2));
+    network.run_for(seconds(20));
+    let squat = |network: &mut Network| {
+        (1..=8).for_each(|squatter| network.forge(squatter, ALICE, trade_everything(network)));
+        network.run_for(milliseconds(1500));
+    };
+    squat(&mut network);
+    let newcomer = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    (0..4).for_each(|_| squat(&mut network));
+    assert!(!network.holds(newcomer, &history[0]), "the places were not all held");
+    (0..6).for_each(|_| squat(&mut network));
+    network.assert_everywhere(&history);
+}
