@@ -70,3 +70,22 @@ any peer can make a transaction and hand it over by the repair, so it would also
 few take the repair's few seconds instead.
 
 The figures for the final code are in [the results](../docs/results-simulated.md#hostile-peers).
+
+## What a second reading found
+
+Someone who had written none of the protocol then read it as an attacker would, and found four holes that no way in
+`crates/hostile` tries. Each now has a story in `crates/protocol/tests/stories/hostile.rs`.
+
+- **Probes were priced as three stretches, but each has all leads weighed anew.** On a bare `Relay` with two hours of
+  slices, 120 inbound links sending 250 lying probes a second each stayed within every limit, and one second of that took
+  52 s to handle. That was on a crowded machine at idle priority, so it is perhaps three times too high. A higher price
+  would still have left the commons to spend, so probes are paced for each link. The same attack then took 0.85 to 1 s,
+  of which about a third was processor time. That is still more than the limits on work allow for. Leaving a probe's news
+  to the next tick would remove it, but would slow honest repair, and was not tried.
+- **A wide stretch with ragged ends** takes up to 120 nodes of the tree, and was priced as one. That was found by counting.
+- **Offers spent the cap on upload** without being held back by it, so a peer that took nothing could starve live bodies.
+- **Eight links could hold every place for backlogs**, at 3.8 kB/s each, by opening a trade every 1.8 s. A newcomer then
+  got none of 2,000 transactions in a minute, and all of them if there were only seven. Counting only offers that are
+  taken would just have raised the price to a parcel every 2 s, so whoever has been refused for 10 s needs no place.
+
+The lesson is that a price has to follow all that a message sets off, and not only what it names.
