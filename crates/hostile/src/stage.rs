@@ -81,7 +81,8 @@ impl Stage {
         self.peers().collect::<Vec<_>>().into_iter().choose_multiple(&mut self.random, count)
     }
 
-    /// In any of 25,000 ranges. Both the simulator and the test network lose every dial to a place that they do not know.
+    /// In any of 25,000 ranges. Both the simulator and the test network lose every dial to a place that
+    /// they do not know.
     pub fn make_up_address(&mut self) -> Address {
         let ip = Ipv4Addr::new(
             self.random.random_range(128..=223),

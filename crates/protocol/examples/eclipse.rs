@@ -2,9 +2,9 @@
 //!
 //! `cargo run --release -p tidewire-protocol --example eclipse [TRIALS [FULL [HOSTILE_SEEDS]]]`
 //!
-//! One relay is real, and the 18,000 listeners around it are scripted. An honest one names 32 listeners at random, and is
-//! full with the chance `FULL`. A hostile one answers at once, always has room, and names only its own kind; they also
-//! dial in to introduce themselves. The three seeds are full, so that no link is honest merely by being to a seed.
+//! One relay is real, and the 18,000 listeners around it are scripted. An honest one names 32 listeners at random, and
+//! is full with the chance `FULL`. A hostile one answers at once, always has room, and names only its own kind; they
+//! also dial in to introduce themselves. The three seeds are full, so that no link is honest merely by being to a seed.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -27,7 +27,8 @@ pub struct Config {
     pub max_upload: Option<NonZeroU64>,
     /// How many peers it asks to announce everything to it. With none, it learns by reconciliation alone.
     pub feeds: usize,
-    /// How many peers may have this node as a feed, if they have no other. Each costs about half the network's traffic in upload.
+    /// How many peers may have this node as a feed, if they have no other.
+    /// Each costs about half the network's traffic in upload.
     pub max_subscribers: usize,
     /// How many peers, beside its subscribers, hear of a transaction that this node accepted from a client.
     pub first_announcements: usize,

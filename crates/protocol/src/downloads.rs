@@ -1,8 +1,8 @@
 //! The one record of what is on its way.
 //!
-//! A body that comes twice costs as much as a hundred announcements. So the flood, the repair and the search for parents
-//! all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The next
-//! is remembered as a fallback, in case the winner does not deliver.
+//! A body that comes twice costs as much as a hundred announcements. So the flood, the repair and the search for
+//! parents all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The
+//! next is remembered as a fallback, in case the winner does not deliver.
 //!
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or

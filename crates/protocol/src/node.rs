@@ -10,8 +10,8 @@ use crate::standing::Rank;
 use crate::uploads::Uploads;
 use crate::{Config, Event, LinkId, NodeKey, Now, Pool};
 
-/// What a node knows: the time, its peers, what it has, and what is on its way in and out. The machines that decide what
-/// to do about it keep their own state apart, and borrow this while they act.
+/// What a node knows: the time, its peers, what it has, and what is on its way in and out. The machines that decide
+/// what to do about it keep their own state apart, and borrow this while they act.
 pub(crate) struct Node<P> {
     pub context: Context,
     pub clock: Clock,

@@ -27,7 +27,8 @@ pub trait Pool {
     fn summary(&mut self, slice: Slice) -> Summary;
 
     /// Leaves everything stamped before this slice out of every answer. Called several times a second. The slice moves
-    /// back when a clock that was ahead is put right, and what was hidden and has not been forgotten is then held again.
+    /// back when a clock that was ahead is put right, and what was hidden and has not been forgotten is
+    /// then held again.
     fn hide_before(&mut self, slice: Slice);
 
     /// Forgets everything stamped before this slice, which is hidden already. Called as often.

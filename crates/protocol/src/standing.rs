@@ -2,7 +2,8 @@
 //!
 //! Whatever a peer says that it has, it may fail to deliver, and meanwhile the node has waited, or kept a stretch or a
 //! place in a table for it. No single failure tells an attacker from an honest peer on a bad line, so nobody is banned.
-//! Instead one rule holds wherever peers compete: **a peer can use up only what belongs to its own rank and those below**.
+//! Instead one rule holds wherever peers compete: **a peer can use up only what belongs to its own rank
+//! and those below**.
 //!
 //! Rank comes from what an attacker cannot make at will: having been dialled by this node, and having delivered.
 //! A new inbound link has neither, so a new key buys nothing. The record of an outbound peer is kept under its address,

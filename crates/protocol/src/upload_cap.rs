@@ -1,7 +1,8 @@
 //! The operator's limit on all that the node sends.
 //!
 //! Everything is counted, but only parcels are ever held back: the rest is small, and keeps the links alive. History,
-//! and the exchanges that lead to it, may use only the upper half of the balance, so they get just what live traffic leaves.
+//! and the exchanges that lead to it, may use only the upper half of the balance, so they get just what
+//! live traffic leaves.
 
 use std::num::NonZeroU64;
 

@@ -1,9 +1,9 @@
 //! Answering requests for transactions, at the pace of each link.
 //!
 //! Requests queue here as entries, not bodies, and leave in parcels as the driver reports the earlier ones gone. So a
-//! peer that reads slowly ties up little memory and slows nobody else. Bulk parcels are let out only a couple at a time,
-//! which keeps a catch-up from queueing ahead of live traffic on the same link. Under the operator's cap the links
-//! take turns, and all live traffic goes before any catch-up.
+//! peer that reads slowly ties up little memory and slows nobody else. Bulk parcels are let out only a couple at a
+//! time, which keeps a catch-up from queueing ahead of live traffic on the same link. Under the operator's cap the
+//! links take turns, and all live traffic goes before any catch-up.
 
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};

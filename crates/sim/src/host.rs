@@ -19,7 +19,8 @@ use crate::world::{World, address_of, key_of, scenario_time};
 
 /// Nodes start at random within this time, so that their timers are out of step.
 const START_SPREAD: Duration = Duration::from_secs(1);
-/// Unless the scenario says otherwise, a node is given this many of the listeners as seeds, or four for each outbound link if that is more.
+/// Unless the scenario says otherwise, a node is given this many of the listeners as seeds, or four for
+/// each outbound link if that is more.
 const SEEDS_MIN: usize = 128;
 /// What no client waits for reaches the disk this often.
 const WRITE_BACK_EVERY: Duration = Duration::from_secs(1);

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use crate::Field;
 
-/// The odd power sums (syndromes) of a set of non-zero `u32`. Zero adds nothing, and adding an element twice removes it.
+/// The odd power sums (syndromes) of a set of non-zero `u32`.
+/// Zero adds nothing, and adding an element twice removes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sketch {
     syndromes: Vec<u32>,
@@ -50,7 +51,8 @@ impl Sketch {
     /// overfull sketch of capacity `c` decodes to a wrong set about once in `c!` times. Each syndrome beyond
     /// `max_elements` divides that chance by 2^32, and the first also makes failing far cheaper.
     ///
-    /// Any syndromes are safe to decode. Time and memory grow with the square of `max_elements`, so the caller bounds it.
+    /// Any syndromes are safe to decode. Time and memory grow with the square of `max_elements`, so the
+    /// caller bounds it.
     pub fn decode(&self, max_elements: usize) -> Result<Vec<u32>, Undecodable> {
         Field::fastest().decode(&self.syndromes, max_elements)
     }

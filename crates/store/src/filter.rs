@@ -1,7 +1,7 @@
 //! A Bloom filter over one segment's rows, which spares reading its index for a transaction that it does not hold.
 //!
-//! Every new transaction is first looked for. A few clients with fast clocks are enough to put part of the present slice
-//! into each of the last several segments, and without filters every one of those would be read every time.
+//! Every new transaction is first looked for. A few clients with fast clocks are enough to put part of the present
+//! slice into each of the last several segments, and without filters every one of those would be read every time.
 
 use tidewire_transaction::TransactionId;
 

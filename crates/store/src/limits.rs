@@ -60,8 +60,8 @@ impl Config {
 
     /// Whether a segment should take no more.
     ///
-    /// Catching up crosses a lifetime in moments, so the clock does not keep such segments small. They end by the slices
-    /// that they reach into instead, but never so soon that scattered stamps could make many files.
+    /// Catching up crosses a lifetime in moments, so the clock does not keep such segments small. They end by the
+    /// slices that they reach into instead, but never so soon that scattered stamps could make many files.
     pub(crate) fn segment_is_full(&self, usage: Usage, pool_size: u64) -> bool {
         let is_wide = usage.slices > self.segment_slices() && usage.size >= (pool_size / 16).max(WIDE_SEGMENT_SIZE_MIN);
         is_wide || usage.size >= self.segment_size() || usage.rows >= SEGMENT_ROWS_MAX

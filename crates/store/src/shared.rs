@@ -62,8 +62,8 @@ impl Shared {
         })
     }
 
-    /// Appends everything in a slice, in no order. A record that could not be read for a while may have been fetched and
-    /// stored again, and then comes twice.
+    /// Appends everything in a slice, in no order. A record that could not be read for a while may have been fetched
+    /// and stored again, and then comes twice.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);

@@ -90,8 +90,8 @@ fn check_sealed(file: &dyn File, checksum: Checksum, table: &Table) -> (u64, [Op
     (intact, [(lost > 0).then_some(Flaw::LostTransactions(lost)), listed.is_none().then_some(Flaw::Index)])
 }
 
-/// Only the newest segment can end in a torn record, and `synced` says where that may begin. An older one may end in the
-/// start of its index.
+/// Only the newest segment can end in a torn record, and `synced` says where that may begin. An older one may end in
+/// the start of its index.
 fn check_unsealed(file: &dyn File, checksum: Checksum, size: u32, synced: Option<u32>) -> (u64, [Option<Flaw>; 2]) {
     let (mut intact, mut lost, mut end) = (0, 0, 0);
     for (offset, record) in Scanner::new(file, checksum, 0..size) {

@@ -1,9 +1,10 @@
 //! The first hop: which peers hear of a transaction from the node that accepted it.
 //!
-//! That node may have no subscribers, so it tells a few peers unasked. They are spread from the nearest to the farthest,
-//! since the flood is slow to leave a region by itself. It prefers peers that say they feed a listener: one that feeds
-//! none is a dead end. It keeps the same few, so that their batches are full and TCP's window is open, and changes one
-//! every few seconds, so that no bad choice lasts. If all of them are **backed up**, it tries one other in their place.
+//! That node may have no subscribers, so it tells a few peers unasked. They are spread from the nearest to the
+//! farthest, since the flood is slow to leave a region by itself. It prefers peers that say they feed a listener: one
+//! that feeds none is a dead end. It keeps the same few, so that their batches are full and TCP's window is open, and
+//! changes one every few seconds, so that no bad choice lasts.
+//! If all of them are **backed up**, it tries one other in their place.
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

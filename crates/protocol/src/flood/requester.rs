@@ -26,7 +26,8 @@ const DEFERRAL: Duration = Duration::from_millis(400);
 /// The announcements that may be deferred on one link, and the short IDs in them.
 const DEFERRED_MAX: usize = 64;
 const DEFERRED_IDS_MAX: usize = SHORT_IDS_MAX;
-/// So many submissions are answered even if none is new, or their node would take the silence for a link that is backed up.
+/// So many submissions are answered even if none is new, or their node would take the silence for a link
+/// that is backed up.
 const KNOWN_MAX: usize = 16;
 
 pub(crate) struct Requester {

@@ -1,7 +1,7 @@
 //! How long the flood takes to finish with a slice, and how busy the network is, as seen from this node.
 //!
-//! Reconciling a slice too early pays for differences that were about to vanish, and reconciling it late delays what the
-//! flood missed. So the delay follows the age at which transactions arrive. Clients choose their stamps and could
+//! Reconciling a slice too early pays for differences that were about to vanish, and reconciling it late delays what
+//! the flood missed. So the delay follows the age at which transactions arrive. Clients choose their stamps and could
 //! stretch it, which is why it has a ceiling.
 
 use std::time::Duration;

@@ -18,7 +18,8 @@ pub(crate) use waiting::Waiting;
 const SHORTFALL_TELLING: u64 = 1024;
 
 /// A stretch with this many latecomers is *in flux*. More are sure to be on their way, so no two digests of it would
-/// agree, and none is worked out. Where every clock is wrong, that would be hashing minutes of traffic many times a second.
+/// agree, and none is worked out. Where every clock is wrong, that would be hashing minutes of traffic
+/// many times a second.
 const LATECOMERS_IN_FLUX: u64 = 48;
 
 /// How a transaction reached this node.
@@ -74,7 +75,8 @@ impl<P: Pool> Holdings<P> {
         }
     }
 
-    /// The slices that may hold a transaction now. Its start moves back only when a clock that was far ahead is put right.
+    /// The slices that may hold a transaction now.
+    /// Its start moves back only when a clock that was far ahead is put right.
     pub fn span(&self) -> Stretch {
         self.span
     }

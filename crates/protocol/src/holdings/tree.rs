@@ -1,9 +1,9 @@
 //! A hash tree over time, so that any stretch can be summed up from a few dozen digests.
 //!
-//! The leaves are the pool's summaries of its slices. Inner nodes are made when first needed. After that their counts are
-//! kept up, but a digest is dropped when anything below it changes, so admitting costs no hashing. Empty nodes do not
-//! exist. Every level is a SHA-256: a sum or an XOR would be cheaper to update, but anyone could then make two different
-//! sets look alike.
+//! The leaves are the pool's summaries of its slices. Inner nodes are made when first needed. After that their counts
+//! are kept up, but a digest is dropped when anything below it changes, so admitting costs no hashing. Empty nodes do
+//! not exist. Every level is a SHA-256: a sum or an XOR would be cheaper to update, but anyone could then make two
+//! different sets look alike.
 
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;

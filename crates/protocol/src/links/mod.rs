@@ -138,7 +138,8 @@ impl Links {
         self.outbound().count()
     }
 
-    /// Whether a draw from so many outbound peers should be made again. The nearest answer first, so an early one is biased.
+    /// Whether a draw from so many outbound peers should be made again.
+    /// The nearest answer first, so an early one is biased.
     pub fn has_outgrown(&self, outbound_count: usize) -> bool {
         self.outbound_count() * 4 > outbound_count * 5
     }
@@ -157,8 +158,8 @@ impl Links {
         }
     }
 
-    /// Whether a peer has been heard from as recently as its probes would have it. One that has not may be paused or cut
-    /// off, and is given nothing new to do long before its link is declared dead.
+    /// Whether a peer has been heard from as recently as its probes would have it. One that has not may be paused or
+    /// cut off, and is given nothing new to do long before its link is declared dead.
     pub fn is_lively(&self, link: LinkId, now: Instant) -> bool {
         let silence_max = self.probe_interval * 3 / 2 + Duration::from_secs(1);
         self.get(link).is_some_and(|peer| !peer.link.is_suspect && now - peer.link.heard_at <= silence_max)

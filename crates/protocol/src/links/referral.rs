@@ -3,8 +3,9 @@
 //! A small book is a poor guide to where there is room: it holds the listeners that were best known a while ago, and
 //! those filled first. So the slot that a listener has turned down goes to one of those that it has just named.
 //!
-//! A hostile listener will name his own kind, but only for a slot that he could have had by accepting. He must get nothing
-//! else by it, so whoever is dialled in this way is not asked for addresses, and stays in the book only if it gives a link.
+//! A hostile listener will name his own kind, but only for a slot that he could have had by accepting. He must get
+//! nothing else by it, so whoever is dialled in this way is not asked for addresses, and stays in the book
+//! only if it gives a link.
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -27,7 +28,8 @@ pub(super) struct Referral {
 }
 
 impl Referral {
-    /// One of the addresses that a listener has named, with one chance for each range. `last` is what led to that listener.
+    /// One of the addresses that a listener has named, with one chance for each range.
+    /// `last` is what led to that listener.
     pub fn choose<'a>(
         random: &mut impl Rng,
         source: Range,

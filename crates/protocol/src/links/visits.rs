@@ -10,8 +10,8 @@ use crate::{Address, Instant, Output};
 
 /// A visit brings 200 to 400 bytes, so this costs a quarter as much as one idle link.
 const PAUSE_AT_REST: Duration = Duration::from_secs(120);
-/// A node that is short of addresses asks often while that brings news, and three times less often after each visit that
-/// does not: the network may simply be small.
+/// A node that is short of addresses asks often while that brings news, and three times less often after each visit
+/// that does not: the network may simply be small.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 

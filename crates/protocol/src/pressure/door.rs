@@ -4,8 +4,8 @@
 //! anyone could tell. It is open for a share of the time instead. A share of *demand* means the same at a node with one
 //! client a minute as at one with thousands a second, which no quota would.
 //!
-//! The share is steered by the load that results: towards a target that starts well below what proved too much, and rises
-//! slowly. So the door is soon wide open if the crowd has gone, and feels its way if it has not.
+//! The share is steered by the load that results: towards a target that starts well below what proved too much, and
+//! rises slowly. So the door is soon wide open if the crowd has gone, and feels its way if it has not.
 
 use rand::Rng;
 use std::time::Duration;
@@ -18,7 +18,8 @@ const SHARE_MIN: f64 = 0.01;
 const STEERING_MAX: f64 = 1.7;
 /// The target starts at this part of the load that proved too much.
 const TARGET_AT_FIRST: f64 = 0.7;
-/// It rises ever faster, since the line may have mended. It is back at that load after 7 s, and at ten times it after 20.
+/// It rises ever faster, since the line may have mended.
+/// It is back at that load after 7 s, and at ten times it after 20.
 const TARGET_RISE_SECONDS: f64 = 12.0;
 
 pub(super) struct Door {

@@ -10,8 +10,8 @@ use crate::{Instant, LinkId};
 const WITNESS_FOR: Duration = Duration::from_secs(2);
 /// What was stuck behind a cut all comes late, but in one burst. So a first spell of lateness must last this long.
 const PERSISTENCE: Duration = Duration::from_millis(800);
-/// Two cuts in a row make two bursts, and links recover from one at different times. So some one link must also have been
-/// late on this many occasions running, this far apart.
+/// Two cuts in a row make two bursts, and links recover from one at different times. So some one link must also have
+/// been late on this many occasions running, this far apart.
 const OCCASIONS_MIN: u8 = 4;
 const OCCASION: Duration = Duration::from_millis(200);
 /// Lateness has passed when it has not been seen for this long.

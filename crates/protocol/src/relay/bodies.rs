@@ -70,7 +70,8 @@ impl<P: Pool> Relay<P> {
 
     fn take_in(&mut self, source: Source, transactions: &[Transaction], names: &[ShortId]) -> Result<Gain, Violation> {
         let (node, mut gain) = (&mut self.node, Gain::default());
-        // Each table in a pass of its own, which is short enough for the processor to wait for many cache misses at once.
+        // Each table in a pass of its own, which is short enough for the processor to wait for many cache
+        // misses at once.
         let are_familiar: Vec<_> = names.iter().map(|&name| self.requester.arrived(node, name, source)).collect();
         // In a catch-up the parent is usually in the stretch before, so looking into it can wait for the next tick.
         let is_live = !matches!(source, Source::CatchUp(_));

@@ -9,8 +9,8 @@
 //! - **Split.** Decoding is quadratic, so the space is cut by prefix into parts of about 16 differences.
 //! - **Extend.** A part that does not decode gets more syndromes, never the same ones twice. When it would grow too
 //!   large it is halved instead, and one half's sketch comes free, as the whole's less the other's.
-//! - **List.** When the syndromes would cost about as much as naming what the sets have in common, the decoder gives up,
-//!   and its owner lists all that it has.
+//! - **List.** When the syndromes would cost about as much as naming what the sets have in common, the decoder gives
+//!   up, and its owner lists all that it has.
 
 use tidewire_sketch::{Sketch, syndromes};
 

@@ -12,7 +12,8 @@ use crate::standing::Rank;
 use crate::wire::{Claim, SHORT_IDS_MAX, Zone};
 use crate::{Instant, LinkId, Stretch};
 
-/// Enough for a path down the tree with all the siblings along it. A peer's next probe brings back any that are dropped.
+/// Enough for a path down the tree with all the siblings along it.
+/// A peer's next probe brings back any that are dropped.
 const LEADS_PER_PEER_MAX: usize = 96;
 const SURE_LEAD_LIFE: Duration = Duration::from_secs(10);
 const DOUBTFUL_LEAD_LIFE: Duration = Duration::from_secs(3);
@@ -36,7 +37,8 @@ pub(super) struct Lead {
     pub claim: Claim,
     pub gap: Gap,
     pub place: Place,
-    /// The peer holds more than this node, and has been as good as its word. So following the lead must bring something.
+    /// The peer holds more than this node, and has been as good as its word.
+    /// So following the lead must bring something.
     pub is_sure: bool,
     /// All of the stretch lies in the time that this node takes transactions from.
     pub is_in_span: bool,
@@ -138,12 +140,12 @@ impl Leads {
     }
 
     /// The sure leads, the most urgent first: the oldest, since parents are older than their children, and of those the
-    /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood has
-    /// just missed does not wait behind a backlog.
+    /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood
+    /// has just missed does not wait behind a backlog.
     ///
     /// But rank comes before all that. And since a liar can make its leads as urgent as it likes, peers that are not
-    /// proven take their turns by how long they have been clean. One that has lied goes to the back of the queue, whether
-    /// it stays or comes back under a new key.
+    /// proven take their turns by how long they have been clean. One that has lied goes to the back of the queue,
+    /// whether it stays or comes back under a new key.
     ///
     /// Age goes by a stretch's end, which puts a part before the whole. So one peer is followed all the way down before
     /// the next is asked the same wide question.

@@ -1,11 +1,12 @@
 //! The repair: exact, and paced per node.
 //!
-//! Every link carries a probe about once a second. A probe that does not match is only a hint, a **lead**, and it is the
-//! node that may lack something that decides whether to follow it, by starting an **exchange**:
+//! Every link carries a probe about once a second. A probe that does not match is only a hint, a **lead**, and it is
+//! the node that may lack something that decides whether to follow it, by starting an **exchange**:
 //!
 //! - A **survey** asks for a claim about each part of a wide stretch. The parts that differ become new leads.
 //! - A **trade** describes what the node has in a narrow stretch. The peer works out the difference from
-//!   sketches and offers it, or offers its whole list if that is cheaper. The next comparison of digests confirms the result.
+//!   sketches and offers it, or offers its whole list if that is cheaper.
+//!   The next comparison of digests confirms the result.
 //!
 //! Nothing here ever falls back to flooding, and no peer can make a node send more than it was asked for.
 

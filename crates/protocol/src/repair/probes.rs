@@ -28,7 +28,8 @@ const NEWEST_WIDTH: u64 = 15 * BEAT;
 const CLOCK_MARGIN: u64 = 2 * BEAT;
 /// A probe whose newest zone ends further beyond ours than this comes from another clock, not from a shorter delay.
 const LEAD_MAX: u64 = 5 * BEAT;
-/// Long enough to find the few misses that latecomers hide. Among wrong clocks the digests never agree, so it has to end.
+/// Long enough to find the few misses that latecomers hide.
+/// Among wrong clocks the digests never agree, so it has to end.
 const WARY_FOR: Duration = Duration::from_secs(13);
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
 const STRAGGLERS_MAX: u64 = 500;

@@ -1,8 +1,8 @@
 //! The peers that wait for a place to catch up.
 //!
 //! Places are few, and a peer keeps one for as long as it goes on asking, so attackers could keep them all. Whoever has
-//! been refused for long enough is therefore served beside them. That takes the longer the more peers wait, so a heal in
-//! which everyone asks at once still gains only one place a second.
+//! been refused for long enough is therefore served beside them. That takes the longer the more peers wait, so a heal
+//! in which everyone asks at once still gains only one place a second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +24,8 @@ struct Waiter {
 }
 
 impl Queue {
-    /// Whether a peer that asks for a backlog is served. Once its turn has come, it needs no place while it keeps asking.
+    /// Whether a peer that asks for a backlog is served.
+    /// Once its turn has come, it needs no place while it keeps asking.
     pub fn admits(&mut self, link: LinkId, has_place: bool, now: Instant) -> bool {
         let earlier = self.0.remove(&link).map(|waiter| waiter.turn_at);
         let turn_at = earlier.unwrap_or(now + WAIT_MIN + WAIT_PER_PEER * self.0.len() as u32);

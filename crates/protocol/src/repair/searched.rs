@@ -1,7 +1,8 @@
 //! Where the repair has looked lately.
 //!
-//! Among latecomers every stretch differs, and nothing shows which one hides a miss. Drawing them at random would trade some
-//! many times before the right one once. Preferring those that have waited longest makes the search a sweep, which ends.
+//! Among latecomers every stretch differs, and nothing shows which one hides a miss. Drawing them at random would trade
+//! some many times before the right one once.
+//! Preferring those that have waited longest makes the search a sweep, which ends.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

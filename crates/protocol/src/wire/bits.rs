@@ -99,8 +99,9 @@ impl<'a> BitReader<'a> {
     }
 }
 
-/// How many low bits of the gap between two neighbouring tags are written as they are, when `count` tags are spread over
-/// `width` bits. The rest goes in unary. This is a Rice code, and within a tenth of a bit of the best there can be.
+/// How many low bits of the gap between two neighbouring tags are written as they are, when `count` tags are spread
+/// over `width` bits. The rest goes in unary.
+/// This is a Rice code, and within a tenth of a bit of the best there can be.
 pub(super) fn gap_bits(width: u32, count: u64) -> u32 {
     width.saturating_sub((2 * count).ilog2())
 }

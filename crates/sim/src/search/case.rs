@@ -1,7 +1,7 @@
 //! From a seed to a run that is as awkward as it can be while the promises can still be kept.
 //!
-//! Most settings are left alone in most cases, and sizes are drawn evenly over their logarithms. Then small cases, which
-//! are quick and easy to read, are common, and no one hardship hides the others.
+//! Most settings are left alone in most cases, and sizes are drawn evenly over their logarithms. Then small cases,
+//! which are quick and easy to read, are common, and no one hardship hides the others.
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -84,8 +84,8 @@ macro_rules! vector_operations {
     };
 }
 
-/// Runs the body on each vector's range of `0..length`. The last, partial one gets a copy of the body to itself, so that
-/// the loop is compiled for whole vectors, without masks.
+/// Runs the body on each vector's range of `0..length`. The last, partial one gets a copy of the body to itself, so
+/// that the loop is compiled for whole vectors, without masks.
 macro_rules! in_vectors {
     ($length:expr, |$lanes:ident| $body:block) => {
         let length = $length;
