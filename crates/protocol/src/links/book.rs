@@ -95,9 +95,8 @@ impl Book {
         self.entries.iter().filter(|entry| entry.trust != Trust::Introduced).count() < HEARD_WHEN_BROAD
     }
 
-    /// Whether an address is in use, or gave no link the last time.
-    pub fn is_spent(&self, address: &Address) -> bool {
-        self.get(address).is_some_and(|entry| entry.is_out || entry.failures > 0)
+    pub fn has_heard_of(&self, range: Range) -> bool {
+        self.within(range).any(|entry| entry.trust != Trust::Introduced)
     }
 
     pub fn is_seed(&self, address: &Address) -> bool {
@@ -213,9 +212,7 @@ impl Book {
     /// Notes that a listener of this network has answered at an address.
     pub fn reached(&mut self, address: &Address) {
         let Ok(at) = self.find(address) else { return };
-        let range = self.entries[at].range;
-        let neighbours = self.entries[self.entries.partition_point(|entry| entry.range < range)..].iter();
-        let reached = neighbours.take_while(|entry| entry.range == range).filter(|entry| entry.is_vouched_for());
+        let reached = self.within(self.entries[at].range).filter(|entry| entry.is_vouched_for());
         if reached.count() < REACHED_PER_RANGE_MAX {
             self.entries[at].trust = Trust::Reached;
         }
@@ -294,6 +291,11 @@ impl Book {
     fn ranges(&self) -> impl Iterator<Item = (usize, &[Entry])> {
         let ranges = self.entries.chunk_by(|one, next| one.range == next.range);
         ranges.scan(0, |start, entries| Some((std::mem::replace(start, *start + entries.len()), entries)))
+    }
+
+    fn within(&self, range: Range) -> impl Iterator<Item = &Entry> {
+        let start = self.entries.partition_point(|entry| entry.range < range);
+        self.entries[start..].iter().take_while(move |entry| entry.range == range)
     }
 
     fn hand_out(&mut self, at: usize) -> Address {

@@ -54,8 +54,8 @@ pub(super) struct Dialer {
 struct Place {
     slot: usize,
     range: Range,
-    /// What led to this dial, unless it was drawn from the book.
-    referral: Option<Referral>,
+    /// How many referrals in a row led to this dial. Zero, once it is linked.
+    hops: u8,
     /// Where to go next, should the listener have no room.
     onward: Option<Referral>,
     /// Once it is linked, the date that decides who makes way.
@@ -122,7 +122,7 @@ impl Dialer {
         if is_visit {
             return self.expects(address);
         }
-        let is_referred = self.busy.get(address).is_some_and(|place| place.referral.is_some());
+        let is_referred = self.busy.get(address).is_some_and(|place| place.hops > 0);
         let is_first_try = !self.lost.contains_key(address) && self.book.failures(address) == 0;
         (is_first_try || self.linked_addresses().next().is_none() || random.random_ratio(1, 8))
             && !is_referred
@@ -142,20 +142,17 @@ impl Dialer {
     }
 
     /// Notes whom a listener has named, before it is known whether it has room.
-    pub fn referred(&mut self, context: &mut Context, listener: &Address, source: Range, named: &[Address]) {
-        let taken = self.taken_ranges();
-        let Some(place) = self.busy.get_mut(listener).filter(|_| self.book.is_small()) else { return };
-        let is_open = |it: &&Address| !taken.contains(&it.range()) && !self.book.is_spent(it);
-        place.onward =
-            Referral::choose(&mut context.random, source, named.iter().filter(is_open), place.referral.as_ref());
+    pub fn referred(&mut self, random: &mut impl Rng, listener: &Address, source: Range, named: Vec<Address>) {
+        if let Some(place) = self.busy.get_mut(listener) {
+            place.onward = Referral::choose(random, source, named, place.hops + 1);
+        }
     }
 
     /// Gives a link its slot. If there are now too many, returns the one that has to make way.
     pub fn linked(&mut self, address: &Address, range: Range, seniority: Instant, slots: usize) -> Option<Address> {
         let lost = self.lost.remove(address).map(|lost| lost.slot);
         let slot = lost.or_else(|| Some(self.busy.get(address)?.slot)).unwrap_or(0);
-        self.busy
-            .insert(address.clone(), Place { slot, range, referral: None, onward: None, seniority: Some(seniority) });
+        self.busy.insert(address.clone(), Place { slot, range, hops: 0, onward: None, seniority: Some(seniority) });
         self.book.reached(address);
         self.book.note(address, Finding::Sound);
         let linked = || self.busy.iter().filter(|(_, place)| place.seniority.is_some());
@@ -167,10 +164,9 @@ impl Dialer {
     }
 
     pub fn ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
-        let (slot, referral, onward) =
-            self.busy.remove(address).map_or((0, None, None), |it| (it.slot, it.referral, it.onward));
+        let (slot, hops, onward) = self.busy.remove(address).map_or((0, 0, None), |it| (it.slot, it.hops, it.onward));
         self.referrals.extend(onward);
-        if referral.is_some_and(|it| it.is_stranger) {
+        if hops > 0 {
             return self.book.forget(address);
         }
         let (lost, now) = (self.lost.remove(address), context.now);
@@ -212,13 +208,13 @@ impl Dialer {
         if self.first_dial_at.is_none() {
             let anchors = self.anchors.iter().take(context.config.outbound);
             let anchors: Vec<_> = anchors.filter_map(|anchor| self.book.take(anchor)).collect();
-            anchors.into_iter().for_each(|anchor| self.dial(context, anchor, None));
+            anchors.into_iter().for_each(|anchor| self.dial(context, anchor, 0));
         }
         self.follow_referrals(context);
         let vacancies = context.config.outbound.saturating_sub(self.busy.len());
         if vacancies > 0 {
             let drawn = self.book.draw(context, vacancies, &self.taken_ranges(), self.awaits_seeds(now));
-            drawn.into_iter().for_each(|address| self.dial(context, address, None));
+            drawn.into_iter().for_each(|address| self.dial(context, address, 0));
         }
         if !self.busy.is_empty() {
             self.first_dial_at.get_or_insert(now);
@@ -238,19 +234,18 @@ impl Dialer {
 
     fn follow_referrals(&mut self, context: &mut Context) {
         let vacancies = context.config.outbound.saturating_sub(self.busy.len());
-        for mut referral in std::mem::take(&mut self.referrals).into_iter().take(vacancies) {
-            let taken = self.taken_ranges();
-            if let Some(address) = referral.take(&mut context.random, &mut self.book, &taken) {
-                self.dial(context, address, Some(referral));
+        for referral in std::mem::take(&mut self.referrals).into_iter().take(vacancies) {
+            let (taken, hops) = (self.taken_ranges(), referral.hops);
+            if let Some(address) = referral.follow(&mut context.random, &mut self.book, &taken) {
+                self.dial(context, address, hops);
             }
         }
     }
 
-    fn dial(&mut self, context: &mut Context, address: Address, referral: Option<Referral>) {
+    fn dial(&mut self, context: &mut Context, address: Address, hops: u8) {
         let is_free = |slot: &usize| self.busy.values().all(|place| place.slot != *slot);
         let slot = (0..context.config.outbound).find(is_free).unwrap_or(0);
-        self.busy
-            .insert(address.clone(), Place { slot, range: address.range(), referral, onward: None, seniority: None });
+        self.busy.insert(address.clone(), Place { slot, range: address.range(), hops, onward: None, seniority: None });
         context.output(Output::Dial(address));
     }
 

@@ -126,10 +126,9 @@ impl Links {
         self.dialer.book.reached(link.dialled.as_ref()?);
         let config = &context.config;
         addresses.retain(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
-        if config.discovers && !link.is_visit {
-            self.dialer.referred(context, link.dialled.as_ref()?, link.range, &addresses);
-        }
-        if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, addresses) {
+        if !link.has_asked && config.discovers {
+            self.dialer.referred(&mut context.random, link.dialled.as_ref()?, link.range, addresses);
+        } else if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, addresses) {
             self.dialer.visits.heard_news(context.now);
         }
         link.is_visit.then_some((id, CloseReason::Visited))

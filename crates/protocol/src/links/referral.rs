@@ -22,32 +22,26 @@ const HOPS_MAX: u8 = 8;
 pub(super) struct Referral {
     address: Address,
     source: Range,
-    hops: u8,
-    /// The book has the address for this dial alone.
-    pub is_stranger: bool,
+    /// How many referrals in a row this makes.
+    pub hops: u8,
 }
 
 impl Referral {
     /// One of the addresses that a listener has named, with one chance for each range.
-    /// `last` is what led to that listener.
-    pub fn choose<'a>(
-        random: &mut impl Rng,
-        source: Range,
-        named: impl Iterator<Item = &'a Address>,
-        last: Option<&Self>,
-    ) -> Option<Self> {
-        let hops = last.map_or(1, |last| last.hops + 1);
-        let by_range: BTreeMap<_, _> = named.map(|address| (address.range(), address)).collect();
-        let address = by_range.into_values().choose(random).filter(|_| hops <= HOPS_MAX)?.clone();
-        Some(Self { address, source, hops, is_stranger: false })
+    pub fn choose(random: &mut impl Rng, source: Range, named: Vec<Address>, hops: u8) -> Option<Self> {
+        let by_range: BTreeMap<_, _> = named.into_iter().map(|address| (address.range(), address)).collect();
+        let address = by_range.into_values().choose(random)?;
+        (hops <= HOPS_MAX).then_some(Self { address, source, hops })
     }
 
-    /// Has the book hand out the address, unless its range has been taken meanwhile.
-    pub fn take(&mut self, random: &mut impl Rng, book: &mut Book, taken: &[Range]) -> Option<Address> {
-        if taken.contains(&self.address.range()) {
+    /// Has the book hand out the address. A range that it has heard of has its chance in the draw, and gets no second one.
+    /// Nor is another chosen instead, which would favour whoever has the newest addresses.
+    pub fn follow(self, random: &mut impl Rng, book: &mut Book, taken: &[Range]) -> Option<Address> {
+        let range = self.address.range();
+        if !book.is_small() || book.has_heard_of(range) || taken.contains(&range) {
             return None;
         }
-        self.is_stranger = book.add(random, self.source, Trust::Heard, [self.address.clone()]);
+        book.add(random, self.source, Trust::Heard, [self.address.clone()]);
         book.take(&self.address)
     }
 }

@@ -29,6 +29,35 @@ fn nodes_that_know_one_seed_find_the_rest_though_it_has_no_room() {
     assert!((0..20).all(|node| network.peers(node, is_outbound).len() == 6));
 }
 
+/// More than enough for a node not to ask for addresses.
+const FULL_SEEDS: usize = 100;
+
+/// A node whose seeds all name the first of a chain of listeners. Each of those names the next, and only the last has room.
+fn chain_of_referrals(length: usize) -> (Network, usize) {
+    let last = FULL_SEEDS + length - 1;
+    let mut network = Network::new(&vec![&[][..]; last + 1], |node, config| config.max_inbound = (node == last).into());
+    for node in 0..last {
+        let next = Message::Addresses(vec![address_of(FULL_SEEDS.max(node + 1))]);
+        network.meddle(node, move |_, it| Some(if matches!(it, Message::Addresses(_)) { next.clone() } else { it }));
+    }
+    let node = network.join(Config { outbound: 1, ..Config::default() }, &Vec::from_iter(0..FULL_SEEDS));
+    network.run_for(seconds(10));
+    (network, node)
+}
+
+#[test]
+fn a_node_goes_where_full_listeners_send_it_and_keeps_no_note_of_those_on_the_way() {
+    let (network, node) = chain_of_referrals(8);
+    assert_eq!(network.peers(node, is_outbound), [FULL_SEEDS + 7].into());
+    assert_eq!((network.dials(node), network.status(node).known_addresses), (1 + 8, FULL_SEEDS + 1));
+}
+
+#[test]
+fn a_chain_of_referrals_that_is_too_long_is_given_up() {
+    let (network, node) = chain_of_referrals(9);
+    assert!(network.peers(node, is_outbound).is_empty() && network.dials(node) > 1 + 8);
+}
+
 #[test]
 fn a_listener_on_all_interfaces_is_known_by_where_it_dials_from() {
     let network = from_one_seed(3, |_, config| config.advertised = "0.0.0.0:7400".parse().ok());
