@@ -23,8 +23,8 @@ const BULK_PARCELS_MAX: usize = 2;
 /// The most requests that a peer may have open, and the most transactions in them. They cost at most 3.7 MB a link.
 pub(crate) const REQUESTS_MAX: usize = 1024;
 pub(crate) const REQUESTED_MAX: usize = 65_536;
-/// The same for all peers together, in 22 MB. Beyond it, the one that has asked for most gets no more of that.
-const ALL_REQUESTED_MAX: usize = 400_000;
+/// The same for all peers together, in 11 MB. Beyond it, the one that has asked for most gets no more of that.
+const ALL_REQUESTED_MAX: usize = 200_000;
 
 const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
 
@@ -67,7 +67,7 @@ impl Uploads {
         entries.sort_unstable_by_key(|entry| entry.position);
         upload.lanes[lane as usize].push_back(Request { entries: entries.into(), since: context.now });
         upload.dispatch(context, link, &mut self.ration);
-        if self.links.values().map(|upload| upload.requested).sum::<usize>() > ALL_REQUESTED_MAX
+        if self.requested() > ALL_REQUESTED_MAX
             && let Some((&greediest, _)) = self.links.iter().max_by_key(|(_, upload)| upload.requested)
         {
             [Lane::Live, Lane::Bulk].into_iter().for_each(|lane| self.cancel(greediest, lane));
@@ -119,6 +119,11 @@ impl Uploads {
     pub fn delay(&self, link: LinkId, now: Instant) -> Duration {
         let oldest = self.links.get(&link).and_then(|upload| upload.leaving.iter().min());
         oldest.map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// How many transactions are waiting to be sent.
+    pub fn requested(&self) -> usize {
+        self.links.values().map(|upload| upload.requested).sum()
     }
 
     /// The links that have bulk requests waiting.

@@ -21,14 +21,17 @@ use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
 
 /// The peers that are served a backlog at one time.
 const CATCHING_UP_MAX: usize = 8;
+/// With so many transactions waiting to be sent, which is 20 MB, more would only take memory. Those peers then get one
+/// trade at a time.
+const QUEUED_ENOUGH: usize = 50_000;
 /// One of them loses its place to another that asks, if it leaves an offer or a parcel lying for this long.
 const DAWDLING_MAX: Duration = Duration::from_secs(2);
 /// A peer that lacks more than this in one trade is catching up.
 const BACKLOG_MIN: usize = 1024;
 /// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The entries that all open trades together may hold, in 16 MB. Beyond it, the peer that holds most loses a trade.
-const HELD_MAX: usize = 262_144;
+/// The entries that all open trades together may hold, in 10 MB. Beyond it, the peer that holds most loses a trade.
+const HELD_MAX: usize = 160_000;
 
 #[derive(Default)]
 pub(crate) struct Responder {
@@ -175,7 +178,7 @@ impl Responder {
         let served: BTreeSet<_> =
             about_to_be_served.map(|(&(link, _), _)| link).chain(node.uploads.catching_up()).collect();
         let is_dawdling = |&link: &LinkId| node.uploads.delay(link, now) > DAWDLING_MAX;
-        if is_dawdling(&asker.link) {
+        if is_dawdling(&asker.link) || served.contains(&asker.link) && node.uploads.requested() >= QUEUED_ENOUGH {
             return false;
         }
         let has_room = served.len() < CATCHING_UP_MAX || served.contains(&asker.link);
