@@ -7,7 +7,7 @@
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
 //! trickles can therefore delay a transaction by one spell of patience, and no more. One that keeps just above a
-//! trickle is late, so it is no longer proven, and it loses its requests as soon as a proven peer offers the same.
+//! trickle is late, so it loses its rank, and then its requests as soon as a better peer offers the same.
 //!
 //! A peer that announces what does not exist takes up room here. Each rank may fill only its share of the table, and
 //! beyond that a peer has just its own credit.
@@ -28,6 +28,9 @@ use crate::{Event, Instant, LinkId, Message, ShortId};
 const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 /// And slower than this is late.
 const BYTES_PER_SECOND_PROMPT: f64 = 256.0 * 1024.0;
+/// How late a request must be to be given up for a better peer's offer of the same.
+const OUTBID_AFTER: Duration = Duration::from_secs(1);
+const OUTBID_AFTER_CONGESTED: Duration = Duration::from_secs(2);
 /// How many of a late request's claims are looked at, to see whether another peer has offered the same.
 const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
@@ -59,7 +62,7 @@ struct Download {
     serial: u64,
     /// The peer whose announcement it answers.
     announcer: LinkId,
-    /// Another peer that has it: the first to say so, or the last proven one.
+    /// Another peer that has it: the first to say so, or the last of the two highest ranks.
     fallback: LinkId,
 }
 
@@ -98,11 +101,12 @@ impl Request {
         self.short_ids.is_empty()
     }
 
-    /// Whether a proven peer has offered what is still to come.
+    /// Whether a sound outbound peer of higher rank has offered what is still to come.
     fn is_contested(&self, claims: &HashMap<u64, Download>, links: &Links, now: Instant) -> bool {
         let samples = self.short_ids.iter().step_by(self.len().div_ceil(CONTEST_SAMPLES).max(1));
         let mut downloads = samples.filter_map(|short_id| claims.get(&short_id.packed()));
-        downloads.any(|download| download.serial == self.serial && links.rank(download.fallback, now) == Rank::Proven)
+        let rank = links.rank(self.link, now).max(Rank::Familiar);
+        downloads.any(|download| download.serial == self.serial && links.rank(download.fallback, now) > rank)
     }
 
     fn forget_fallbacks(&self, claims: &mut HashMap<u64, Download>) {
@@ -190,7 +194,7 @@ impl Downloads {
         let won = download.serial == request.serial || announcer != LinkId::NOBODY && download.announcer == announcer;
         if won {
             request.short_ids.push(short_id);
-        } else if download.fallback == LinkId::NOBODY || request.rank == Rank::Proven {
+        } else if download.fallback == LinkId::NOBODY || request.rank >= Rank::Chosen {
             download.fallback = request.link;
         }
         won
@@ -282,10 +286,12 @@ impl Downloads {
             let oldest = queue.requests.iter().find(|request| !request.is_empty() && !request.is_given_up);
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
             let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
-            let is_outbid = queue.delay(lane, now) > links.round_trip(link) + 2 * PROMPT
-                && links.rank(link, now) < Rank::Proven
+            // Two tricklers are enough to make a node think its line congested, so that may only put this off.
+            let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
+            let is_outbid = !links.is_overloaded
+                && queue.delay(lane, now) > links.round_trip(link) + outbid_after
                 && oldest.is_some_and(|request| request.is_contested(&self.claims, links, now));
-            if is_late || (is_stale || is_outbid) && !links.is_congested {
+            if is_late || is_outbid || is_stale && !links.is_congested {
                 queue.content_until = None;
                 context.counters.count(Event::DownloadStalled, 1);
                 context.send(link, Message::Cancel(lane));

@@ -35,9 +35,9 @@ pub(crate) enum Rank {
     Doubted,
     /// It dialled this node, and has delivered nothing, or was late.
     Stranger,
-    /// It dialled this node, and has delivered. Or this node dialled it, and it has yet to make up for a letdown.
+    /// It dialled this node, and has delivered. Or this node dialled it, and it has yet to make up for a letdown, or for being late.
     Familiar,
-    /// This node dialled it, and it has delivered nothing, or was late.
+    /// This node dialled it, and it has delivered nothing.
     Chosen,
     /// This node dialled it, and it has delivered.
     Proven,
@@ -53,6 +53,7 @@ pub(crate) struct Standing {
     /// The new transactions that it has delivered since it last failed to, or was late.
     credit: usize,
     has_delivered: bool,
+    was_late: bool,
     letdowns: u32,
     doubted_until: Instant,
     /// Since it was linked, or last let the node down.
@@ -61,7 +62,7 @@ pub(crate) struct Standing {
 
 impl Standing {
     pub fn new(now: Instant) -> Self {
-        Self { credit: 0, has_delivered: false, letdowns: 0, doubted_until: now, clean_since: now }
+        Self { credit: 0, has_delivered: false, was_late: false, letdowns: 0, doubted_until: now, clean_since: now }
     }
 
     pub fn rank(&self, is_outbound: bool, now: Instant) -> Rank {
@@ -69,7 +70,7 @@ impl Standing {
             _ if now < self.doubted_until => Rank::Doubted,
             (false, false) => Rank::Stranger,
             (false, true) => Rank::Familiar,
-            (true, false) if self.letdowns(now) > 0 => Rank::Familiar,
+            (true, false) if self.was_late || self.letdowns(now) > 0 => Rank::Familiar,
             (true, false) => Rank::Chosen,
             (true, true) => Rank::Proven,
         }
@@ -94,7 +95,7 @@ impl Standing {
 
     /// It is keeping its word, but slowly.
     pub fn was_late(&mut self) {
-        (self.credit, self.has_delivered) = (0, false);
+        (self.credit, self.has_delivered, self.was_late) = (0, false, true);
     }
 
     /// It has failed to back up its word. All that fails within one spell of doubt counts as one letdown.

@@ -17,9 +17,10 @@ use super::prefer;
 use crate::context::Context;
 use crate::downloads::Downloads;
 use crate::links::{Links, Peer};
+use crate::node::Node;
 use crate::standing::Rank;
 use crate::wire::Lane;
-use crate::{Event, Instant, LinkId, Message, NodeKey};
+use crate::{Event, Instant, LinkId, Message, NodeKey, Pool};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer transactions than this say nothing about a feed.
@@ -101,6 +102,13 @@ impl Feeds {
     /// Whether the node has lately had a feed that was there, and did not feed it.
     pub fn has_been_cheated(&self, now: Instant) -> bool {
         self.cheated_at.is_some_and(|at| now - at < FAILURE_REMEMBERED_FOR)
+    }
+
+    /// Whether a peer is a feed that is asked for all that it announces first. One that is late is not, while another is
+    /// prompt: it could otherwise hold up everything until it is replaced, and so could its successor.
+    pub fn has_priority(&self, Node { context, links, downloads, .. }: &Node<impl Pool>, link: LinkId) -> bool {
+        let is_late = |link| downloads.is_late(links, link, Lane::Live, context.now);
+        self.is_feed(link) && (!is_late(link) || self.links().all(is_late))
     }
 
     pub fn is_feed(&self, link: LinkId) -> bool {
@@ -280,8 +288,11 @@ impl Feeds {
             candidates.sort_by_key(|(_, peer)| peer.link.round_trip);
             candidates.truncate((candidates.len() / 4).max(2));
         }
-        let two = candidates.choose_multiple(&mut context.random, 2);
-        two.min_by_key(|(_, peer)| peer.audience.subscribers).map(|&(link, _)| link)
+        let draws = if self.failures.is_empty() { 2 } else { 1 };
+        candidates
+            .choose_multiple(&mut context.random, draws)
+            .min_by_key(|(_, peer)| peer.audience.subscribers)
+            .map(|&(link, _)| link)
     }
 
     fn appoint(&mut self, context: &mut Context, links: &Links, slot: usize, link: LinkId) {

@@ -41,6 +41,8 @@ pub(crate) struct Links {
     pub probe_interval: Duration,
     /// Whether all links are slow just now, and not just some peer's.
     pub is_congested: bool,
+    /// Whether that is known from more than the lateness of its own feeds.
+    pub is_overloaded: bool,
     /// Whether that is because this node's own uplink is too thin.
     pub is_clogged: bool,
     key: NodeKey,
@@ -109,6 +111,7 @@ impl Links {
         Self {
             probe_interval: SILENCE_MAX,
             is_congested: false,
+            is_overloaded: false,
             is_clogged: false,
             key,
             greeting,

@@ -146,7 +146,12 @@ impl Pressure {
 
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.incoming.is_recent(now) || self.overloaded_at.is_some() || self.is_rationing()
+        self.incoming.is_recent(now) || self.is_overloaded()
+    }
+
+    /// Whether the network or its own uplink has lately been found overloaded.
+    pub fn is_overloaded(&self) -> bool {
+        self.overloaded_at.is_some() || self.is_rationing()
     }
 
     /// Returns whether the node is catching up on something other than what an overload left behind.

@@ -208,6 +208,7 @@ impl<P: Pool> Relay<P> {
         self.pressure.tick(&mut self.node.context, &self.node.links, passage);
         self.node.uploads.tick(self.pressure.is_rationing(), now);
         self.node.links.is_clogged = self.pressure.is_rationing();
+        self.node.links.is_overloaded = self.pressure.is_overloaded();
         self.node.links.is_congested = self.pressure.is_congested(now);
     }
 
@@ -283,7 +284,8 @@ impl<P: Pool> Relay<P> {
             }
             let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(self.node.context.now, is_latecomer);
-            if is_latecomer {
+            // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
+            if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {
                 self.node.holdings.hold_back(&entry, flood_ends_at);
             }
         }

@@ -7,12 +7,15 @@ use crate::context::Violation;
 use crate::downloads::Purpose;
 use crate::holdings::Holdings;
 use crate::node::Node;
+use crate::standing::Rank;
 use crate::wire::{Answer, Claim, ExchangeId, Lane, Question, Selection};
 use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch};
 
 pub(super) struct Exchange {
     id: ExchangeId,
     pub lead: Lead,
+    /// The peer's, as of the last tick.
+    pub rank: Rank,
     pub started_at: Instant,
     /// The bytes of its messages in both directions, transactions aside.
     pub spent: usize,
@@ -63,7 +66,16 @@ impl Exchange {
             context.counters.count(Event::Survey, 1);
             (Stage::Surveying, Question::Survey(stretch))
         };
-        let mut exchange = Self { id, lead, started_at: node.context.now, spent: 0, gained: 0, deadline: None, stage };
+        let mut exchange = Self {
+            id,
+            lead,
+            rank: lead.rank,
+            started_at: node.context.now,
+            spent: 0,
+            gained: 0,
+            deadline: None,
+            stage,
+        };
         exchange.ask(node, question);
         exchange
     }

@@ -147,6 +147,7 @@ impl Seeker {
         for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.end(node, id, Ending::Stalled);
         }
+        self.exchanges.values_mut().for_each(|exchange| exchange.rank = node.links.rank(exchange.lead.link, now));
         self.leads.tick(now);
         self.has_news = true;
     }
@@ -223,7 +224,7 @@ impl Seeker {
 
     /// The exchanges under way that a lead has to reckon with.
     fn ahead_of(&self, lead: &Lead, now: Instant) -> impl Iterator<Item = &Exchange> {
-        self.exchanges.values().filter(move |it| it.lead.rank >= lead.rank || now - it.started_at < RIGHT_OF_WAY)
+        self.exchanges.values().filter(move |it| it.rank >= lead.rank || now - it.started_at < RIGHT_OF_WAY)
     }
 
     /// Whether the exchanges under way already see to what this lead promises.
