@@ -2,17 +2,21 @@
 //!
 //! Both back up every link that carries this node's submissions, and on a thin one the first late answer can take many
 //! seconds. But the launch then moves to idle links. Behind a cut those never answer, or else stay prompt. On a thin
-//! uplink they answer once, since an announcement is small, and then back up in their turn.
+//! uplink they answer once, since an announcement is small, and then back up in their turn. It has to be the
+//! same link that does both: when only some are cut, those back up while the others answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Instant;
 use crate::flood::Passage;
+use crate::{Instant, LinkId};
 
 /// How long links that have begun to answer get to work off what a cut held up.
 const GRACE: Duration = Duration::from_millis(600);
 /// An older answer no longer shows that the node is not cut off.
 const PROOF_LASTS: Duration = Duration::from_secs(3);
+/// A link that has not answered for this long has been closed as silent, or is no longer told anything.
+const ANSWER_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// Two spells of being backed up that are further apart than this have nothing to do with each other.
 const SPELL_GAP_MAX: Duration = Duration::from_secs(3);
 
@@ -23,28 +27,36 @@ pub(super) struct Clog {
 
 struct Spell {
     backed_up_at: Instant,
-    /// The first and the last answer since it began.
-    answers: Option<(Instant, Instant)>,
+    /// Each link's first and last answer since it began.
+    answers: BTreeMap<LinkId, (Instant, Instant)>,
 }
 
 impl Clog {
     /// A peer has answered an announcement of submissions, however late.
-    pub fn answered(&mut self, now: Instant) {
-        if let Some(Spell { answers, .. }) = &mut self.spell {
-            *answers = Some((answers.map_or(now, |(first, _)| first), now));
+    pub fn answered(&mut self, link: LinkId, now: Instant) {
+        if let Some(spell) = &mut self.spell {
+            spell.answers.entry(link).or_insert((now, now)).1 = now;
         }
     }
 
     /// Returns whether the uplink is clogged. If it `was_clogged` lately, one link that clears does not acquit it.
-    pub fn tick(&mut self, now: Instant, passage: Passage, was_clogged: bool) -> bool {
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        passage: Passage,
+        was_clogged: bool,
+        is_backed_up: impl Fn(LinkId) -> bool,
+    ) -> bool {
         let is_acquitted = passage == Passage::Cleared && !was_clogged;
         self.spell.take_if(|spell| is_acquitted || now - spell.backed_up_at > SPELL_GAP_MAX);
         if passage != Passage::BackedUp {
             return false;
         }
-        let spell = self.spell.get_or_insert(Spell { backed_up_at: now, answers: None });
+        let spell = self.spell.get_or_insert(Spell { backed_up_at: now, answers: BTreeMap::new() });
         spell.backed_up_at = now;
-        spell.answers.is_some_and(|(first, last)| now - first >= GRACE && now - last < PROOF_LASTS)
+        spell.answers.retain(|_, &mut (_, last)| now - last < ANSWER_REMEMBERED_FOR);
+        let is_slow = |&(first, last): &(Instant, Instant)| now - first >= GRACE && now - last < PROOF_LASTS;
+        spell.answers.iter().any(|(&link, answers)| is_slow(answers) && is_backed_up(link))
     }
 }
 
@@ -52,20 +64,21 @@ impl Clog {
 mod tests {
     use super::*;
 
-    /// Each character is a tick: `#` backed up, `!` that and an answer, `.` an answer and free, `c` an answer and cleared.
+    /// Each character is a tick: `#` backed up, `!` that and an answer, `.` an answer and free, `c` an answer and cleared,
+    /// `o` free and an answer from another link, which never backs up.
     fn is_ever_clogged(ticks: &str) -> bool {
         let mut clog = Clog::default();
         ticks.chars().zip(0..).any(|(tick, number)| {
             let now = Instant::from_start(Duration::from_millis(100 * number));
             if tick != '#' {
-                clog.answered(now);
+                clog.answered(LinkId((tick == 'o').into()), now);
             }
             let passage = match tick {
-                '.' => Passage::Free,
+                '.' | 'o' => Passage::Free,
                 'c' => Passage::Cleared,
                 _ => Passage::BackedUp,
             };
-            clog.tick(now, passage, false)
+            clog.tick(now, passage, false, |link| link == LinkId(0))
         })
     }
 
@@ -75,6 +88,7 @@ mod tests {
         assert!(!is_ever_clogged("...##########!!!....................."), "the end of one");
         assert!(!is_ever_clogged("...###................................#########"), "another, later");
         assert!(!is_ever_clogged("...###c#######################"), "another, at once");
+        assert!(!is_ever_clogged("...#oooooooooooo####"), "a cut of some links");
         assert!(is_ever_clogged("...#.......####"), "an idle link backs up in its turn");
         assert!(is_ever_clogged("...##########!##########"), "a trickle");
     }

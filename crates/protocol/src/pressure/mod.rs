@@ -73,8 +73,8 @@ impl Pressure {
     }
 
     /// A peer that is told of submissions unasked has answered.
-    pub fn launch_answered(&mut self, now: Instant) {
-        self.clog.answered(now);
+    pub fn launch_answered(&mut self, link: LinkId, now: Instant) {
+        self.clog.answered(link, now);
     }
 
     /// A parcel of the flood has come with so many transactions.
@@ -119,7 +119,8 @@ impl Pressure {
         self.overloaded_at = remember(self.overloaded_at, is_overloaded);
         self.network_door.tick(context, elapsed, is_overloaded, self.load.total());
 
-        let is_clogged = self.clog.tick(now, passage, self.is_rationing()) && !is_recovering;
+        let is_backed_up = |link| links.get(link).is_some_and(|peer| peer.is_backed_up);
+        let is_clogged = self.clog.tick(now, passage, self.is_rationing(), is_backed_up) && !is_recovering;
         self.clogged_at = remember(self.clogged_at, is_clogged);
         self.uplink_door.tick(context, elapsed, is_clogged, self.load.taken);
     }
