@@ -30,6 +30,8 @@ const BATCH_WORTHWHILE: usize = 48;
 const BATCH_MAX: usize = 4096;
 /// How long an announcement can be answered. All links share its batch, so the memory is 2.5 MB at the peak.
 const ANSWERABLE_FOR: Duration = Duration::from_secs(5);
+/// A new subscriber is told of this much of the past: as long as it takes to notice a dead feed and to replace it.
+const RECAP: Duration = Duration::from_secs(2);
 
 const _: () = assert!(BATCH_MAX <= SHORT_IDS_MAX, "a batch must fit a message");
 
@@ -38,6 +40,8 @@ pub(crate) struct Announcer {
     subscribers: BTreeSet<LinkId>,
     /// For the subscribers.
     everything: Batch,
+    /// Its last batches, for the next subscriber.
+    lately: VecDeque<(Instant, Arc<[Item]>)>,
     /// What clients submitted here, for the peers that `launch` picks.
     submissions: Batch,
     launch: Launch,
@@ -81,9 +85,10 @@ struct Announcement {
 
 impl Announcer {
     /// Takes a subscriber on, if there is room.
-    pub fn subscribe(&mut self, context: &mut Context, link: LinkId, insists: bool, has_uplink: bool) {
+    pub fn subscribe(&mut self, context: &mut Context, links: &Links, link: LinkId, insists: bool, can_feed: bool) {
         let (active, room) = (self.active_subscribers(), context.config.max_subscribers);
-        if has_uplink && active < room && (insists || active < SUBSCRIBERS_FAIR) && !self.is_subscriber(link) {
+        let is_new = !self.is_subscriber(link);
+        if is_new && can_feed && active < room && (insists || active < SUBSCRIBERS_FAIR) {
             let idle = self.subscribers.iter().copied().find(|&other| self.is_idle(other) && !self.is_idle(link));
             if let Some(idle) = idle.filter(|_| self.subscribers.len() >= room) {
                 self.subscribers.remove(&idle);
@@ -92,6 +97,15 @@ impl Announcer {
             self.subscribers.extend((self.subscribers.len() < room).then_some(link));
         }
         context.send(link, if self.is_subscriber(link) { Message::Confirm } else { Message::Decline });
+        if is_new && self.is_subscriber(link) {
+            let told = self.told.entry(link).or_default();
+            self.lately.iter().for_each(|(_, items)| told.announce(context, links, link, items));
+        }
+    }
+
+    /// A node that can take nothing in has nothing to announce. Its subscribers would need seconds to find that out.
+    pub fn dismiss_all(&mut self, context: &mut Context) {
+        std::mem::take(&mut self.subscribers).into_iter().for_each(|link| context.send(link, Message::Decline));
     }
 
     pub fn unsubscribe(&mut self, link: LinkId) {
@@ -129,9 +143,10 @@ impl Announcer {
     }
 
     /// Queues a transaction that has just been admitted.
-    pub fn admitted(&mut self, entry: Entry, source: Source, age: Option<Duration>) {
+    pub fn admitted(&mut self, context: &Context, entry: Entry, source: Source, age: Option<Duration>) {
+        let has_audience = context.config.listens || !self.subscribers.is_empty();
         // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
-        if !matches!(source, Source::CatchUp(_)) && !self.subscribers.is_empty() {
+        if !matches!(source, Source::CatchUp(_)) && has_audience {
             let is_stale = matches!(source, Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
             self.everything.items.push(Item { entry, sender: source.link(), is_stale });
         }
@@ -151,6 +166,7 @@ impl Announcer {
             for &link in self.subscribers.iter().filter(|_| !links.is_clogged) {
                 self.told.entry(link).or_default().announce(context, links, link, &items);
             }
+            self.lately.push_back((context.now, items));
         }
         while let Some(items) = self.submissions.take_if_due(context) {
             let fed = if links.is_clogged { &BTreeSet::new() } else { &self.subscribers };
@@ -197,6 +213,7 @@ impl Announcer {
                 told.forgotten += 1;
             }
         }
+        while self.lately.pop_front_if(|(sent_at, _)| now - *sent_at >= RECAP).is_some() {}
         self.launch.tick(now, links, uploads)
     }
 }
@@ -223,7 +240,8 @@ impl Told {
     fn announce(&mut self, context: &mut Context, links: &Links, link: LinkId, items: &Arc<[Item]>) {
         let Some(peer) = links.get(link) else { return };
         let told_before = self.next_position;
-        self.next_position = items.last().map_or(0, |last| last.entry.position + 1).max(told_before);
+        let Some(last) = items.last().filter(|last| last.entry.position >= told_before) else { return };
+        self.next_position = last.entry.position + 1;
         let is_news = |item: &Item| item.entry.position >= told_before && item.sender != Some(link);
         let news = |is_stale: bool| {
             let news = items.iter().enumerate().filter(move |(_, item)| is_news(item) && item.is_stale == is_stale);

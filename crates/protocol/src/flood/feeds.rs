@@ -7,12 +7,14 @@
 //! A feed is judged by what the node gets from all its peers: one that announces much less is lagging, withholding or
 //! starved, and it does not matter which. But a partition silences both feeds at once, and leaves nothing to compare
 //! with. So a feed that pauses while traffic is brisk is also asked whether it is still there, and a
-//! **roll call** finds out who could take its place.
+//! **roll call** finds out who could take its place. And if good feeds leave a gap in the node's [`Coverage`], the near
+//! one makes way for a peer that fills it.
 
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::coverage::Coverage;
 use super::prefer;
 use crate::context::Context;
 use crate::downloads::Downloads;
@@ -51,6 +53,7 @@ pub(crate) struct Feeds {
     failures: BTreeMap<LinkId, Instant>,
     /// When one last failed by more than being slow.
     cheated_at: Option<Instant>,
+    coverage: Coverage,
     review_at: Instant,
     roll_call_at: Option<Instant>,
 }
@@ -90,6 +93,7 @@ impl Feeds {
             shunned: BTreeMap::new(),
             failures: BTreeMap::new(),
             cheated_at: None,
+            coverage: Coverage::default(),
             review_at: context.now,
             roll_call_at: None,
         }
@@ -129,10 +133,16 @@ impl Feeds {
 
     /// A peer supplied a transaction that every good feed has announced, or is about to.
     pub fn supplied(&mut self, was_announced: bool) {
+        self.coverage.supplied();
         for feed in self.feeds() {
             feed.expected += 1;
             feed.missed += u64::from(!was_announced);
         }
+    }
+
+    /// A trade with this peer has brought so many transactions that the flood should have.
+    pub fn missed(&mut self, link: LinkId, count: usize) {
+        self.coverage.missed(link, count);
     }
 
     pub fn link_up(&mut self, context: &mut Context, links: &Links, link: LinkId) {
@@ -232,6 +242,10 @@ impl Feeds {
                 failing = Some(feed.link);
             }
         }
+        if let Some(informant) = self.coverage.review().filter(|&link| self.may_inform(links, link, now)) {
+            context.counters.count(Event::FeedReplaced, 1);
+            return self.appoint(context, links, 0, informant);
+        }
         // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time.
         if let Some(link) = failing {
             return self.failed(context, links, link);
@@ -245,6 +259,17 @@ impl Feeds {
                 self.appoint(context, links, slot, link);
             }
         }
+    }
+
+    /// Whether a peer that has what the flood misses may take the near feed's place. It may be inbound, and an attacker
+    /// can make itself that peer, so the other feeds are never chosen this way.
+    fn may_inform(&self, links: &Links, link: LinkId, now: Instant) -> bool {
+        let is_sound = |peer: &Peer| peer.standing.letdowns(now) == 0 && !peer.audience.is_strained;
+        self.slots.len() > 1
+            && !links.is_congested
+            && !self.shunned.contains_key(&link)
+            && !self.failures.contains_key(&link)
+            && links.get(link).is_some_and(|peer| is_sound(peer) && !self.includes(peer))
     }
 
     fn fill(&mut self, context: &mut Context, links: &Links) {

@@ -5,6 +5,7 @@
 //! repair finds.
 
 mod announcer;
+mod coverage;
 mod feeds;
 mod launch;
 mod recents;

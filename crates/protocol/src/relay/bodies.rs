@@ -2,7 +2,7 @@
 
 use tidewire_transaction::{Transaction, TransactionId};
 
-use super::Relay;
+use super::{FRESH_FOR_MS, Relay};
 use crate::context::Violation;
 use crate::downloads::Purpose;
 use crate::holdings::Source;
@@ -46,6 +46,11 @@ impl<P: Pool> Relay<P> {
         }
         self.request_lost_parents(parked);
         if let Purpose::Trade(exchange) = purpose {
+            // They are all from one stretch, so the first speaks for the rest.
+            let now_ms = self.node.clock.unix_ms();
+            if new > 0 && transactions[0].id().created_ms.abs_diff(now_ms) < FRESH_FOR_MS {
+                self.feeds.missed(link, new);
+            }
             self.seeker.fetched(&mut self.node, link, exchange, new, ends_request);
         }
         Ok(())

@@ -204,6 +204,9 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
+        if self.node.holdings.is_full() {
+            self.announcer.dismiss_all(&mut self.node.context);
+        }
         let passage = self.announcer.tick(now, &mut self.node.links, &self.node.uploads);
         self.pressure.tick(&mut self.node.context, &self.node.links, passage);
         self.node.uploads.tick(self.pressure.is_rationing(), now);
@@ -261,7 +264,7 @@ impl<P: Pool> Relay<P> {
         let flood_ends_at = self.node.context.now + self.settling.delay() + Duration::from_secs(1);
         for Admission { entry, source } in self.intake.admitted.drain(..) {
             let age_ms = now_ms.checked_sub(entry.id.created_ms);
-            self.announcer.admitted(entry, source, age_ms.map(Duration::from_millis));
+            self.announcer.admitted(&self.node.context, entry, source, age_ms.map(Duration::from_millis));
             self.settling.admitted();
             match source {
                 Source::Client => {

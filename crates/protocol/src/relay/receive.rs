@@ -23,7 +23,8 @@ impl<P: Pool> Relay<P> {
             Message::Addresses(_) => return Err(Violation("addresses after the greeting")),
             Message::Probe(probe) => self.receive_probe(link, probe),
             Message::Subscribe { insists } => {
-                self.announcer.subscribe(&mut node.context, link, insists, !node.links.is_clogged)
+                let can_feed = !node.links.is_clogged && !node.holdings.is_full();
+                self.announcer.subscribe(&mut node.context, &node.links, link, insists, can_feed);
             }
             Message::Unsubscribe => self.announcer.unsubscribe(link),
             // A sign of life is all that it is.

@@ -1,4 +1,4 @@
-use tidewire_protocol::{CloseReason, Event, Message, Traffic};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Room, Traffic};
 
 use crate::network::{Network, never_announce, withhold_bodies};
 use crate::*;
@@ -57,6 +57,47 @@ fn a_feed_that_stops_announcing_is_replaced_within_seconds() {
     assert!(feeds.len() == 2 && !feeds.contains(&silent), "{silent} is still among {feeds:?}");
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn a_new_feed_announces_what_was_missed_while_the_old_ones_were_silent() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
+    let follower = network.join(Config::default(), &[1, 2, 3]);
+    let mut transactions = network.load(&[ALICE], 200, seconds(5));
+    network.cut_off(network.peers(follower, |peer| peer.is_feed));
+    // The repair would otherwise race the new feed for the oldest of them.
+    network.meddle(follower, |_, message| (!matches!(message, Message::Ask { .. })).then_some(message));
+    let repaired = network.events(follower, Event::Repaired);
+    transactions.extend(network.load(&[ALICE], 200, seconds(2)));
+    network.run_for(milliseconds(600));
+    assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));
+    assert_eq!(network.events(follower, Event::Repaired), repaired);
+}
+
+#[test]
+fn a_node_with_a_full_pool_sends_its_subscribers_elsewhere_at_once() {
+    let mut network = Network::mesh(8, |_, _| {});
+    let full = *network.peers(ALICE, |peer| peer.is_feed).first().unwrap();
+    network.pool(full).room = Room::Full;
+    network.run_for(milliseconds(300));
+    let feeds = network.peers(ALICE, |peer| peer.is_feed);
+    assert!(feeds.len() == 2 && !feeds.contains(&full), "{full} is still among {feeds:?}");
+}
+
+#[test]
+fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
+    let founders: [&[usize]; 5] = [&[1, 2], &[2, 3], &[3, 4], &[4, 0], &[0, 1]];
+    let mut network = Network::new(&founders, |_, _| {});
+    let later = [[0, 1], [2, 3]].map(|seeds| network.join(Config::default(), &seeds));
+    let last = network.join(Config::default(), &later);
+    network.run_for(seconds(5));
+    let submitters = [[0, 1, 2, 3, 4].repeat(2), vec![last]].concat();
+    network.load(&submitters, 200, seconds(10));
+
+    let transaction = network.transaction();
+    network.accept(last, &transaction);
+    network.run_for(milliseconds(1500));
+    network.assert_everywhere(&[transaction]);
 }
 
 #[test]
