@@ -7,10 +7,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Serialize;
+use std::pin::pin;
 use std::time::Duration;
 use tidewire_protocol::Verdict;
 use tidewire_store::Shortage;
 use tidewire_transaction::{Transaction, TransactionId};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -26,6 +28,8 @@ const BATCH_SIZE_MAX: usize = 4 << 20;
 const MEMBER_COST: usize = 256;
 /// How long a body may take to arrive: the largest batch at 600 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the relay's thread may take to come to a submission, so that a starved node says `busy` within a second.
+const QUEUE_PATIENCE: Duration = Duration::from_millis(900);
 
 /// Submit a transaction
 ///
@@ -103,8 +107,9 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let Judgement { verdicts, synced, repeats, loan: _loan } =
-            self.ask(|reply| Request::Submit { transactions, for_bodies, for_answers, reply }).await?;
+        let (in_queue, queued) = oneshot::channel();
+        let judgement = self.ask(|reply| Request::Submit { transactions, for_bodies, for_answers, queued, reply });
+        let Judgement { verdicts, synced, repeats, loan: _loan } = unless_left_in_queue(judgement, in_queue).await?;
         let durable = match synced {
             Synced::Done => Ok(()),
             Synced::Failed(error) => Err(Problem::busy(error)),
@@ -162,6 +167,19 @@ impl Api {
     }
 }
 
+/// Once the driver has come to a request it keeps limits of its own, of which that for a parent is much longer.
+async fn unless_left_in_queue<T>(
+    reply: impl Future<Output = Result<T, Problem>>,
+    in_queue: oneshot::Sender<()>,
+) -> Result<T, Problem> {
+    let mut reply = pin!(reply);
+    match timeout(QUEUE_PATIENCE, &mut reply).await {
+        Ok(reply) => reply,
+        Err(_) if in_queue.is_closed() => reply.await,
+        Err(_) => Err(Problem::busy("the node is short of processor time")),
+    }
+}
+
 /// Reads a body, borrowing memory as it comes: a length that is only promised costs nothing.
 async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -> Result<(Bytes, Loan), Problem> {
     let too_large = || Problem::too_large(format_args!("a {what} may be at most {size_max} bytes long"));
@@ -197,6 +215,17 @@ mod tests {
     use super::*;
     use crate::api::answer::Code;
     use crate::api::crowd::Crowd;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_reply_is_awaited_only_if_the_driver_has_come_to_the_request() {
+        let late = async || {
+            tokio::time::sleep(5 * QUEUE_PATIENCE).await;
+            Ok(())
+        };
+        let (in_queue, _queued) = oneshot::channel();
+        assert_eq!(unless_left_in_queue(late(), in_queue).await.err().map(|why| why.code()), Some(Code::Busy));
+        assert!(unless_left_in_queue(late(), oneshot::channel().0).await.is_ok());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_comes_may_be_sent_again() {

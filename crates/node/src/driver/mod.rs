@@ -46,6 +46,8 @@ pub(crate) enum Request {
         for_bodies: Loan,
         /// Comes back with the judgement.
         for_answers: Loan,
+        /// Dropped when the driver comes to the request.
+        queued: oneshot::Receiver<()>,
         reply: oneshot::Sender<Judgement>,
     },
     /// Describe the node.
@@ -150,7 +152,8 @@ impl Driver {
         let now = self.clocks.now();
         self.relay.pool_mut().check_syncs();
         match request {
-            Request::Submit { transactions, for_bodies, for_answers, reply } => {
+            Request::Submit { transactions, for_bodies, for_answers, queued, reply } => {
+                drop(queued);
                 let tickets = self.batches.open(&transactions, for_answers, reply);
                 for (ticket, transaction) in tickets.zip(transactions) {
                     self.handle(now, Input::Submitted { ticket, transaction });
