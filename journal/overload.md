@@ -104,13 +104,15 @@ The runs of 24 nodes keep ten submitters and two thin ones. All but the last of 
 - **Silence is not always a queue.** The search for bugs (seed 19) found a node busy in a network of four, where the peers
   that it told mostly knew already. Such a peer now answers with an empty selection.
 - **Two cuts in a row** look like "answers once, then backs up". A link that clears in between acquits the uplink.
+- **So does a cut of only some links**, unless it is the same link that answers and backs up. At first any answer counted, and a
+  story of a plain partition got a `busy`. I found the cause by reading, and a unit test holds it.
 
 ### When most listeners vanish at once
 
 `coming-back.toml --nodes 20 --outbound 6 --rate 700` was no overload. Most of the listeners go at once, probes are 4 s apart
 at that rate, and so nodes replaced one dead feed with another for up to three seconds, and then waited for a probe to show
 the gap. Now a pause brings a roll call, which both shows who is left and speeds up their probes. The p99 went from 4.2 s
-to 2.7, but to 3.5 on the code as committed, which is still over the limit of 3. Having a new feed announce its last two seconds again should do better still, and was not built.
+to 2.7, but to 3.5 on the code as committed, which is still over the limit of 3. Having a new feed announce its last two seconds again should do better still, and [since has](gaps-in-the-flood.md).
 
 ## Still open
 
