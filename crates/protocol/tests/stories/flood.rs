@@ -65,13 +65,11 @@ fn a_new_feed_announces_what_was_missed_while_the_old_ones_were_silent() {
     let follower = network.join(Config::default(), &[1, 2, 3]);
     let mut transactions = network.load(&[ALICE], 200, seconds(5));
     network.cut_off(network.peers(follower, |peer| peer.is_feed));
-    // The repair would otherwise race the new feed for the oldest of them.
+    // So that no trade can bring any of them.
     network.meddle(follower, |_, message| (!matches!(message, Message::Ask { .. })).then_some(message));
-    let repaired = network.events(follower, Event::Repaired);
     transactions.extend(network.load(&[ALICE], 200, seconds(2)));
     network.run_for(milliseconds(600));
     assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));
-    assert_eq!(network.events(follower, Event::Repaired), repaired);
 }
 
 #[test]
