@@ -224,7 +224,8 @@ mod tests {
         };
         let (in_queue, _queued) = oneshot::channel();
         assert_eq!(unless_left_in_queue(late(), in_queue).await.err().map(|why| why.code()), Some(Code::Busy));
-        assert!(unless_left_in_queue(late(), oneshot::channel().0).await.is_ok());
+        let (in_queue, _) = oneshot::channel();
+        assert!(unless_left_in_queue(late(), in_queue).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
