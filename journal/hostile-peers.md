@@ -63,6 +63,29 @@ commons.
 - **That only admitted transactions should count as delivered.** A new node catching up on one long chain parks nearly all of
   it, so its peers' ranks stayed uneven, and it dropped 17,647 parked children and fetched them again.
 
+## What only showed at full size
+
+- **Trickling, at 10,000 nodes.** Over half of the transactions never reached some node. As I read it, a trickling feed announces first, so the
+  honest one beside it never delivered, was never proven, and could not outbid it; two tricklers in a row also made the node think its line
+  congested, which switched outbidding off. Among 80 nodes nobody was that unlucky. Now a late feed yields to a prompt one at once,
+  lateness costs a rank, only a real overload stops outbidding, and after a failure the next feed is drawn without regard to the load it claims.
+- **The chosen few, at 10,000 nodes,** took 16.4 s at p99. With a third of the feeds withholding them their flood limps, they land in settled
+  slices, and each node then hid them from the repair as latecomers. Three cures, at 800 nodes (`sim-hostile.toml --nodes 800 --seed 1`):
+
+  | | The chosen at p99 | Listeners' overhead |
+  |---|---|---|
+  | As it was | 7.9 s | 13.3 B |
+  | Believe no feed's claim to have fewer than six subscribers | 9.1 s | 13.2 B |
+  | Each sure find pays for doubtful searches | 7.0 s | 14.2 B |
+  | **Hold back nothing that is under 10 s old** | 6.1 s | 13.2 B |
+  | All three | 6.2 s | 14.5 B |
+
+  I had expected most from the first. The third cost 0.2 B in `wrong-clocks.toml` at 24 nodes, and nothing in `peak.toml` at 40.
+- **A victim's memory** was 134 MB on real processes. heaptrack, on `siege.toml --nodes 10 --warm-up 30s --duration 8s`, put the heap's peak at
+  75 MB, of which 22 were backlogs offered to and queued for greedy and deaf peers. Queueing no more than keeps the line busy took that run
+  from 128 MB (under heaptrack) to 105, or 95 without it. Much of the rest is freed memory that glibc keeps: with
+  `MALLOC_MMAP_THRESHOLD_=131072` it was 77 MB, but that one run also took a third more CPU. Nodes that nobody attacked took 44 to 50 MB.
+
 ## Left as it is
 
 `selective` attackers are never found out. Moving to the peer that supplied what the feeds had missed would do it, but

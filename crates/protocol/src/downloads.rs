@@ -62,7 +62,7 @@ struct Download {
     serial: u64,
     /// The peer whose announcement it answers.
     announcer: LinkId,
-    /// Another peer that has it: the first to say so, or the last of the two highest ranks.
+    /// Another peer that has it: the first to say so, or the last of a high rank.
     fallback: LinkId,
 }
 
@@ -192,9 +192,11 @@ impl Downloads {
         let first = Download { serial: request.serial, announcer, fallback: LinkId::NOBODY };
         let download = self.claims.entry(short_id.packed()).or_insert(first);
         let won = download.serial == request.serial || announcer != LinkId::NOBODY && download.announcer == announcer;
+        // Announcing costs a peer nothing, whereas a trade was this node's own choice.
+        let displaces = request.rank >= if request.purpose == Purpose::Flood { Rank::Proven } else { Rank::Chosen };
         if won {
             request.short_ids.push(short_id);
-        } else if download.fallback == LinkId::NOBODY || request.rank >= Rank::Chosen {
+        } else if download.fallback == LinkId::NOBODY || displaces {
             download.fallback = request.link;
         }
         won

@@ -32,6 +32,8 @@ const BACKLOG_MIN: usize = 1024;
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The entries that all open trades together may hold, in 10 MB. Beyond it, the peer that holds most loses a trade.
 const HELD_MAX: usize = 160_000;
+/// Beyond this, those that are left lying are forgotten early.
+const HELD_AT_EASE: usize = 50_000;
 
 #[derive(Default)]
 pub(crate) struct Responder {
@@ -131,7 +133,8 @@ impl Responder {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
+        let timeout = if self.held() > HELD_AT_EASE { DAWDLING_MAX } else { STEP_TIMEOUT };
+        self.trades.retain(|_, (since, _)| now - *since < timeout);
         self.queue.tick(now);
     }
 
@@ -189,9 +192,13 @@ impl Responder {
         self.queue.admits(asker.link, has_room || dawdler.is_some(), now)
     }
 
+    fn held(&self) -> usize {
+        self.trades.values().map(|(_, trade)| trade.len()).sum()
+    }
+
     /// One trade is let be even if it is too large by itself, or a stuffed slice could never be repaired.
     fn make_room(&mut self) {
-        while self.trades.len() > 1 && self.trades.values().map(|(_, trade)| trade.len()).sum::<usize>() > HELD_MAX {
+        while self.trades.len() > 1 && self.held() > HELD_MAX {
             let mut held = BTreeMap::<LinkId, usize>::new();
             self.trades.iter().for_each(|(&(link, _), (_, trade))| *held.entry(link).or_default() += trade.len());
             let costliest = self.trades.iter().max_by_key(|&((link, _), (since, _))| (held[link], Reverse(since)));
