@@ -9,6 +9,7 @@ use tidewire_transaction::Slice;
 use crate::context::Context;
 use crate::holdings::Gap;
 use crate::standing::Rank;
+use crate::stretch::BEAT;
 use crate::wire::{Claim, SHORT_IDS_MAX, Zone};
 use crate::{Instant, LinkId, Stretch};
 
@@ -22,6 +23,9 @@ const DOUBTFUL_LEAD_LIFE: Duration = Duration::from_secs(3);
 const DOUBTFUL_TRADE_MAX: u64 = 2048;
 /// But each latecomer makes one more part differ for nothing, and one sketch of the whole sees past them all.
 const DOUBTFUL_TRADE_PER_LATECOMER: u64 = 512;
+/// Outside the newest zone latecomers come from wrong clocks, and keep coming. Only trades of whole beats make the
+/// search among them a sweep, so there two of them are enough for that at the peak.
+const DOUBTFUL_TRADE_PER_WRONG_CLOCK: u64 = 3072;
 /// From this gain on, a trade counts as catching up.
 const GAIN_LARGE: u64 = 8;
 
@@ -61,7 +65,9 @@ impl Place {
 impl Lead {
     /// Whether the next step is a trade, or a survey.
     pub fn calls_for_trade(&self) -> bool {
-        let doubtful_max = DOUBTFUL_TRADE_MAX + DOUBTFUL_TRADE_PER_LATECOMER * self.gap.held_back;
+        let is_sweep = self.place.zone != Zone::Newest && self.stretch.width() <= BEAT;
+        let per_latecomer = if is_sweep { DOUBTFUL_TRADE_PER_WRONG_CLOCK } else { DOUBTFUL_TRADE_PER_LATECOMER };
+        let doubtful_max = DOUBTFUL_TRADE_MAX + per_latecomer * self.gap.held_back;
         let size_max = if self.is_sure { u64::MAX } else { doubtful_max }.min(SHORT_IDS_MAX as u64);
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
     }
