@@ -14,6 +14,7 @@ mod budget;
 mod difference;
 mod exchange;
 mod leads;
+mod paging;
 mod probes;
 mod queue;
 mod responder;

@@ -3,13 +3,13 @@
 //! When few nodes hold a backlog, everyone asks them at once, and a node that served them all would finish none for a
 //! long time. So it serves history to a few peers at a time and refuses the rest, who soon find it at those few.
 
-use rand::Rng;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
 use super::difference::{Decoder, Elements, Progress};
+use super::paging::Paging;
 use super::queue::Queue;
 use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
 use crate::context::Violation;
@@ -39,6 +39,7 @@ const HELD_AT_EASE: usize = 50_000;
 pub(crate) struct Responder {
     trades: BTreeMap<(LinkId, ExchangeId), (Instant, Trade)>,
     queue: Queue,
+    paging: Paging,
 }
 
 /// A trade that waits for the asker.
@@ -53,6 +54,8 @@ struct Snapshot {
     /// What may be offered, each with its element.
     offerable: Vec<(Entry, u32)>,
     their_count: u64,
+    /// Where to begin if there are more than one offer can name.
+    page_start: usize,
 }
 
 /// The peer that asks, and how it wants things named.
@@ -162,10 +165,15 @@ impl Responder {
         let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
+        let page_start = match offerable.len() > SHORT_IDS_MAX {
+            true => self.paging.turn(asker.link, stretch.start, description.count as usize, node.context.now),
+            false => 0,
+        };
         let snapshot = Snapshot {
             claim: node.holdings.overview(stretch).claim(&asker.fingerprint_salt),
             offerable,
             their_count: description.count,
+            page_start,
         };
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
         proceed(node, asker, snapshot, Box::new(decoder), progress)
@@ -249,13 +257,9 @@ fn proceed(
         Progress::GiveUp => node.context.counters.count(Event::ListFallback, 1),
     }
     if offerable.len() > SHORT_IDS_MAX {
-        // A slice too full for one offer goes a page at a time, in the order admitted so that parents come first. The
-        // asker probably has the earlier pages. In case it has others, every second try is anywhere.
         offerable.sort_unstable_by_key(|(entry, _)| entry.position);
-        let (count, next) = (offerable.len(), snapshot.their_count as usize);
-        let start =
-            if next == 0 || node.context.random.random() { next } else { node.context.random.random_range(0..count) };
-        offerable.rotate_left(start % count);
+        let start = snapshot.page_start % offerable.len();
+        offerable.rotate_left(start);
         offerable.truncate(SHORT_IDS_MAX);
     }
     let naming = asker.naming;
