@@ -53,3 +53,20 @@ dismisses them. And what passed while a dead feed was being replaced was never a
 | **All three** | 0.85, 1.11, 1.14 | 1.51 |
 
 With all three, seeds 1 to 6 of both stay under 1.6 s. The longer settling delay had been suspected, and was left as it is.
+
+The last 2 s broke something else. A newcomer now holds the newest part of a stuffed slice, so the page that followed its count was one
+that it had, and the random pages that were meant for that case took 23 s. Pages now go in turn.
+
+## A heal among wrong clocks
+
+`partition-crowded.toml` had the bulk of its backlog everywhere in 10 s, and then spent 26 s on single misses among latecomers. A beat
+with eight of those was just too large to be traded whole, and only whole beats make [the search](wrong-clocks.md) a sweep.
+
+| Seconds to heal, limit 20 | Full size, seed 1 | 30 nodes (`node.outbound=5`, `node.max_inbound=14`), seed 2 |
+|---|---|---|
+| Before | 36.4 | 21.4 |
+| With the changes above | 18.7 | 16.8 |
+| **And whole beats, outside the newest zone** | 14.2 | 19.4 |
+
+The two disagree about the last step, and each is one run. I went by the full size. A lone miss can still hide for long: the slowest
+transaction took 22 s at full size, and 78 s on 30 nodes, which have fewer to search for it.
