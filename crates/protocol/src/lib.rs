@@ -48,6 +48,7 @@ mod pressure;
 mod ration;
 mod relay;
 mod repair;
+mod scale;
 mod short_id;
 mod standing;
 mod status;

@@ -6,6 +6,7 @@ use crate::downloads::Downloads;
 use crate::effort::Effort;
 use crate::holdings::Holdings;
 use crate::links::Links;
+use crate::scale::Scale;
 use crate::standing::Rank;
 use crate::uploads::Uploads;
 use crate::{Config, Event, LinkId, NodeKey, Now, Pool};
@@ -20,6 +21,7 @@ pub(crate) struct Node<P> {
     pub downloads: Downloads,
     pub uploads: Uploads,
     pub effort: Effort,
+    pub scale: Scale,
 }
 
 impl<P: Pool> Node<P> {
@@ -27,8 +29,8 @@ impl<P: Pool> Node<P> {
         let (mut context, clock) = (Context::new(config, seed, now.instant), Clock::new(now));
         let (mut holdings, downloads) = (Holdings::new(&mut context, pool), Downloads::new(&mut context));
         holdings.tick(&context, &clock);
-        let effort = Effort::new(now.instant);
-        Self { effort, context, clock, links: Links::new(key), holdings, downloads, uploads: Uploads::default() }
+        let (effort, uploads, scale) = (Effort::new(now.instant), Uploads::default(), Scale::default());
+        Self { effort, context, clock, links: Links::new(key), holdings, downloads, uploads, scale }
     }
 
     /// Whether a peer may have the node do some work. See [`Effort::pay`].

@@ -12,7 +12,7 @@ use crate::holdings::{Parked, Source};
 use crate::node::Node;
 use crate::{Event, LinkId, Pool};
 
-/// Memory for parked transactions: 6 s of the peak.
+/// Memory for parked transactions: 6 s of the peak. This and a feed's share [grow](crate::scale) with a heavier flood.
 const PARKED_SIZE_MAX: usize = 32 << 20;
 /// Beyond this a feed's announcements are ignored.
 const FEED_SHARE: usize = PARKED_SIZE_MAX / 4;
@@ -27,7 +27,7 @@ impl<P: Pool> Node<P> {
         let now = self.context.now;
         self.context.counters.count(Event::Parked, 1);
         self.holdings.parked.add(child, awaited, Parked { source, asked: 0, ask_at: now }, now);
-        if self.holdings.parked.size() > PARKED_SIZE_MAX {
+        if self.holdings.parked.size() > self.scale.apply(PARKED_SIZE_MAX) {
             self.shed_parked();
         }
     }
@@ -37,13 +37,13 @@ impl<P: Pool> Node<P> {
         let clock_error = Duration::from_millis(self.context.config.lifetime.max_clock_error_ms);
         self.drop_parked(self.holdings.parked.older_than(PARKED_AGE_MAX + clock_error, self.context.now));
         let shares = self.parked_shares(|source| !matches!(source, Source::CatchUp(_)));
-        let share = |link| if is_feed(link) { FEED_SHARE } else { UNASKED_SHARE };
+        let share = |link| if is_feed(link) { self.scale.apply(FEED_SHARE) } else { UNASKED_SHARE };
         shares.into_iter().filter(|&(link, size)| size > share(link)).map(|(link, _)| link).collect()
     }
 
     /// Whether catching up must now go strictly oldest first.
     pub fn is_parking_crowded(&self) -> bool {
-        self.holdings.parked.size() > PARKED_SIZE_MAX / 2
+        self.holdings.parked.size() > self.scale.apply(PARKED_SIZE_MAX / 2)
     }
 
     fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {

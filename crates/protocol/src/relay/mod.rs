@@ -195,6 +195,7 @@ impl<P: Pool> Relay<P> {
         self.node.clock.poll(&outbound, &self.node.context.config.lifetime);
         self.node.holdings.tick(&self.node.context, &self.node.clock);
         self.settling.tick(self.node.context.now);
+        self.node.scale.tick(self.node.context.now);
     }
 
     /// Which links are dead, and whether the rest are keeping up.
@@ -280,6 +281,9 @@ impl<P: Pool> Relay<P> {
                 _ => {}
             }
             let is_flooding = matches!(source, Source::Client | Source::Flood(_));
+            if is_flooding {
+                self.node.scale.flooded();
+            }
             if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
                 // What a feed sends in another's place, when that one has failed, it had announced too.
                 let is_fallback = matches!(source, Source::Repair(link) if self.feeds.is_feed(link));

@@ -162,6 +162,7 @@ impl Seeker {
 
     fn pursue_sure(&mut self, node: &mut Node<impl Pool>) {
         let (now, can_park) = (node.context.now, !node.is_parking_crowded());
+        let window = node.scale.apply(self.window.size(now)) as u64;
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
         let mut held_up = BTreeSet::new();
         // A lead that waits for its stretch is next, or lower ranks could pass the stretch from one to another for ever.
@@ -187,7 +188,7 @@ impl Seeker {
                 && lead.is_large_trade()
                 && !node.links.is_congested
                 && leads.iter().chain(self.exchanges.values().map(|exchange| &exchange.lead)).any(is_better);
-            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, can_park, now);
+            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, window, can_park, now);
             if !has_room {
                 held_up.insert(lead.link);
             } else if self.budget.allows(&lead, now) {
@@ -246,11 +247,11 @@ impl Seeker {
     }
 
     /// With no room to park, a large trade must be the oldest under way: only that one is sure to free some.
-    fn fits_window(&self, lead: &Lead, can_park: bool, now: Instant) -> bool {
+    fn fits_window(&self, lead: &Lead, window: u64, can_park: bool, now: Instant) -> bool {
         let mut large = self.ahead_of(lead, now).map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
         match (lead.is_large_trade(), can_park) {
             (false, _) => true,
-            (true, true) => large.map(Lead::sure_gain).sum::<u64>() < self.window.size(now),
+            (true, true) => large.map(Lead::sure_gain).sum::<u64>() < window,
             (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
         }
     }

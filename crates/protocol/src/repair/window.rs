@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// In transactions: from about one second of the peak to seven.
+/// In transactions: from about one second of the peak to seven. The seeker [scales](crate::scale) the result.
 const SIZE_MIN: f64 = 8000.0;
 const SIZE_MAX: f64 = 50_000.0;
 const GROWTH_PER_SECOND: f64 = 5000.0;
@@ -29,8 +29,8 @@ impl Window {
         Self { size: SIZE_MAX / 2.0, shrunk_at: now }
     }
 
-    pub fn size(&self, now: Instant) -> u64 {
-        (self.size + GROWTH_PER_SECOND * (now - self.shrunk_at).as_secs_f64()).min(SIZE_MAX) as u64
+    pub fn size(&self, now: Instant) -> usize {
+        (self.size + GROWTH_PER_SECOND * (now - self.shrunk_at).as_secs_f64()).min(SIZE_MAX) as usize
     }
 
     /// A parcel of the flood has come, so much later than a round trip after it was requested.
