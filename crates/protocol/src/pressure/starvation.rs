@@ -29,3 +29,23 @@ impl Starvation {
         self.spell.is_some_and(|(first, last)| last - first >= PERSISTENCE && now - last < GAP_MAX)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each character is a second, and `#` is one in which a feed is ignored.
+    fn is_starved_after(seconds: &str) -> bool {
+        let (mut starvation, at) = (Starvation::default(), |second| Instant::from_start(Duration::from_secs(second)));
+        seconds.match_indices('#').for_each(|(second, _)| starvation.ignored_feed(at(second as u64)));
+        starvation.is_current(at(seconds.len() as u64 - 1))
+    }
+
+    #[test]
+    fn only_a_spell_that_lasts_is_starvation() {
+        assert!(!is_starved_after("..####"), "one stall");
+        assert!(!is_starved_after("..###...###"), "two");
+        assert!(is_starved_after("..##.##.#"), "one feed after another");
+        assert!(!is_starved_after("..#######..."), "over");
+    }
+}

@@ -188,7 +188,8 @@ impl Seeker {
                 && lead.is_large_trade()
                 && !node.links.is_congested
                 && leads.iter().chain(self.exchanges.values().map(|exchange| &exchange.lead)).any(is_better);
-            let has_room = !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, window, can_park, now);
+            let has_room =
+                !is_unwise && self.has_room_for(&lead, now) && self.fits_window(&lead, window, can_park, now);
             if !has_room {
                 held_up.insert(lead.link);
             } else if self.budget.allows(&lead, now) {

@@ -43,6 +43,28 @@ fn a_peer_that_cannot_supply_the_parent_loses_its_parked_children() {
     assert_eq!((network.events(BOB, Event::ParkedDropped), network.status(BOB).parked_bytes), (1, 0));
 }
 
+/// How many announcements Bob skips when, after a load of this rate, 14 MB of children come while their parent does not.
+fn skipped_in_a_stall_after(rate: u32) -> u64 {
+    let mut network = Network::line(2);
+    network.load(&[ALICE], rate, seconds(3));
+    let [parent, _] = announce_only_the_child(&mut network);
+    let withheld = parent.clone();
+    network.meddle(ALICE, move |_, mut message| {
+        if let Message::Bodies { transactions, .. } = &mut message {
+            transactions.retain(|transaction| *transaction != withheld);
+        }
+        Some(message)
+    });
+    network.load_with(&[ALICE], 20_000, milliseconds(1500), |network| network.child_of(&[&parent]));
+    network.events(BOB, Event::AnnouncementSkipped)
+}
+
+#[test]
+fn a_feed_may_park_more_only_where_the_flood_is_heavier_than_the_peak() {
+    assert!(skipped_in_a_stall_after(7000) > 0);
+    assert_eq!(skipped_in_a_stall_after(50_000), 0);
+}
+
 #[test]
 fn an_invalid_parent_takes_its_children_and_its_sender_with_it_and_is_seldom_fetched_again() {
     let mut network = Network::line(2);
