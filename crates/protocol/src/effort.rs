@@ -5,7 +5,8 @@
 //! which is enough to repair the whole peak, and draws the rest from a commons for as long as that lasts. Savings start
 //! at nothing, so reconnecting loses them.
 //!
-//! The unit is looking at one entry of the pool, about 50 ns. All together can take a quarter of a core.
+//! The unit is looking at one entry of the pool, about 50 ns. All together can take a quarter of a core. A flood
+//! beyond the peak fills the slices that every look-up goes through, so there prices are [discounted](crate::scale).
 
 use std::collections::BTreeMap;
 

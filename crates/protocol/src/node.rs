@@ -35,7 +35,7 @@ impl<P: Pool> Node<P> {
 
     /// Whether a peer may have the node do some work. See [`Effort::pay`].
     pub fn charge(&mut self, link: LinkId, price: usize) -> bool {
-        let is_paid = self.effort.pay(link, self.context.now, price);
+        let is_paid = self.effort.pay(link, self.context.now, self.scale.discount(price));
         self.context.counters.count(Event::WorkRefused, usize::from(!is_paid));
         is_paid
     }

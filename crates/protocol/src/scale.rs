@@ -1,7 +1,7 @@
 //! How much larger than usual the room for recovering from a stall has to be.
 //!
-//! A stall of a second leaves a second's traffic to catch up on, and a second's children to park meanwhile. So the limits
-//! on those are really spans of time, and are given for Kestrel's peak. Where the flood is heavier they grow with it.
+//! A stall of a second leaves a second's traffic to catch up on, for peers to look through, and its children to park
+//! meanwhile. So the limits on those are really spans of time. They are given for Kestrel's peak, and grow with the flood.
 //!
 //! Only what the flood has got admitted counts. So neither orphans nor a backlog can make a node take more memory.
 
@@ -38,7 +38,16 @@ impl Scale {
 
     /// What a limit that is given for the peak comes to here.
     pub fn apply(&self, limit: usize) -> usize {
-        (limit as f64 * (self.highest_rate / RATE_SERVED).clamp(1.0, FACTOR_MAX)) as usize
+        (limit as f64 * self.factor()) as usize
+    }
+
+    /// What some work counts for, against an allowance that is given for the peak.
+    pub fn discount(&self, price: usize) -> usize {
+        (price as f64 / self.factor()).ceil() as usize
+    }
+
+    fn factor(&self) -> f64 {
+        (self.highest_rate / RATE_SERVED).clamp(1.0, FACTOR_MAX)
     }
 }
 
