@@ -12,14 +12,12 @@
 //! A parcel that never arrives shows nothing: a node that is cut off is not busy.
 //!
 //! A heal makes the flood late too. But a network that carries a backlog beside the flood has room for the flood, and it
-//! is the catching up that gives way. So a node that was **recovering** before any trouble began reports none,
-//! unless it is **starved**: for want of room to park, it goes on ignoring its feeds and living on the repair.
+//! is the catching up that gives way. So a node that was **recovering** before any trouble began reports none.
 
 mod clog;
 mod door;
 mod lateness;
 mod load;
-mod starvation;
 
 use std::time::Duration;
 
@@ -31,7 +29,6 @@ use clog::Clog;
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
-use starvation::Starvation;
 
 const DELAY_MAX: Duration = Duration::from_millis(600);
 const MOST_ARE_LATE: Standard = Standard { delay_max: DELAY_MAX, quorum: Quorum::Most };
@@ -48,7 +45,6 @@ pub(crate) struct Pressure {
     incoming: Lateness,
     /// Of all that it sends.
     outgoing: Lateness,
-    starvation: Starvation,
     clog: Clog,
     clogged_at: Option<Instant>,
     load: Load,
@@ -94,14 +90,6 @@ impl Pressure {
         }
     }
 
-    /// A feed's announcement has been ignored, since too many of its children are parked. One hostile feed can bring that
-    /// about, but the other then keeps the flood going.
-    pub fn ignored_feed(&mut self, now: Instant) {
-        if self.load.backlog > self.load.flooded {
-            self.starvation.ignored_feed(now);
-        }
-    }
-
     /// A parcel of a backlog has come with so many transactions.
     pub fn caught_up_on(&mut self, count: usize) {
         self.load.backlog += count as f64;
@@ -123,7 +111,7 @@ impl Pressure {
 
         // Subscribers can be late on purpose, so they count only beside a surge, which they cannot fake.
         let is_late = self.incoming.is_current(now) || self.outgoing.is_current(now) && is_surging;
-        self.is_behind = is_late && !is_recovering || self.starvation.is_current(now);
+        self.is_behind = is_late && !is_recovering;
         if is_surging || self.is_behind {
             self.believes_until = now + BELIEF_LASTS;
         }

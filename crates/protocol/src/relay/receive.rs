@@ -34,9 +34,6 @@ impl<P: Pool> Relay<P> {
             Message::Announce(short_ids) => {
                 self.feeds.announced(link, short_ids.len());
                 let has_room = !node.holdings.is_full() && !self.intake.is_crowding(link);
-                if self.feeds.is_feed(link) && self.intake.is_crowding(link) {
-                    self.pressure.ignored_feed(node.context.now);
-                }
                 let hearing = if self.feeds.has_priority(node, link) { Hearing::Feed } else { Hearing::Unasked };
                 self.requester.announced(node, link, short_ids, if has_room { hearing } else { Hearing::NoRoom });
             }
