@@ -63,8 +63,8 @@ has a small part of the clients. What it saves there was not measured.
 
 ## Every run
 
-**None has been on separate machines yet**: five requests for two to four were turned down, as none could be started.
-All of these were on one shared machine, at idle priority beside other work, as four hosts. They show that the tools work,
+The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared
+machine, at idle priority beside other work, as four hosts. They show that the tools work,
 and nothing about speed. All used a RAM disk, and all but the second and third have 24 nodes and 1,000 tx/s. The *namespaces* were
 four network namespaces at an MTU of 1,500, on two bridges whose cable could be pulled. The *outage* there was SIGKILL to a
 harness and its nodes, which keeps what they had not synced. The limit of 12 B is meant for 7,000 tx/s.
