@@ -104,6 +104,7 @@ struct Probing {
     backlog: Option<u64>,
     /// What [`Probes::fetched`] was then.
     fetched_before: u64,
+    is_inconclusive: bool,
 }
 
 impl Probes {
@@ -197,9 +198,9 @@ impl Probes {
     /// A probe cannot show that nothing is lacking until it covers the moment when the node came back. Before that, the
     /// last seconds that the node missed have not settled at its sender.
     pub fn compared(&mut self, now: Instant, link: LinkId, probe: &Probe, backlog: u64) {
-        let is_inconclusive = now - self.away_at < Bounds::lag(probe);
         if let Some(probing) = self.links.get_mut(&link) {
-            (probing.backlog, probing.fetched_before) = (Some(backlog.max(is_inconclusive.into())), self.fetched);
+            (probing.backlog, probing.fetched_before) = (Some(backlog), self.fetched);
+            probing.is_inconclusive = now - self.away_at < Bounds::lag(probe);
         }
     }
 
@@ -209,7 +210,7 @@ impl Probes {
     }
 
     fn backlog(&self) -> Option<u64> {
-        self.median(|probing| probing.backlog)
+        self.median(|probing| Some(probing.backlog?.max(probing.is_inconclusive.into())))
     }
 
     /// Over the peers, so that neither a liar nor a laggard decides it.
