@@ -63,3 +63,50 @@ Every change to a test, a scenario or the checker from `26d6844` to `1d7bf38` wa
 - **links** is not judged when there are attackers. No earlier scenario has any.
 - The checker's excuses for a stopped origin and for orphans of a wiped node were narrowed. Each now excuses only what it did
   before, or less. Four changes that undo a part of that each fail one or two of its tests.
+
+## Again, after the last fixes
+
+By someone else, who had written neither the code nor the audit. One run of `audit/run` with its defaults, on a release build of
+`9bef0e1`, at normal priority. Three small simulations ran beside it at idle priority. **It broke no promise, and ended with status 0.**
+
+| Trial | Took, s | OKs | `busy` | No answer | Other refusals | Delivery at p99, s | After a fault, s | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `storm` | 178 | 110,266 | 21 | 271 | 2 `missing_parents` | 0.2 | 2.0 | 36 kept, 1 exception |
+| `expiry` | 123 | 38,168 | 0 | 124 | 24 `clock` | 0.2 | 3.6 | 30 kept |
+| `full` | 94 | 5,136 | 1,289 | 2 | | 0.2 | 2.2 | 32 kept |
+| `discovery` | 181 | 31,656 | 0 | 9 | | 1.7 | 3.9 | 35 kept |
+| `commands` | 117 | 16,036, and 7,996 by `submit` | 6 | 52 | | 0.2 | 3.5 | 48 kept |
+| `solo` | 65 | | | | | | | 15 kept, 2 exceptions |
+
+In `commands`, 4 OKs went with a folder that the trial destroyed. The three exceptions are all in the list of promises: after
+damage, 50 of 186,894 lines of a listing came before a parent; after damage, a node said OK without a grandparent; and a node with
+no seed was ready with no peer. The planted defects were not run again.
+
+### Were tests eased this time?
+
+Read: the changes below, and every change to a test, a scenario or the checker from `1d7bf38` to `9bef0e1`. Nothing was rebuilt, so no
+test in Rust was tried against a broken relay.
+
+| Change | As strict? |
+|---|---|
+| `5224721`: a story forbids trades, where it had demanded that nothing count as repaired | Yes, for what it is meant to show. That count also takes in what a second announcer sends. Without trades or parents, only an announcement can bring a transaction, and the 600 ms are unchanged |
+| `57cb002`: the audit's proxy has a process of its own | Yes. The same links are cut in the same way |
+| `57cb002`: no digests are compared on a node that `submit` writes to | **No, it checks less**, though the old check was wrong. Five of the eight restarts in `commands` lose it, and with it the checks of a resumed cursor, a sample and the count. The cursor's could have been kept, by comparing only the start of the list. The other trials lose nothing, and compared digests 387 times in this run |
+| `a06a6ef`, `d534483`: restarts in `storm` overlap | Yes: the same faults, checks and limits, with more at once. But it changes the timing of a trial that had run out of time, and the account above leaves it out |
+| `8d6f4e7`: `--patience` | The default is the old 235 s, and this run used it |
+| `6080cdd`: a clock error of 5 s in `short-ttl`, where it was 1 s | The same for the disk, which is what it measures: the lifetime, the load and the last comparison are unchanged. **Looser in one way**: a submission held up for 1 to 5 s used to end the run with `clock`, and no longer does. So it is no evidence against stalls |
+| `9bef0e1`: `tenfold-stall.toml` pauses 6 nodes for 5 s, where it was 3 for 3 s, and loses `fresh_p99 = "3s"` | Yes. The fault is harder, and that limit was never applied, since **fresh** judges only partitions. But see below |
+| `sim-discovery.toml` warms up for 14 s; `sim-hostile.toml` judges overhead, at five times the rate | Stricter |
+| The `eclipse` example's full listeners name others unasked | It follows the protocol |
+| `96b17f5`, and the tests of the address book and of a clogged uplink | Yes. Every assertion is kept |
+
+The rest only add tests, or reword code.
+
+`tenfold-stall.toml` says that the flood must come back while the load goes on, which is for 16 s after the pause. But it is held
+only to the usual 30 s. With `tidewire sim scenarios/tenfold-stall.toml --seed 1` it heals in 9.8 s, and an earlier build fails,
+narrowly, with 31.2 s. A limit of 15 s would say what is meant. New transactions took 3.65 s at p99 during that heal, and 3.00 s in
+the scenario's first form, which also passes. So the 3 s that were dropped are not a figure to rely on.
+
+[The list of promises](../docs/promises.md) has all five of the brief's, and every test and scenario that it names exists. It lacked two
+that are now added: `busy` within a second, and a catch-up while every place for backlogs is held. It also now says that a starved
+node's `busy` comes before the usual order of refusals, and that the limits are not yet kept against every attack.
