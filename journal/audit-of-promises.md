@@ -110,3 +110,5 @@ the scenario's first form, which also passes. So the 3 s that were dropped are n
 [The list of promises](../docs/promises.md) has all five of the brief's, and every test and scenario that it names exists. It lacked two
 that are now added: `busy` within a second, and a catch-up while every place for backlogs is held. It also now says that a starved
 node's `busy` comes before the usual order of refusals, and that the limits are not yet kept against every attack.
+
+One change of code came after this run, `68662cc`, and was only read. It alters the backlog that a node reports. What decides readiness is the same.
