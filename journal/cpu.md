@@ -118,3 +118,8 @@ Kept without a pair of their own, on the evidence of the profile alone:
 
 Wrong guesses: that waking up was most of the cost (a beat of 40 ms gained little more than one of 13), and that overlapping the
 index's cache misses would halve them (the time only moved to the warming loop).
+
+It ended at 7.4 to 8.4 µs, where the first commit takes 12.5 to 14 on the same machines. **The aim of 7 is missed.** Making clients wait for
+the beat and announcing every 80 ms would each take off about 5%, and together should about reach it. They were left out since users
+would notice the delay, and nobody would notice half a percent of a core. What would cost nothing is a store that takes a whole
+parcel under one lock: its index is a sixth of the `relay` thread.
