@@ -112,3 +112,7 @@ that are now added: `busy` within a second, and a catch-up while every place for
 node's `busy` comes before the usual order of refusals, and that the limits are not yet kept against every attack.
 
 One change of code came after this run, `68662cc`, and was only read. It alters the backlog that a node reports. What decides readiness is the same.
+
+**Then run once on `68662cc`** (release, defaults, normal priority), by someone who had written none of the code: **no promise broken, status 0**, 195 kept. OKs: `storm` 122,056, `expiry` 40,804,
+`full` 5,353, `discovery` 38,320, `commands` 17,248 and 8,818 by `submit`. Those and `solo` kept every promise but for the same three exceptions, one in `storm` (60 of 208,569 lines
+before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 14 in `storm`, 20 in `expiry`, 2 in `commands`.
