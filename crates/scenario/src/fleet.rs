@@ -4,6 +4,7 @@
 //! nodes, and sends them their part of the load. So a transaction needs no name in a machine's [`Record`], only its place
 //! in the load, and [`merge`](crate::merge) makes the load once more to read the records by.
 
+mod holdings;
 mod record;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,9 @@ use tidewire_transaction::TransactionId;
 
 use crate::file::require;
 use crate::{Episode, FaultKind, Plan, Scenario, ScenarioError};
-pub use record::{Arrivals, Attempt, ClockReading, Ending, Gaps, Holding, Mark, Note, Outage, Record, Second};
+pub(crate) use holdings::Holding;
+pub use holdings::Holdings;
+pub use record::{Arrivals, Attempt, ClockReading, Ending, Mark, Note, Outage, Record, Second};
 
 /// Delivery times are taken from at least this many transactions of the measured time, or from all.
 pub(crate) const SAMPLED_MIN: usize = 2000;
@@ -46,11 +49,10 @@ impl Fleet {
     ) -> Result<Self, ScenarioError> {
         use FaultKind::{Kill, OneWayPartition, Partition, Pause, PowerLoss};
         scenario.seed.get_or_insert(epoch_ms / 1000);
-        let Scenario { network, node, load, faults, limits, .. } = &scenario;
+        let Scenario { network, node, faults, limits, .. } = &scenario;
         let one_machine = "is for runs on one machine";
         require("network.nodes", (1..=network.nodes).contains(&hosts.len()), "must give each host a node")?;
         require("network.wrong_clocks", network.wrong_clocks == 0.0, one_machine)?;
-        require("load.wrong_clocks", load.wrong_clocks == 0.0, one_machine)?;
         require("hostile", !scenario.hostile.is_present(), one_machine)?;
         require("limits.drift", limits.drift.is_none(), one_machine)?;
         require("node.ttl", node.ttl > scenario.deadline(), "must outlast a run on several machines")?;
@@ -142,6 +144,11 @@ mod tests {
             assert!(blocks().all(|block| block.len().abs_diff(23 / machines) <= 1));
             assert!((0..23).all(|node| fleet.nodes_of(fleet.machine_of(node)).contains(&node)));
         }
+    }
+
+    #[test]
+    fn clients_may_have_wrong_clocks() {
+        fleet(include_str!("../../../scenarios/partition-crowded.toml"), 8).unwrap();
     }
 
     #[test]

@@ -9,12 +9,13 @@
 
 mod audit;
 mod clock;
+mod heals;
 mod journal;
 mod meters;
 mod watch;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -23,7 +24,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tidewire_scenario::fleet::{Ending, Fleet, Note, Record};
 use tidewire_scenario::{Checker, Clients, Plan};
-use tidewire_transaction::TransactionId;
 use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
@@ -33,6 +33,7 @@ use crate::run::{self, Run};
 use crate::{Options, load, machine, progress};
 use journal::Journal;
 pub use journal::read_result;
+use watch::Seen;
 
 /// A machine that has no nodes by this long after the load began has spoilt the run.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
@@ -112,8 +113,8 @@ struct Member {
     journal: Journal,
     /// When this process began to watch.
     present_since: Duration,
-    /// For each of its nodes, when it admitted each transaction that is timed.
-    arrivals: Vec<Mutex<HashMap<TransactionId, Duration>>>,
+    /// For each of its nodes.
+    seen: Vec<Mutex<Seen>>,
 }
 
 impl Setting<'_> {
@@ -130,8 +131,8 @@ impl Setting<'_> {
         let (wan, own) = run::lay_out(&plan, nodes.clone(), &listeners, self.binary, self.folder, &mut ports, wires)?;
         let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
         let run = Arc::new(Run::new(plan, checker, wan, own, self.began_at));
-        let arrivals = nodes.clone().map(|_| Mutex::default()).collect();
-        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, arrivals });
+        let seen = nodes.clone().map(|_| Mutex::default()).collect();
+        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, seen });
         let run = &member.run;
 
         sleep_until(self.began_at - lead).await;
@@ -180,22 +181,23 @@ impl Member {
         run.sleep_until(Duration::ZERO).await;
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().send(clients));
-        tasks.spawn(audit::take_digests_at_heals(self.clone()));
         if !self.fleet.real_partitions {
             tasks.spawn(watch::partition(run.clone()));
         }
         for node in &run.nodes {
             tasks.spawn(watch::follow(self.clone(), node.clone()));
             tasks.spawn(watch::strike(self.clone(), node.clone()));
+            tasks.spawn(heals::note_ends(self.clone(), node.clone()));
         }
         let mut ending = meters::read_until_deadline(self, host, wires).await?;
 
         progress::say("Taking digests");
-        (ending.holdings, ending.unhealed) = audit::audit(self).await;
+        ending.holdings = audit::take_stock(self).await;
+        ending.unhealed = heals::find_late(self).await;
         tasks.shutdown().await;
         run.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::KILL));
         let first = run.nodes[0].index;
-        let admitted_at = |node: usize, id: &_| self.arrivals[node - first].lock().get(id).copied();
+        let admitted_at = |node: usize, id: &_| self.seen_of(node).arrivals.get(id).copied();
         ending.arrivals = run.checker.arrivals(&self.fleet, first..first + run.nodes.len(), admitted_at);
         (ending.load, ending.bodies) = (run.checker.fingerprint(), run.checker.bodies_checked());
         self.note_findings();
@@ -211,6 +213,10 @@ impl Member {
         }
         // A machine that has fallen behind must still know the whole load.
         clients.resume(self.fleet.scenario.load_end(), &[]);
+    }
+
+    fn seen_of(&self, node: usize) -> MutexGuard<'_, Seen> {
+        self.seen[node - self.run.nodes[0].index].lock()
     }
 
     fn note_findings(&self) {

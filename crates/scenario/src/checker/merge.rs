@@ -137,18 +137,21 @@ impl<'a> Merge<'a> {
     fn check_holdings(&self, record: &Record) {
         let (checker, deadline) = (&self.checker, self.fleet.scenario.deadline());
         let owed = &checker.clients.lock().owed;
-        for node in self.fleet.nodes_of(record.machine) {
-            let breach = |what| checker.breach(Rule::Complete, deadline, node, what);
-            match holding_of(record, node) {
-                Some(Holding { lacking: Some(lacking), .. }) => {
-                    let mut lacking = lacking.places().filter(|&serial| owed.contains(serial));
-                    if let Some(first) = lacking.next() {
-                        breach(format!("lacks {}, and {} more", checker.entries[first].id, lacking.count()));
-                    }
+        let holdings = &record.ending.holdings;
+        for node in self.fleet.nodes_of(record.machine).filter(|&node| holdings.nodes().all(|it| it != node)) {
+            checker.breach(Rule::Complete, deadline, node, "gave no digest".into());
+        }
+        for Holding { nodes, count, lacking } in holdings.iter() {
+            let what = match (lacking, owed.count().saturating_sub(count)) {
+                (Some(lacking), _) => {
+                    let mut lacking = lacking.into_iter().filter(|&serial| owed.contains(serial));
+                    let Some(first) = lacking.next() else { continue };
+                    format!("lacks {}, and {} more", checker.entries[first].id, lacking.count())
                 }
-                Some(Holding { count, .. }) => breach(format!("holds {count} transactions, not known which")),
-                None => breach("gave no digest".into()),
-            }
+                (None, 0) => format!("holds {count} transactions, not known which"),
+                (None, short) => format!("lacks at least {short} transactions"),
+            };
+            nodes.iter().for_each(|&node| checker.breach(Rule::Complete, deadline, node, what.clone()));
         }
     }
 
@@ -185,7 +188,7 @@ impl<'a> Merge<'a> {
             late.extend(nodes.iter().filter(|&&node| !self.checker.plan.is_stopped(node, heal.start, heal.end)));
         }
         let detail = match late[..] {
-            [] => format!("{limit:?} after a partition, every node's digest of the time before was its last"),
+            [] => format!("{limit:?} after a partition, no node had any of the backlog still to come"),
             [first, ..] => {
                 format!("{limit:?} after a partition, {} nodes lacked some of it: {first} first", late.len())
             }
@@ -230,12 +233,9 @@ fn is_lost_in_outage(record: &Record, submission: &Submission) -> bool {
     record.outages.iter().any(|outage| outage.from <= waits_until && submission.sent_at <= outage.resumed_at)
 }
 
-fn holding_of(record: &Record, node: usize) -> Option<&Holding> {
-    record.ending.holdings.iter().find(|holding| holding.nodes.contains(&node))
-}
-
 fn is_in_bounds(record: &Record) -> bool {
     let mut nodes = (record.attempts.iter().map(|attempt| attempt.node))
+        .chain(record.ending.holdings.nodes())
         .chain(record.marks.iter().flat_map(|(mark, _)| mark.traffic.iter().map(|traffic| traffic.0)));
     nodes.all(|node| node < record.fleet.scenario.network.nodes)
 }

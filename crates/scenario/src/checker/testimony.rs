@@ -2,7 +2,7 @@
 //! It finds their wrong answers, and sums up the rest for the [merge](super::merge).
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tidewire_transaction::TransactionId;
 
 use super::{Breaches, Checker, Rule};
 use crate::FaultKind;
-use crate::fleet::{Arrivals, Fleet, Gaps};
+use crate::fleet::{Arrivals, Fleet};
 
 /// The breaches of one rule.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -56,8 +56,13 @@ impl Checker {
         self.audited.load(Relaxed)
     }
 
+    /// When a client made this transaction, whatever its stamp says.
+    pub fn made_at(&self, id: &TransactionId) -> Option<Duration> {
+        self.serial(id).map(|serial| self.entries[serial].made_at)
+    }
+
     /// Judges the list of all that a node holds, in the order admitted, and returns the rest of the load.
-    pub fn lacking(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) -> Gaps {
+    pub fn lacking(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) -> BTreeSet<usize> {
         self.restarted(now, node, FaultKind::Kill, ids);
         let record = self.nodes[node].lock();
         (0..self.entries.count()).filter(|&serial| !record.held.contains(serial)).collect()

@@ -113,13 +113,19 @@ impl Checker {
         let samples = self.samples.lock();
         let end = first_from(&samples, self.measured_until().unwrap_or(Duration::MAX));
         let ends = first_from(&samples, self.plan.scenario.warm_up).zip(end);
-        ends.map_or_else(Costs::default, |(start, end)| self.costs_between(start, end, measurements))
+        ends.map_or_else(Costs::default, |(start, end)| self.costs_between(start, end, measurements, |_| true))
     }
 
-    pub(super) fn costs_between(&self, start: &Sample, end: &Sample, measurements: &Measurements) -> Costs {
+    pub(super) fn costs_between(
+        &self,
+        start: &Sample,
+        end: &Sample,
+        measurements: &Measurements,
+        is_counted: impl Fn(usize) -> bool,
+    ) -> Costs {
         let topology = &self.plan.topology;
         let cost_of = |belongs: &dyn Fn(usize) -> bool| {
-            let nodes: Vec<_> = (0..topology.nodes()).filter(|&node| belongs(node)).collect();
+            let nodes: Vec<_> = (0..topology.nodes()).filter(|&node| is_counted(node) && belongs(node)).collect();
             cost(&nodes, start, end, &measurements.usage)
         };
         let all = cost_of(&|_| true);

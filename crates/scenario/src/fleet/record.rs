@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Fleet;
+use super::{Fleet, Holdings};
 use crate::checker::Finding;
 use crate::report::Answers;
 use crate::{Answer, Measurements, Submission};
@@ -23,9 +23,9 @@ pub struct Record {
     pub machine: usize,
     /// When it was away.
     pub outages: Vec<Outage>,
-    /// For each partition that had to heal before the end, each node's digest at that time of what was stamped before.
+    /// For each partition that had to heal before the end, the cursor at which each node's log ended at that time.
     #[serde(skip)]
-    pub digests_at_heal: BTreeMap<(usize, usize), String>,
+    pub ends_at_heal: BTreeMap<(usize, usize), Option<String>>,
     /// What the clients were told: a sign for each of this machine's submissions, in the order of the load.
     pub(crate) told: String,
     pub(crate) answers: Answers,
@@ -60,10 +60,10 @@ pub enum Note {
     },
     Second(Second),
     Mark(Mark),
-    DigestAtHeal {
+    EndAtHeal {
         heal: usize,
         node: usize,
-        sha256: String,
+        cursor: Option<String>,
     },
     Finding(Finding),
 }
@@ -116,8 +116,8 @@ pub struct Ending {
     /// The [fingerprint](crate::Checker::fingerprint) of the load that it made.
     pub load: u64,
     /// What its nodes hold.
-    pub holdings: Vec<Holding>,
-    /// For each of the [heals](Fleet::heals), the nodes whose digest of the time before it was not yet the final one.
+    pub holdings: Holdings,
+    /// For each of the [heals](Fleet::heals), the nodes that admitted some of its backlog after the time allowed.
     pub unhealed: Vec<Vec<usize>>,
     /// For each transaction that is timed, in the order of the load.
     pub arrivals: Vec<Arrivals>,
@@ -135,21 +135,6 @@ pub struct Ending {
 /// milliseconds after its making it did so, if ever.
 pub type Arrivals = Vec<(usize, Option<u32>)>;
 
-/// Nodes that have the same digest of everything.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holding {
-    /// The nodes.
-    pub nodes: Vec<usize>,
-    /// How many transactions the digest covers.
-    pub count: u64,
-    /// The digest is that of the whole load without these. `None` if that is not known.
-    pub lacking: Option<Gaps>,
-}
-
-/// Places in the load, each given by its distance from the last.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps(Vec<usize>);
-
 /// The clock is ahead by an amount between these two.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names say it")]
@@ -166,7 +151,7 @@ impl Record {
             fleet,
             machine,
             outages: Vec::new(),
-            digests_at_heal: BTreeMap::new(),
+            ends_at_heal: BTreeMap::new(),
             told: String::new(),
             answers: Answers::default(),
             attempts: Vec::new(),
@@ -199,7 +184,7 @@ impl Record {
                 self.seconds.extend(second.second.is_multiple_of(every).then_some(second));
             }
             Note::Mark(mark) => self.marks.push((mark, self.accepted_bytes.clone())),
-            Note::DigestAtHeal { heal, node, sha256 } => _ = self.digests_at_heal.insert((heal, node), sha256),
+            Note::EndAtHeal { heal, node, cursor } => _ = self.ends_at_heal.insert((heal, node), cursor),
             Note::Finding(finding) => finding.add_to(&mut self.findings),
         }
     }
@@ -232,26 +217,5 @@ impl Note {
             size: transaction.size() as u64,
             is_sampled: fleet.is_sampled(transaction.id()),
         }
-    }
-}
-
-impl Gaps {
-    /// How many places there are.
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub(crate) fn places(&self) -> impl Iterator<Item = usize> + '_ {
-        self.0.iter().scan(0_usize, |place, &gap| {
-            *place = place.saturating_add(gap);
-            Some(*place)
-        })
-    }
-}
-
-impl FromIterator<usize> for Gaps {
-    fn from_iter<I: IntoIterator<Item = usize>>(ascending: I) -> Self {
-        let mut last = 0;
-        Self(ascending.into_iter().map(|place| place - std::mem::replace(&mut last, place)).collect())
     }
 }

@@ -6,109 +6,93 @@
 use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use sha2::{Digest as _, Sha256};
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{AdmissionsQuery, Digest};
-use tidewire_scenario::fleet::{Gaps, Holding, Note};
+use tidewire_scenario::fleet::Holdings;
 use tidewire_transaction::TransactionId;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Member;
 use crate::node::Node;
 
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// Only so many different holdings are listed, and so many transactions named as lacking from them together. A network
-/// that is further than that from agreement has failed, and must not take minutes and megabytes to say so.
-const LISTINGS_MAX: usize = 4;
-const LACKING_MAX: usize = 60_000;
+/// No further node is listed after this long. A network that is so far from agreement has failed, and must not take
+/// minutes to say so.
+const LISTINGS_LAST_MAX: Duration = Duration::from_secs(30);
 
-/// Notes every node's digest of the time before each partition's end, when its time to heal is up.
-pub(super) async fn take_digests_at_heals(member: Arc<Member>) {
-    let heals = member.fleet.heals().into_iter().enumerate();
-    for (heal, time) in heals.filter(|(_, time)| time.end > member.present_since) {
-        member.run.sleep_until(time.end).await;
-        for (node, digest) in digests(&member, Some(time.start)).await {
-            _ = digest.map(|Digest { sha256, .. }| member.journal.note(Note::DigestAtHeal { heal, node, sha256 }));
-        }
-    }
-}
-
-/// Returns what the nodes hold, and for each heal the nodes that have gained something from before it since it was over.
-pub(super) async fn audit(member: &Arc<Member>) -> (Vec<Holding>, Vec<Vec<usize>>) {
+/// Returns what the nodes held at the deadline, which is now.
+pub(super) async fn take_stock(member: &Arc<Member>) -> Holdings {
+    let run = &member.run;
+    let ask = |node: Arc<Node>| async move { (node.index, digest(&node).await) };
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (node, digest) in digests(member, None).await {
+    for (node, digest) in run.nodes.iter().cloned().map(ask).collect::<JoinSet<_>>().join_all().await {
         match digest {
             Ok(Digest { count, sha256 }) => groups.entry((count, sha256)).or_default().push(node),
             Err(error) => member.blame(node, &error),
         }
     }
-    let mut groups: Vec<_> = groups.into_iter().collect();
-    groups.sort_by_key(|(_, nodes)| Reverse(nodes.len()));
     // This reuses the checker's record of a node, so it comes before the listings.
-    let restarts = member.run.nodes.iter().map(|node| check_restarts(member.clone(), node.clone()));
-    let (_, unhealed) = tokio::join!(restarts.collect::<JoinSet<_>>().join_all(), find_unhealed(member));
+    let restarts = run.nodes.iter().map(|node| check_restarts(member.clone(), node.clone()));
+    restarts.collect::<JoinSet<_>>().join_all().await;
 
-    let (mut holdings, mut room) = (Vec::new(), LACKING_MAX);
-    for ((count, sha256), nodes) in groups {
+    let (mut holdings, give_up_at) = (Holdings::default(), Instant::now() + LISTINGS_LAST_MAX);
+    // The fullest come first, since only they can be complete.
+    while let Some(((count, sha256), mut nodes)) = groups.pop_last() {
+        let (witness, digest) = (nodes[0], Digest { count, sha256 });
         let mut lacking = None;
-        if holdings.len() < LISTINGS_MAX {
-            let witness = nodes[0];
-            let listing = find_lacking(member, witness, count, sha256).await;
-            lacking = listing.inspect_err(|error| member.blame(witness, error)).ok().filter(|it| it.count() <= room);
-            room -= lacking.as_ref().map_or(0, Gaps::count);
+        if holdings.may_name(count) && Instant::now() < give_up_at {
+            match list(run.machine(witness), &digest).await {
+                Ok(Listing { ids, has_the_digest }) => {
+                    if !has_the_digest && nodes.len() > 1 {
+                        groups.insert((count, digest.sha256), nodes.split_off(1));
+                    }
+                    let run = run.clone();
+                    lacking = spawn_blocking(move || run.checker.lacking(run.now(), witness, ids)).await.ok();
+                }
+                Err(error) => member.blame(witness, &error),
+            }
         }
-        holdings.push(Holding { nodes, count, lacking });
+        holdings.add(nodes, count, lacking);
     }
-    (holdings, unhealed)
+    holdings
 }
 
-/// Asks all nodes at once, for a digest of everything or of what was stamped before a time.
-async fn digests(member: &Member, before: Option<Duration>) -> BTreeMap<usize, Result<Digest>> {
-    let to_ms = before.map_or(u64::MAX, |time| member.fleet.epoch_ms + time.as_millis() as u64);
-    let ask = |node: Arc<Node>| async move {
-        let digest = async { anyhow::Ok(timeout(DIGEST_TIMEOUT, node.client.digest(0, to_ms)).await??) };
-        (node.index, digest.await.context("gave no digest"))
-    };
-    member.run.nodes.iter().cloned().map(ask).collect::<JoinSet<_>>().join_all().await.into_iter().collect()
+async fn digest(node: &Node) -> Result<Digest> {
+    let digest = async { anyhow::Ok(timeout(DIGEST_TIMEOUT, node.client.digest(0, u64::MAX)).await??) };
+    digest.await.context("gave no digest")
 }
 
-async fn find_unhealed(member: &Member) -> Vec<Vec<usize>> {
-    let mut unhealed = Vec::new();
-    for (heal, time) in member.fleet.heals().into_iter().enumerate() {
-        let mut last = digests(member, Some(time.start)).await;
-        last.retain(|&node, digest| {
-            let then = member.journal.read(|record| record.digests_at_heal.get(&(heal, node)).cloned());
-            !digest.as_ref().is_ok_and(|digest| Some(&digest.sha256) == then.as_ref())
-        });
-        unhealed.push(last.into_keys().collect());
-    }
-    unhealed
+/// What a node had admitted when it gave a digest, in order.
+struct Listing {
+    ids: Vec<TransactionId>,
+    /// If not, it speaks for no other node.
+    has_the_digest: bool,
 }
 
-/// Lists what a node had admitted when it gave a digest, which also shows the checker in what order.
-async fn find_lacking(member: &Member, node: usize, count: u64, sha256: String) -> Result<Gaps> {
-    let (run, query, mut ids) = (member.run.clone(), AdmissionsQuery::default(), Vec::new());
-    let listing = member.run.machine(node).list_while(&query, |admission| {
-        let is_covered = (ids.len() as u64) < count;
+/// A digest is no snapshot: one that is taken while a node catches up has some of what came meanwhile, and not the
+/// rest. So it need be that of the list only if the node has gained nothing since.
+async fn list(node: &Node, given: &Digest) -> Result<Listing> {
+    let (query, mut ids) = (AdmissionsQuery::default(), Vec::new());
+    let listing = node.list_while(&query, |admission| {
+        let is_covered = (ids.len() as u64) < given.count;
         ids.extend(is_covered.then_some(admission.id));
         is_covered
     });
     listing.await?;
-    let judging = spawn_blocking(move || {
-        let lacking = run.checker.lacking(run.now(), node, ids.iter().copied());
-        ensure!(digest_of(ids) == sha256, "gave a digest that is not that of its list");
-        Ok(lacking)
-    });
-    judging.await?
+    let (listed, ids) = spawn_blocking(move || (digest_of(&ids), ids)).await?;
+    let has_the_digest = listed == *given;
+    let is_honest = has_the_digest || (listed.count == given.count && digest(node).await?.count > given.count);
+    ensure!(is_honest, "gave a digest that is not that of its list");
+    Ok(Listing { ids, has_the_digest })
 }
 
-fn digest_of(ids: Vec<TransactionId>) -> String {
-    let mut ids: Vec<_> = ids.into_iter().map(|id| id.to_bytes()).collect();
+fn digest_of(ids: &[TransactionId]) -> Digest {
+    let mut ids: Vec<_> = ids.iter().map(|id| id.to_bytes()).collect();
     ids.sort_unstable();
-    HEXLOWER.encode(&Sha256::digest(ids.as_flattened()))
+    Digest { count: ids.len() as u64, sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())) }
 }
 
 /// Holds a node that was restarted to the OKs that it had given before.
@@ -132,5 +116,55 @@ async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
     for restart in restarts {
         let kept = log.iter().take_while(|(_, at)| *at < restart.until).map(|(id, _)| *id);
         run.checker.restarted(restart.until, node.index, restart.kind, kept);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::Addresses;
+    use serde_json::json;
+    use std::path::Path;
+    use tidewire_scenario::{Plan, Scenario};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    fn ids(stamps: &[u64]) -> Vec<TransactionId> {
+        stamps.iter().map(|&created_ms| TransactionId { created_ms, hash: [0; 32] }).collect()
+    }
+
+    /// A node whose log has these stamps, and whose digest is that of those.
+    async fn pretend(log: &[u64], digested: &[u64]) -> Node {
+        let line = |id: TransactionId| json!({"cursor": "", "id": id.to_string(), "admitted_at_ms": 0}).to_string();
+        let log: String = ids(log).into_iter().map(|id| line(id) + "\n").collect();
+        let Digest { count, sha256 } = digest_of(&ids(digested));
+        let digest = json!({"count": count, "sha256": sha256}).to_string();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let api = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (mut stream, mut request) = (BufReader::new(stream), String::new());
+                stream.read_line(&mut request).await.unwrap();
+                let body = if request.contains("digest") { &digest } else { &log };
+                stream.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{body}").as_bytes()).await.unwrap();
+            }
+        });
+        let (addresses, plan) = (Addresses { api, listen: None, proxy: api }, Plan::new(Scenario::default(), 1));
+        Node::new(0, Path::new(""), Path::new(""), &addresses, &plan, None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_digest_must_be_that_of_the_list_unless_the_node_was_catching_up() {
+        let outcome = async |given: &[u64], log: &[u64], later: &[u64]| {
+            let listing = list(&pretend(log, later).await, &digest_of(&ids(given))).await;
+            listing.map(|it| (it.ids, it.has_the_digest)).map_err(|error| error.to_string())
+        };
+        assert_eq!(outcome(&[1, 5], &[5, 1, 9], &[1, 5, 9]).await, Ok((ids(&[5, 1]), true)));
+        // The digest had passed the second when that came.
+        assert_eq!(outcome(&[5, 9], &[5, 1, 9], &[1, 5, 9]).await, Ok((ids(&[5, 1]), false)));
+
+        let lie = Err("gave a digest that is not that of its list".into());
+        assert_eq!(outcome(&[5, 9], &[5, 1, 9], &[5, 9]).await, lie);
+        assert_eq!(outcome(&[5, 9], &[5], &[1, 5, 9]).await, lie);
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use tidewire_scenario::fleet::ClockReading;
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::bindable;
 
@@ -53,22 +53,50 @@ async fn tell(socket: UdpSocket) {
     }
 }
 
+/// Questions and answers are not paired off, or one late answer would make all the rest seem late.
 async fn ask(socket: UdpSocket, first: SocketAddr, bounds: Arc<Mutex<Option<ClockReading>>>) {
+    let (mut turns, mut answer) = (interval(ASK_EVERY), Packet::default());
+    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let mut packet = [unix_ms().to_be_bytes(), [0; 8]];
-        _ = socket.send_to(packet.as_flattened(), first).await;
-        if let Ok(Ok(16)) = timeout(ASK_EVERY, socket.recv(packet.as_flattened_mut())).await {
-            let [asked_ms, theirs_ms] = packet.map(f64::from_be_bytes);
-            let new = ClockReading { least_ms: asked_ms - theirs_ms, most_ms: unix_ms() - theirs_ms };
-            let mut bounds = bounds.lock();
-            let old = bounds.unwrap_or(new);
-            *bounds =
-                Some(ClockReading { least_ms: old.least_ms.max(new.least_ms), most_ms: old.most_ms.min(new.most_ms) });
+        tokio::select! {
+            _ = turns.tick() => {
+                _ = socket.send_to([unix_ms().to_be_bytes(), [0; 8]].as_flattened(), first).await;
+            }
+            Ok(16) = socket.recv(answer.as_flattened_mut()) => {
+                let [asked_ms, theirs_ms] = answer.map(f64::from_be_bytes);
+                let new = ClockReading { least_ms: asked_ms - theirs_ms, most_ms: unix_ms() - theirs_ms };
+                narrow(&mut bounds.lock(), new);
+            }
         }
-        sleep(ASK_EVERY).await;
     }
+}
+
+fn narrow(bounds: &mut Option<ClockReading>, new: ClockReading) {
+    let old = bounds.unwrap_or(new);
+    *bounds = Some(ClockReading { least_ms: old.least_ms.max(new.least_ms), most_ms: old.most_ms.min(new.most_ms) });
 }
 
 fn unix_ms() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_comes_late_does_not_hold_up_the_next() {
+        let first = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let comparer = Comparer::start("127.0.0.1:0".parse().unwrap(), first.local_addr().unwrap()).await.unwrap();
+        let mut questions = [Packet::default(); 3];
+        let (_, asker) = first.recv_from(questions[0].as_flattened_mut()).await.unwrap();
+        first.recv(questions[1].as_flattened_mut()).await.unwrap();
+        for [asked, _] in &questions[..2] {
+            first.send_to([*asked, 0_f64.to_be_bytes()].as_flattened(), asker).await.unwrap();
+        }
+        first.recv(questions[2].as_flattened_mut()).await.unwrap();
+        tokio::task::yield_now().await;
+        let asked_ms = f64::from_be_bytes(questions[1][0]);
+        assert_eq!(comparer.reading().map(|it| it.least_ms), Some(asked_ms));
+    }
 }

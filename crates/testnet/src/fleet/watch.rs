@@ -1,9 +1,11 @@
 //! What goes on beside the load: timing a sample of each node's admissions, and the faults.
 
 use anyhow::Context;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{AdmissionsQuery, Error};
+use tidewire_transaction::TransactionId;
 use tokio::time::sleep;
 
 use super::Member;
@@ -13,29 +15,37 @@ use crate::run::Run;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
+/// What has been read of one node's log.
+#[derive(Default)]
+pub(super) struct Seen {
+    /// When it admitted each transaction that is timed.
+    pub arrivals: HashMap<TransactionId, Duration>,
+    /// That of the last of those.
+    pub cursor: Option<String>,
+}
+
 /// Notes when a node admits each transaction that is timed, and checks its body. Runs until it is dropped.
 pub(super) async fn follow(member: Arc<Member>, node: Arc<Node>) {
-    let sample = Some(member.fleet.sample());
-    let mut query = AdmissionsQuery { follow: true, bodies: true, sample, ..AdmissionsQuery::default() };
     loop {
-        match read(&member, &node, &mut query).await {
+        match read(&member, &node).await {
             Ok(()) | Err(Error::Connection(_) | Error::Refused { status: 503, .. }) => sleep(RECONNECT_PAUSE).await,
             Err(error) => return member.blame(node.index, &anyhow::Error::new(error).context("did not stream")),
         }
     }
 }
 
-async fn read(member: &Member, node: &Node, query: &mut AdmissionsQuery) -> Result<(), Error> {
-    let run = &member.run;
-    let mut stream = node.client.admissions(query).await?;
+async fn read(member: &Member, node: &Node) -> Result<(), Error> {
+    let (run, after) = (&member.run, member.seen_of(node.index).cursor.clone());
+    let query = AdmissionsQuery { after, follow: true, bodies: true, sample: Some(member.fleet.sample()) };
+    let mut stream = node.client.admissions(&query).await?;
     while let Some(admissions) = stream.next().await? {
-        let (now, mut arrivals) = (run.now(), member.arrivals[node.index - run.nodes[0].index].lock());
+        let (now, mut seen) = (run.now(), member.seen_of(node.index));
         for admission in admissions {
             // For the time before an outage there is only the node's word.
             let claimed = Duration::from_millis(admission.admitted_at_ms.saturating_sub(member.fleet.epoch_ms));
-            arrivals.insert(admission.id, if claimed < member.present_since { claimed } else { now });
+            seen.arrivals.insert(admission.id, if claimed < member.present_since { claimed } else { now });
             run.checker.served(now, node.index, &admission.id, admission.body.unwrap_or_default());
-            query.after = Some(admission.cursor.into());
+            seen.cursor = Some(admission.cursor.into());
         }
     }
     Ok(())

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Merge, holding_of};
+use super::Merge;
 use crate::checker::traffic::{Sample, Totals};
-use crate::fleet::{Record, SAMPLED_MIN};
+use crate::fleet::{Holding, Record, SAMPLED_MIN};
 use crate::report::{Answers, Backlog, Report, Spread};
 use crate::{Measurements, Usage};
 
@@ -22,12 +22,15 @@ impl Merge<'_> {
     pub(super) fn figures(&self) -> (Report, Measurements) {
         let (checker, scenario) = (&self.checker, &self.fleet.scenario);
         let mut measurements = self.measurements();
-        let samples = self.samples();
-        let costs = samples.as_ref().and_then(|samples| {
-            let end = Sample { at: scenario.load_end(), ..samples.last()?.clone() };
-            Some(checker.costs_between(samples.first()?, &end, &measurements))
-        });
-        *checker.samples.lock() = samples.unwrap_or_default();
+        let (samples, is_counted) = self.samples();
+        let are_bytes_known = is_counted.iter().all(|&it| it);
+        let end = Sample { at: scenario.load_end(), ..samples[samples.len() - 1].clone() };
+        let mut costs = checker.costs_between(&samples[0], &end, &measurements, |node| is_counted[node]);
+        if !are_bytes_known {
+            // The nodes' own counts are summed over all, so they explain no figure that leaves some out.
+            costs.overhead_by_kind.clear();
+        }
+        *checker.samples.lock() = samples;
 
         let mut report = checker.figures(&measurements);
         report.made -= self.unsent.count();
@@ -36,8 +39,8 @@ impl Merge<'_> {
         report.unexcused_answers = report.answers;
         report.backlog = self.backlog();
         report.heals.iter_mut().filter(|heal| !heal.kind.is_partition()).for_each(|heal| heal.storm = None);
-        let doubts = self.doubts(&report, costs.is_some());
-        report.costs = costs.unwrap_or_default();
+        let doubts = self.doubts(&report, are_bytes_known);
+        report.costs = costs;
         report.costs.headers = self.header_share().map(|share| {
             let mean_size = self.bytes_made() as f64 / checker.entries.count() as f64;
             share * (mean_size + report.costs.all.overhead.unwrap_or(0.0))
@@ -85,13 +88,16 @@ impl Merge<'_> {
     fn doubts(&self, report: &Report, are_bytes_known: bool) -> Vec<String> {
         let (limits, timed) = (&self.fleet.scenario.limits, report.time_to_last_node.count);
         let are_bytes_judged = limits.overhead.or(limits.storm).is_some() || limits.memory.is_some();
-        let mut holdings = self.records.iter().flat_map(|record| &record.ending.holdings);
+        let mut holdings = self.records.iter().flat_map(|record| record.ending.holdings.iter());
         let doubts = [
             (
                 holdings.any(|holding| holding.lacking.is_none() && holding.count >= report.accepted),
                 "some nodes hold enough transactions, but too much of the load is unsent to say which".into(),
             ),
-            (are_bytes_judged && !are_bytes_known, "a machine's counts are lost, so costs cannot be judged".into()),
+            (
+                are_bytes_judged && !are_bytes_known,
+                "some counts are lost, so costs are only those of the other nodes".into(),
+            ),
             (self.fleet.sample() > 1 && timed < SAMPLED_MIN, format!("only {timed} transactions were timed")),
             (
                 self.clock_error_ms().is_none_or(|ms| ms > CLOCK_ERROR_MAX_MS),
@@ -101,8 +107,11 @@ impl Merge<'_> {
         doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect()
     }
 
-    /// Every node's totals at the start and at each mark, unless some machine's are lost.
-    fn samples(&self) -> Option<Vec<Sample>> {
+    /// Every node's totals at the start and at each mark, and for which nodes the last are exact.
+    ///
+    /// If a machine's counts are lost, so are those of its nodes, and those of the listeners, since it may have carried
+    /// links to any. Their totals are left blank.
+    fn samples(&self) -> (Vec<Sample>, Vec<bool>) {
         let (checker, bytes_made) = (&self.checker, self.bytes_made());
         let mean_size = bytes_made as f64 / checker.entries.count().max(1) as f64;
         let blank = |at: Duration| Sample {
@@ -110,31 +119,37 @@ impl Merge<'_> {
             totals: vec![Totals::default(); checker.nodes.len()],
             backlog: Backlog { seconds: at.as_secs_f64(), mean: 0.0, worst: 0 },
         };
-        let mut samples: Vec<_> = [Duration::ZERO].into_iter().chain(self.fleet.marks()).map(blank).collect();
-        for record in &self.machines {
-            let record = record.filter(|record| record.outages.is_empty())?;
-            for Sample { at, totals, .. } in &mut samples[1..] {
-                let (mark, accepted_bytes) = record.marks.iter().find(|(mark, _)| mark.at == *at)?;
+        let marks = self.fleet.marks();
+        let mut samples: Vec<_> = [Duration::ZERO].into_iter().chain(marks.iter().copied()).map(blank).collect();
+        let is_whole = |it: &&Record| it.outages.is_empty() && it.marks.iter().map(|(mark, _)| &mark.at).eq(&marks);
+        let whole: Vec<_> = self.records.iter().filter(is_whole).collect();
+        let is_known = |&node: &usize| whole.len() == self.machines.len() || !checker.plan.topology.listens(node);
+        let mut is_exact = vec![false; checker.nodes.len()];
+        for record in &whole {
+            for (Sample { totals, .. }, (mark, accepted_bytes)) in samples[1..].iter_mut().zip(&record.marks) {
                 for &(node, received, sent) in &mark.traffic {
                     totals[node].traffic.received += received;
                     totals[node].traffic.sent += sent;
                 }
-                for ((node, &held), &bytes) in self.fleet.nodes_of(record.machine).zip(&mark.held).zip(accepted_bytes) {
+                let nodes = self.fleet.nodes_of(record.machine).zip(&mark.held).zip(accepted_bytes);
+                for ((node, &held), &bytes) in nodes.filter(|((node, _), _)| is_known(node)) {
                     let totals = &mut totals[node];
                     (totals.admitted, totals.accepted_bytes) = (held, bytes);
                     // Within a part in a thousand of the truth, which is near enough to tell a storm by.
                     totals.admitted_bytes = (held as f64 * mean_size) as u64;
                 }
             }
-            for node in self.fleet.nodes_of(record.machine) {
-                let holding = holding_of(record, node)?;
-                let lacking = holding.lacking.as_ref()?.places().filter_map(|serial| checker.entries.get(serial));
-                let totals = &mut samples.last_mut()?.totals[node];
-                totals.admitted = holding.count;
-                totals.admitted_bytes = bytes_made.saturating_sub(lacking.map(|entry| entry.size).sum());
+            for Holding { nodes, count, lacking } in record.ending.holdings.iter() {
+                let Some(lacking) = lacking else { continue };
+                let entries = lacking.into_iter().filter_map(|serial| checker.entries.get(serial));
+                let bytes = bytes_made.saturating_sub(entries.map(|entry| entry.size).sum());
+                for node in nodes.iter().copied().filter(is_known) {
+                    let totals = &mut samples[marks.len()].totals[node];
+                    (totals.admitted, totals.admitted_bytes, is_exact[node]) = (count, bytes, true);
+                }
             }
         }
-        Some(samples)
+        (samples, is_exact)
     }
 
     /// Each second, how many fewer transactions the nodes held than had been made of those that were accepted.

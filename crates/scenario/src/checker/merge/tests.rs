@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Scenario;
-use crate::fleet::{ClockReading, Ending, Mark, Note, Second};
+use crate::fleet::{ClockReading, Ending, Holdings, Mark, Note, Second};
 use tidewire_transaction::TransactionId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -76,22 +76,20 @@ fn records(
         let held = |node, by| load.iter().filter(move |sent| admits(sent, node).is_some_and(|at| at <= by));
         for at in fleet.marks() {
             let bytes = |node| held(node, at).map(|it| 10 + if it.node == node { 0 } else { it.size }).sum();
-            // Each machine carries the links of the next one's nodes.
-            let traffic = fleet.nodes_of((machine + 1) % 3).map(|node| (node, bytes(node), 0)).collect();
+            // Each machine carries the links of its own nodes that only dial, and of the next one's listeners.
+            let carrier = |node| (fleet.machine_of(node) + 2 * usize::from(checker.plan.topology.listens(node))) % 3;
+            let traffic = (0..6).filter(|&node| carrier(node) == machine).map(|node| (node, bytes(node), 0)).collect();
             let held = nodes.clone().map(|node| held(node, at).count() as u64).collect();
             record.note(Note::Mark(Mark { at, traffic, held }));
         }
-        let holding = |node| {
+        let mut holdings = Holdings::default();
+        for node in nodes.clone() {
             let ids = || held(node, Duration::MAX).map(|sent| sent.id);
-            Holding {
-                nodes: vec![node],
-                count: ids().count() as u64,
-                lacking: Some(checker.lacking(SECOND, node, ids())),
-            }
-        };
+            holdings.add(vec![node], ids().count() as u64, Some(checker.lacking(SECOND, node, ids())));
+        }
         record.ended(Ending {
             load: checker.fingerprint(),
-            holdings: nodes.clone().map(holding).collect(),
+            holdings,
             arrivals: checker.arrivals(&fleet, nodes.clone(), |node, id| admits(by_id[id], node)),
             clock: Some(ClockReading { least_ms: -1.0, most_ms: machine as f64 }),
             ..Ending::default()
@@ -140,8 +138,15 @@ fn nodes_that_agree_fail_if_they_lack_what_a_client_was_told_and_only_then() {
 #[test]
 fn a_node_whose_holding_is_not_known_is_not_complete() {
     let mut records = good_records();
-    records[1].ending.holdings.pop();
-    expect(&records, Outcome::Overloaded, &["complete"]);
+    let count = load().len() as u64;
+    records[1].ending.holdings = Holdings::default();
+    records[1].ending.holdings.add(vec![2], count, Some([].into()));
+    let report = expect(&records, Outcome::Overloaded, &["complete"]);
+    assert_eq!((report.costs.all.nodes, report.costs.all.overhead), (5, Some(10.0)));
+
+    records[1].ending.holdings.add(vec![3], count - 70, None);
+    let report = expect(&records, Outcome::Overloaded, &["complete"]);
+    assert!(report.to_string().contains("node 3 lacks at least 70 transactions"), "{report}");
 }
 
 #[test]
@@ -164,6 +169,7 @@ fn a_partition_that_leaks_fails() {
 fn a_missing_machine_is_named_and_is_no_pass() {
     let report = expect(&good_records()[..2], Outcome::Incomplete, &["machines"]);
     assert!(report.to_string().contains("1 of 3 are missing, among them c"), "{report}");
+    assert_eq!((report.costs.dial_only.overhead, report.costs.listeners.overhead), (Some(10.0), None));
 }
 
 #[test]

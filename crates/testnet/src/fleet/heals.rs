@@ -1,0 +1,57 @@
+//! Holding every transaction to the time allowed for a heal, and not only those that are timed.
+//!
+//! When that time is up, the end of each node's log is noted. What comes after it must have nothing of the backlog.
+//! A digest of the time before the heal would not do, since clients may have dated some of the backlog later.
+
+use anyhow::Result;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_client::AdmissionsQuery;
+use tidewire_scenario::fleet::Note;
+use tokio::task::JoinSet;
+
+use super::Member;
+use crate::node::Node;
+
+/// Notes where a node's log ends when the time for each heal is up.
+pub(super) async fn note_ends(member: Arc<Member>, node: Arc<Node>) {
+    let heals = member.fleet.heals().into_iter().enumerate();
+    for (heal, time) in heals.filter(|(_, time)| time.end > member.present_since) {
+        member.run.sleep_until(time.end).await;
+        let mut cursor = member.seen_of(node.index).cursor.clone();
+        let query = AdmissionsQuery { after: cursor.clone(), ..AdmissionsQuery::default() };
+        if node.list(&query, |admission| cursor = Some(admission.cursor.into())).await.is_ok() {
+            member.journal.note(Note::EndAtHeal { heal, node: node.index, cursor });
+        }
+    }
+}
+
+/// For each heal, the nodes that are not known to have had all of its backlog in time.
+pub(super) async fn find_late(member: &Arc<Member>) -> Vec<Vec<usize>> {
+    let mut late = Vec::new();
+    for (heal, time) in member.fleet.heals().into_iter().enumerate() {
+        let look = |node: &Arc<Node>| {
+            let (member, node, time) = (member.clone(), node.clone(), time.clone());
+            async move { was_late(&member, &node, heal, time).await.unwrap_or(true).then_some(node.index) }
+        };
+        let looks: JoinSet<_> = member.run.nodes.iter().map(look).collect();
+        let mut nodes: Vec<_> = looks.join_all().await.into_iter().flatten().collect();
+        nodes.sort_unstable();
+        late.push(nodes);
+    }
+    late
+}
+
+async fn was_late(member: &Member, node: &Node, heal: usize, time: Range<Duration>) -> Result<bool> {
+    let Some(after) = member.journal.read(|record| record.ends_at_heal.get(&(heal, node.index)).cloned()) else {
+        return Ok(true);
+    };
+    let (query, mut was_late) = (AdmissionsQuery { after, ..AdmissionsQuery::default() }, false);
+    let listing = node.list_while(&query, |admission| {
+        was_late = member.run.checker.made_at(&admission.id).is_some_and(|at| at < time.start);
+        !was_late
+    });
+    listing.await?;
+    Ok(was_late)
+}
