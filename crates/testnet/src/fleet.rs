@@ -49,6 +49,8 @@ pub struct Part {
     pub port: u16,
     /// How long before the load the nodes are started.
     pub lead: Duration,
+    /// Whether listeners are held to their cap over all machines' links together, which takes a second proxy.
+    pub has_gates: bool,
     /// The folder for the result, and for the notes from which an interrupted machine goes on.
     pub results: PathBuf,
 }
@@ -119,7 +121,7 @@ struct Member {
 
 impl Setting<'_> {
     async fn run(&self, journal: Journal, earlier: Vec<Note>, wires: &Handle) -> Result<Record> {
-        let Part { ref fleet, machine, lead, .. } = *self.part;
+        let Part { ref fleet, machine, lead, has_gates, .. } = *self.part;
         let nodes = fleet.nodes_of(machine);
         let outages = journal.read(|record| record.outages.clone());
         let plan = Arc::new(fleet.plan(outages.iter().map(|&outage| (machine, outage))));
@@ -128,7 +130,12 @@ impl Setting<'_> {
 
         let mut ports = Ports::default();
         let listeners = self.listeners(&plan);
-        let (wan, own) = run::lay_out(&plan, nodes.clone(), &listeners, self.binary, self.folder, &mut ports, wires)?;
+        let wan = run::wire(&plan, &listeners, self.folder)?;
+        for (&node, &address) in listeners.iter().filter(|(node, _)| has_gates && nodes.contains(node)) {
+            let gate = wan.open_gate(node, bindable(address), ports.take()?, wires);
+            gate.with_context(|| format!("cannot listen at {address}"))?;
+        }
+        let own = run::lay_out(&wan, nodes.clone(), &listeners, self.binary, self.folder, &mut ports, wires)?;
         let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
         let run = Arc::new(Run::new(plan, checker, wan, own, self.began_at));
         let seen = nodes.clone().map(|_| Mutex::default()).collect();

@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::counters::Counters;
 use crate::faulty::Order;
-use crate::fleet::bindable;
 use crate::machine::NODE_NICENESS;
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
@@ -31,6 +30,8 @@ const LOG_LINES_SHOWN: usize = 5;
 pub(crate) struct Addresses {
     pub api: SocketAddr,
     pub listen: Option<SocketAddr>,
+    /// Where it is dialled, if that is elsewhere.
+    pub advertise: Option<SocketAddr>,
     pub proxy: SocketAddr,
 }
 
@@ -255,8 +256,8 @@ fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item =
     let time = |time: Duration| format!("{}us", time.as_micros());
     let flags = [
         ("api", Some(text(addresses.api))),
-        ("listen", addresses.listen.map(bindable).map(text)),
-        ("advertise", addresses.listen.filter(|&address| bindable(address) != address).map(text)),
+        ("listen", addresses.listen.map(text)),
+        ("advertise", addresses.advertise.map(text)),
         ("proxy", Some(text(addresses.proxy))),
         ("outbound", Some(text(settings.outbound))),
         ("max-inbound", Some(text(settings.max_inbound))),

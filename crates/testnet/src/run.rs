@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::counters::Sums;
+use crate::fleet::bindable;
 use crate::machine::Gauges;
 use crate::node::{self, Addresses, Node};
 use crate::ports::Ports;
@@ -45,7 +46,8 @@ pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &H
     progress::say(&format!("{}\nStarting the nodes", plan.scenario));
     let mut ports = Ports::default();
     let listeners = plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<_>>()?;
-    let (wan, mut nodes) = lay_out(&plan, 0..plan.topology.machines(), &listeners, binary, folder, &mut ports, wires)?;
+    let wan = wire(&plan, &listeners, folder)?;
+    let mut nodes = lay_out(&wan, 0..plan.topology.machines(), &listeners, binary, folder, &mut ports, wires)?;
     start(&wan, &nodes).await?;
     let attackers = nodes.split_off(plan.topology.nodes());
     await_links(&wan, plan.links_possible()).await;
@@ -69,27 +71,33 @@ pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &H
     Ok(run.checker.report(ended_at, measurements))
 }
 
-/// Prepares some nodes, of a network whose listeners are at these addresses.
+/// Prepares a network whose listeners are at these addresses.
+pub(crate) fn wire(plan: &Arc<Plan>, listeners: &HashMap<usize, SocketAddr>, folder: &Path) -> Result<Arc<Wan>> {
+    let seeds: String = plan.topology.seeds().map(|node| format!("{}\n", listeners[&node])).collect();
+    std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
+    Ok(Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect()))
+}
+
+/// Prepares some of its nodes.
 pub(crate) fn lay_out(
-    plan: &Arc<Plan>,
+    wan: &Arc<Wan>,
     nodes: Range<usize>,
     listeners: &HashMap<usize, SocketAddr>,
     binary: &Path,
     folder: &Path,
     ports: &mut Ports,
     wires: &Handle,
-) -> Result<(Arc<Wan>, Vec<Arc<Node>>)> {
-    let seeds: String = plan.topology.seeds().map(|node| format!("{}\n", listeners[&node])).collect();
-    std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
-    let wan = Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect());
+) -> Result<Vec<Arc<Node>>> {
     let node = |index| {
         let proxy = wan.open_proxy(index, wires).context("cannot open a port to dial through")?;
-        let addresses = Addresses { api: ports.take()?, listen: listeners.get(&index).copied(), proxy };
-        let role = Role::of(plan, index, |node| listeners[&node].to_string());
-        Node::new(index, binary, folder, &addresses, plan, role).map(Arc::new)
+        let dialled = listeners.get(&index).copied();
+        let listen = wan.behind_gate(index).or(dialled.map(bindable));
+        let advertise = dialled.filter(|_| dialled != listen);
+        let addresses = Addresses { api: ports.take()?, listen, advertise, proxy };
+        let role = Role::of(&wan.plan, index, |node| listeners[&node].to_string());
+        Node::new(index, binary, folder, &addresses, &wan.plan, role).map(Arc::new)
     };
-    let nodes = nodes.map(node).collect::<Result<_>>()?;
-    Ok((wan, nodes))
+    nodes.map(node).collect()
 }
 
 /// Starts all nodes before any can be reached, or the first listeners would get more than their share of the links.

@@ -4,6 +4,7 @@
 //! and each direction of a link is a [`pipe`]. A partition tells nobody: what would cross it, closes and dials too, is
 //! tried again at doubling intervals as TCP would, so a link that was kept through it stays silent well past the heal.
 
+mod gate;
 mod pipe;
 mod socks;
 #[cfg(test)]
@@ -14,8 +15,8 @@ use socket2::SockRef;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewire_scenario::{Conditions, Plan, Traffic};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -27,6 +28,8 @@ use pipe::{Cap, Pipe};
 
 /// Whatever the kernel buffers is a queue that no real network would have.
 const SOCKET_BUFFER: usize = 64 << 10;
+/// Between machines a buffer must also cover a real round trip, which grows to tens of milliseconds when they are busy.
+const SOCKET_BUFFER_AFAR: usize = 256 << 10;
 /// Loopback's own segments are as large as those buffers, which makes TCP stall.
 const SEGMENT_SIZE: u32 = 16_000;
 const DIAL_RETRY: Duration = Duration::from_secs(1);
@@ -34,7 +37,7 @@ const RETRY_MAX: Duration = Duration::from_secs(120);
 
 /// The network.
 pub(crate) struct Wan {
-    plan: Arc<Plan>,
+    pub plan: Arc<Plan>,
     hosts: Vec<Host>,
     listeners: HashMap<SocketAddr, usize>,
     /// The partitions in force, by their places in the plan.
@@ -51,6 +54,7 @@ struct Host {
     sent: AtomicU64,
     received: AtomicU64,
     is_unplugged: AtomicBool,
+    behind_gate: OnceLock<SocketAddr>,
 }
 
 impl Wan {
@@ -62,6 +66,7 @@ impl Wan {
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             is_unplugged: AtomicBool::new(false),
+            behind_gate: OnceLock::new(),
         };
         let hosts = (0..plan.topology.machines()).map(host).collect();
         let (partitions, links_held, failures) = Default::default();
@@ -71,11 +76,9 @@ impl Wan {
     /// Opens the port that a node dials through, and serves it on `runtime`.
     pub fn open_proxy(self: &Arc<Self>, node: usize, runtime: &Handle) -> io::Result<SocketAddr> {
         let _entered = runtime.enter();
-        let socket = tight_socket()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let listener = socket.listen(1024)?;
+        let listener = listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let address = listener.local_addr()?;
-        runtime.spawn(self.clone().serve(node, listener));
+        runtime.spawn(self.clone().serve(listener, move |wan, stream| wan.dial(node, stream)));
         Ok(address)
     }
 
@@ -111,11 +114,14 @@ impl Wan {
         self.failures.load(Relaxed)
     }
 
-    async fn serve(self: Arc<Self>, node: usize, listener: TcpListener) {
+    async fn serve<F>(self: Arc<Self>, listener: TcpListener, handle: impl Fn(Arc<Self>, TcpStream) -> F)
+    where
+        F: Future<Output = io::Result<()>> + Send + 'static,
+    {
         loop {
             match listener.accept().await {
                 // A dialler that goes away half-way is its own affair.
-                Ok((stream, _)) => drop(tokio::spawn(self.clone().dial(node, stream))),
+                Ok((stream, _)) => drop(tokio::spawn(handle(self.clone(), stream))),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(_) => {
                     self.failures.fetch_add(1, Relaxed);
@@ -137,7 +143,8 @@ impl Wan {
         let handshake = async {
             retry_while(|| self.is_cut(from, to) || self.is_cut(to, from), DIAL_RETRY).await;
             sleep(self.plan.topology.round_trip(from, to)).await;
-            tight_socket()?.connect(address).await
+            let address = self.behind_gate(to).unwrap_or(address);
+            tight_socket(address)?.connect(address).await
         };
         let listener = tokio::select! {
             listener = handshake => listener,
@@ -216,13 +223,21 @@ async fn retry_while(is_lost: impl Fn() -> bool, mut pause: Duration) {
     }
 }
 
-/// A socket that holds little back.
-fn tight_socket() -> io::Result<TcpSocket> {
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = tight_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(1024)
+}
+
+/// A socket that holds little back, for dialling an address or listening at it.
+fn tight_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let buffer_size = if address.ip().is_loopback() { SOCKET_BUFFER } else { SOCKET_BUFFER_AFAR };
     let socket = TcpSocket::new_v4()?;
     let options = SockRef::from(&socket);
     options.set_tcp_nodelay(true)?;
-    options.set_recv_buffer_size(SOCKET_BUFFER)?;
-    options.set_send_buffer_size(SOCKET_BUFFER)?;
+    options.set_recv_buffer_size(buffer_size)?;
+    options.set_send_buffer_size(buffer_size)?;
     // Some systems allow this only once connected, and have smaller segments anyway.
     _ = options.set_tcp_mss(SEGMENT_SIZE);
     Ok(socket)

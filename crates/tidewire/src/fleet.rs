@@ -38,7 +38,7 @@ pub struct RunFlags {
     #[arg(long, value_name = "SECONDS")]
     start: u32,
     /// How long before that the nodes are started, to find their links
-    #[arg(long, value_name = "TIME", default_value = "8s")]
+    #[arg(long, value_name = "TIME", default_value = "12s")]
     lead: humantime::Duration,
     /// The first of the ports that other machines must reach: this one over UDP, and over TCP one for each node here
     #[arg(long, value_name = "PORT", default_value_t = 7500)]
@@ -46,6 +46,9 @@ pub struct RunFlags {
     /// Leave the scenario's partitions to someone else, who makes them in the real network at the same times
     #[arg(long)]
     real_partitions: bool,
+    /// Hold each listener to its cap over all its links together, at the price of a second proxy for each link
+    #[arg(long)]
+    gates: bool,
     /// Where to write the result, and the notes that outlast a loss of power. Best not on the nodes' disk
     #[arg(long, value_name = "DIR", default_value = ".")]
     results: PathBuf,
@@ -73,11 +76,11 @@ impl Command {
 
 impl RunFlags {
     fn run(self) -> Result<Option<Outcome>> {
-        let Self { index, start, lead, port, real_partitions, results, .. } = self;
+        let Self { index, start, lead, port, real_partitions, gates, results, .. } = self;
         let hosts = fs::read_to_string(&self.hosts).with_context(|| format!("cannot read {}", self.hosts.display()))?;
         let hosts = hosts.split_whitespace().map(String::from).collect();
         let fleet = Fleet::new(self.scenario.read(&[])?, hosts, 1000 * u64::from(start), real_partitions)?;
-        let part = Part { fleet, machine: index, port, lead: lead.into(), results };
+        let part = Part { fleet, machine: index, port, lead: lead.into(), has_gates: gates, results };
         let Some(result) = run_part(&part, &self.machine.options()?)? else { return Ok(None) };
         println!("{}", result.display());
         Ok(Some(Outcome::Pass))

@@ -43,6 +43,8 @@ impl Fleet {
 
     fn launch(&self, index: usize) -> Child {
         let flags = [format!("--index={index}"), format!("--start={}", self.start)];
+        // Each way of dialling a listener is tried.
+        let flags = flags.into_iter().chain((index == 1).then(|| "--gates".into()));
         self.command().args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=."]).args(flags).spawn().unwrap()
     }
 
@@ -128,4 +130,13 @@ fn a_node_that_forgets_its_oks_in_a_crash_is_caught_though_its_peers_give_them_b
     let merged = fleet.merge(&[fleet.launch(1), first, third].map(finish));
     merged.expect(false, &["durable"]);
     assert_eq!(merged.status, Some(1));
+}
+
+#[test]
+fn a_backlog_that_comes_after_its_time_is_caught() {
+    // The second cut holds back the backlog of the first.
+    let cut = |at| format!("{{ kind = 'partition', at = '{at}', lasting = '4s', share = 0.57 }}");
+    let fleet = Fleet::new(&format!("[{}, {}]\nlimits.heal = '1s'", cut("0s"), cut("4s")));
+    let merged = fleet.merge(&[0, 1, 2].map(|index| fleet.launch(index)).map(finish));
+    merged.expect(false, &["healed"]);
 }

@@ -149,7 +149,8 @@ mod tests {
                 stream.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{body}").as_bytes()).await.unwrap();
             }
         });
-        let (addresses, plan) = (Addresses { api, listen: None, proxy: api }, Plan::new(Scenario::default(), 1));
+        let (addresses, plan) =
+            (Addresses { api, listen: None, advertise: None, proxy: api }, Plan::new(Scenario::default(), 1));
         Node::new(0, Path::new(""), Path::new(""), &addresses, &plan, None).unwrap()
     }
 

@@ -60,7 +60,7 @@ pub(super) async fn read_until_deadline(member: &Member, host: SocketAddr, wires
     run.note_failed_dials(&mut measurements);
     if let Some(share) = caps.await? {
         measurements.driver.insert("a listener's cap used, %".into(), 100.0 * share);
-        if share > 1.0 {
+        if share > 1.0 && run.nodes.iter().all(|node| run.wan.behind_gate(node.index).is_none()) {
             measurements.overloads.push(format!("a listener moved {share:.2} times what its cap allows"));
         }
     }
@@ -92,8 +92,8 @@ async fn count_held(run: &Run, held: &mut [u64]) {
 /// Keeps the nodes' counters fresh against their being killed, and returns the largest share of its cap that a
 /// listener used between two looks.
 ///
-/// Each machine holds the links that it carries to a listener's cap, and none can hold them to it together. So a run
-/// counts only if they never needed to be.
+/// Each machine holds the links that it carries to a listener's cap, and only a gate holds them to it together. So a
+/// run without gates counts only if they never needed to be.
 async fn watch_listeners(run: Arc<Run>) -> Option<f64> {
     let listens = |node: &&Arc<Node>| run.plan.topology.listens(node.index);
     let moved = || run.nodes.iter().filter(listens).map(|node| node.counters.lock().traffic()).collect::<Vec<_>>();

@@ -43,7 +43,7 @@ impl Cap {
     }
 
     /// Waits for some bytes' turn, and returns when the last of them is through.
-    async fn pass(&self, bytes: usize) -> Instant {
+    pub async fn pass(&self, bytes: usize) -> Instant {
         let now = Instant::now();
         let Some(rate) = *self.bytes_per_second.lock() else { return now };
         let through_at = {
@@ -56,6 +56,11 @@ impl Cap {
         }
         through_at
     }
+}
+
+/// How much is moved at a time under a cap of so many bytes a second.
+pub(super) fn chunk_size(cap: Option<f64>) -> usize {
+    cap.map_or(CHUNK_MAX, |rate| ((rate / 1000.0) as usize).clamp(CHUNK_MIN, CHUNK_MAX))
 }
 
 struct Window {
@@ -78,7 +83,7 @@ pub(super) struct Pipe<'a> {
 impl<'a> Pipe<'a> {
     pub fn new(wan: &'a Wan, from: usize, to: usize) -> Self {
         let cap = [from, to].into_iter().filter_map(|node| wan.plan.tightest_cap(node)).reduce(f64::min);
-        let chunk_size = cap.map_or(CHUNK_MAX, |rate| ((rate / 1000.0) as usize).clamp(CHUNK_MIN, CHUNK_MAX));
+        let chunk_size = chunk_size(cap);
         let window = watch::Sender::new(Window { size: 2 * chunk_size, used: 0 });
         Self { wan, from, to, delay: wan.plan.topology.round_trip(from, to) / 2, chunk_size, window }
     }

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Wan, socks};
+use crate::ports::Ports;
 
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -130,4 +131,21 @@ async fn a_dial_hangs_while_it_is_cut_and_reaches_only_nodes() {
     let (code, mut stream) = dialling.await.unwrap();
     stream.write_u8(9).await.unwrap();
     assert_eq!((code, listener.accept().await.unwrap().0.read_u8().await.unwrap()), (socks::CONNECTED, 9));
+}
+
+#[tokio::test]
+async fn a_gate_holds_all_of_a_listeners_links_to_one_cap() {
+    let (mut ports, wan) = (Ports::default(), Wan::new(plan("network.listener_mbit = 8"), [].into()));
+    let (outside, inside) = (ports.take().unwrap(), ports.take().unwrap());
+    let (listener, start, mut diallers) = (TcpListener::bind(inside).await.unwrap(), Instant::now(), JoinSet::new());
+    wan.open_gate(0, outside, inside, &Handle::current()).unwrap();
+    for _ in 0..4 {
+        let mut dialler = TcpStream::connect(outside).await.unwrap();
+        diallers.spawn(async move { dialler.read_to_end(&mut Vec::new()).await.unwrap() });
+        let mut stream = listener.accept().await.unwrap().0;
+        tokio::spawn(async move { stream.write_all(&vec![0; 100_000]).await });
+    }
+    assert_eq!(diallers.join_all().await, [100_000; 4]);
+    // A slow machine can only make it longer.
+    assert!(start.elapsed() > 390 * MILLISECOND);
 }
