@@ -42,7 +42,8 @@ const DOWNLOADS_MAX: [usize; Rank::COUNT] = [16_384, 32_768, 65_536, 98_304, 262
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Flood,
-    /// A parent, or something mentioned.
+    Mention,
+    /// A parent.
     Named,
     /// Another peer failed to send it.
     Fallback,

@@ -46,9 +46,9 @@ impl Outsider {
             Message::Subscribe { .. } => stage.send(link, Message::Confirm),
             Message::Confirm => _ = self.subscribed.insert(link),
             Message::Decline => _ = self.subscribed.remove(&link),
-            Message::Announce(_) => self.request(stage, link),
+            Message::Announce(_) | Message::Mention(_) => self.request(stage, link),
             Message::Request { skipped, selection } => self.wares.requested(stage, link, skipped, &selection),
-            Message::WantExactly(ids) => self.wares.wanted(stage, link, &ids),
+            Message::WantExactly(_) => wares::serve(stage, link, []),
             Message::Want(_) | Message::Ask { question: Question::Take { .. }, .. } => {}
             Message::Ask { exchange, question } => exchanges::answer(stage, link, exchange, question),
             Message::Reply { exchange, answer } => exchanges::follow_up(stage, link, exchange, answer),

@@ -4,19 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewire_protocol::wire::{FULL_IDS_MAX, Lane, Naming, Selection};
 use tidewire_protocol::{LinkId, Message};
 use tidewire_scenario::Way;
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::Transaction;
 
 use crate::stage::Stage;
 
-/// How many announcements on a link, and mentioned transactions in all, can still be asked for.
+/// How many announcements on a link can still be asked for.
 const ANNOUNCEMENTS_KEPT: usize = 16;
-const MENTIONED_KEPT: usize = 4096;
 const PARCEL_SIZE: usize = 60 * 1024;
 
 #[derive(Default)]
 pub(super) struct Wares {
     announced: BTreeMap<LinkId, Announced>,
-    mentioned: VecDeque<Transaction>,
 }
 
 /// The announcements since the last that was answered.
@@ -33,21 +31,24 @@ impl Wares {
         }
         batch.sort_by_cached_key(|transaction| naming.short_id(transaction.id()));
         stage.send(link, Message::Announce(batch.iter().map(|it| naming.short_id(it.id())).collect()));
-        let announced = self.announced.entry(link).or_default();
-        announced.recent.push_back(batch);
-        if announced.recent.len() > ANNOUNCEMENTS_KEPT {
-            announced.recent.pop_front();
-            announced.forgotten += 1;
-        }
+        self.remember(link, batch);
     }
 
     /// Whoever takes these has to pass them on by their full IDs too, which is the costliest way.
     pub fn mention(&mut self, stage: &mut Stage, link: LinkId, batch: &[Transaction]) {
         for batch in batch.chunks(FULL_IDS_MAX) {
             stage.send(link, Message::Mention(batch.iter().map(|transaction| *transaction.id()).collect()));
+            self.remember(link, batch.to_vec());
         }
-        self.mentioned.extend(batch.iter().cloned());
-        self.mentioned.drain(..self.mentioned.len().saturating_sub(MENTIONED_KEPT));
+    }
+
+    fn remember(&mut self, link: LinkId, batch: Vec<Transaction>) {
+        let announced = self.announced.entry(link).or_default();
+        announced.recent.push_back(batch);
+        if announced.recent.len() > ANNOUNCEMENTS_KEPT {
+            announced.recent.pop_front();
+            announced.forgotten += 1;
+        }
     }
 
     pub fn requested(&mut self, stage: &mut Stage, link: LinkId, skipped: u64, selection: &Selection) {
@@ -67,18 +68,13 @@ impl Wares {
         serve(stage, link, selection.apply(batch.into_iter().flatten()));
     }
 
-    pub fn wanted(&self, stage: &mut Stage, link: LinkId, ids: &[TransactionId]) {
-        let found = ids.iter().filter_map(|id| self.mentioned.iter().rfind(|held| held.id() == id));
-        serve(stage, link, found.cloned());
-    }
-
     pub fn tidy(&mut self, stage: &Stage) {
         self.announced.retain(|link, _| stage.links.contains_key(link));
     }
 }
 
 /// Answers one request.
-fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
+pub(super) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
     let bodies = |transactions, ends_request| Message::Bodies { lane: Lane::Live, ends_request, transactions };
     let (mut parcel, mut size) = (Vec::new(), 0);
     for transaction in transactions {

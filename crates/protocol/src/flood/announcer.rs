@@ -79,7 +79,7 @@ struct Told {
 struct Announcement {
     sent_at: Instant,
     batch: Arc<[Item]>,
-    /// For each short ID, its place in the batch.
+    /// For each name, its place in the batch.
     places: Vec<u16>,
 }
 
@@ -147,7 +147,8 @@ impl Announcer {
         let has_audience = context.config.listens || !self.subscribers.is_empty();
         // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
         if !matches!(source, Source::CatchUp(_)) && has_audience {
-            let is_stale = matches!(source, Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
+            let is_stale =
+                matches!(source, Source::Mention(_) | Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
             self.everything.items.push(Item { entry, sender: source.link(), is_stale });
         }
         if source == Source::Client {
@@ -247,17 +248,24 @@ impl Told {
             let news = items.iter().enumerate().filter(move |(_, item)| is_news(item) && item.is_stale == is_stale);
             news.map(|(place, item)| (place, &item.entry))
         };
-        let stale: Vec<_> = news(true).map(|(_, entry)| entry.id).collect();
-        stale.chunks(FULL_IDS_MAX).for_each(|ids| context.send(link, Message::Mention(ids.to_vec())));
+        let stale: Vec<_> = news(true).map(|(place, entry)| (entry.id, place as u16)).collect();
+        for (ids, places) in stale.chunks(FULL_IDS_MAX).map(|chunk| chunk.iter().copied().unzip()) {
+            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places });
+            context.send(link, Message::Mention(ids));
+        }
         let named = news(false).map(|(place, entry)| (peer.hello.naming.short_id(&entry.id), place as u16));
         let (short_ids, places) = in_wire_order(named);
-        self.announced += short_ids.len();
+        if !short_ids.is_empty() {
+            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places });
+            context.send(link, Message::Announce(short_ids));
+        }
+    }
+
+    fn remember(&mut self, announcement: Announcement) {
+        self.announced += announcement.places.len();
         if self.announced > 16 * IDLE_EVIDENCE {
             (self.announced, self.taken) = (self.announced / 2, self.taken / 2);
         }
-        if !short_ids.is_empty() {
-            self.recent.push_back(Announcement { sent_at: context.now, batch: items.clone(), places });
-            context.send(link, Message::Announce(short_ids));
-        }
+        self.recent.push_back(announcement);
     }
 }

@@ -15,7 +15,7 @@ mod settling;
 pub(crate) use announcer::Announcer;
 pub(crate) use feeds::Feeds;
 pub(crate) use launch::Passage;
-pub(crate) use requester::{Hearing, Requester};
+pub(crate) use requester::{Hearing, Names, Requester};
 pub(crate) use settling::Settling;
 
 use crate::LinkId;

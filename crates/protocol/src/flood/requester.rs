@@ -26,6 +26,8 @@ const DEFERRAL: Duration = Duration::from_millis(400);
 /// The announcements that may be deferred on one link, and the short IDs in them.
 const DEFERRED_MAX: usize = 64;
 const DEFERRED_IDS_MAX: usize = SHORT_IDS_MAX;
+/// The same on all links together, in 1 MB. Beyond it, the link with the most loses its oldest.
+const ALL_DEFERRED_IDS_MAX: usize = 4 * DEFERRED_IDS_MAX;
 /// So many submissions are answered even if none is new, or their node would take the silence for a link
 /// that is backed up.
 const KNOWN_MAX: usize = 16;
@@ -43,7 +45,14 @@ struct Unanswered {
     /// The short IDs in them, if they came unasked.
     known: usize,
     /// Those after them, with when each came.
-    deferred: VecDeque<(Instant, Vec<ShortId>)>,
+    deferred: VecDeque<(Instant, Names)>,
+}
+
+/// The transactions in an announcement.
+pub(crate) enum Names {
+    Short(Vec<ShortId>),
+    /// Those of a mention.
+    Full(Vec<TransactionId>),
 }
 
 /// How an announcement is heard.
@@ -69,29 +78,34 @@ impl Requester {
     }
 
     /// Takes an announcement. What there is no room for is left to the repair.
-    pub fn announced(
-        &mut self,
-        node: &mut Node<impl Pool>,
-        link: LinkId,
-        mut short_ids: Vec<ShortId>,
-        hearing: Hearing,
-    ) {
-        let is_welcome = match hearing {
-            Hearing::Feed => true,
-            Hearing::Unasked => node.charge(link, short_ids.len() * price::SHORT_ID),
-            Hearing::NoRoom => false,
+    pub fn announced(&mut self, node: &mut Node<impl Pool>, link: LinkId, mut names: Names, hearing: Hearing) {
+        let is_welcome = match (hearing, &names) {
+            (Hearing::NoRoom, _) => false,
+            (Hearing::Feed, Names::Short(_)) => true,
+            (Hearing::Unasked, Names::Short(_)) => node.charge(link, names.len() * price::SHORT_ID),
+            (_, Names::Full(_)) => node.charge(link, names.len() * price::LOOK_UP),
         };
         if !is_welcome {
-            node.context.counters.count(Event::AnnouncementSkipped, std::mem::take(&mut short_ids).len());
+            node.context.counters.count(Event::AnnouncementSkipped, names.len());
+            names = Names::Short(Vec::new());
         }
-        let Unanswered { skipped, deferred, .. } = self.links.entry(link).or_default();
-        deferred.push_back((node.context.now, short_ids));
-        while deferred.len() > DEFERRED_MAX || deferred.iter().map(|(_, it)| it.len()).sum::<usize>() > DEFERRED_IDS_MAX
-        {
-            node.context.counters.count(Event::AnnouncementSkipped, deferred.pop_front().map_or(0, |(_, it)| it.len()));
-            *skipped += 1;
+        let unanswered = self.links.entry(link).or_default();
+        unanswered.deferred.push_back((node.context.now, names));
+        while unanswered.deferred.len() > DEFERRED_MAX || unanswered.deferred_ids() > DEFERRED_IDS_MAX {
+            unanswered.skip_oldest(&mut node.context);
         }
         self.answer_due(node, link, hearing == Hearing::Feed);
+        if !self.links[&link].deferred.is_empty() {
+            self.make_room(&mut node.context);
+        }
+    }
+
+    fn make_room(&mut self, context: &mut Context) {
+        while self.links.values().map(Unanswered::deferred_ids).sum::<usize>() > ALL_DEFERRED_IDS_MAX
+            && let Some(fullest) = self.links.values_mut().max_by_key(|unanswered| unanswered.deferred_ids())
+        {
+            fullest.skip_oldest(context);
+        }
     }
 
     pub fn tick(&mut self, node: &mut Node<impl Pool>) {
@@ -105,33 +119,37 @@ impl Requester {
         let now = node.context.now;
         let credit = node.links.get(link).map_or(0, |peer| peer.standing.credit(now));
         let is_behind = node.downloads.live_delay(link, now) > DEFERRAL + node.links.round_trip(link);
-        while let Some((_, short_ids)) = self.links.get_mut(&link).and_then(|unanswered| {
-            unanswered.deferred.pop_front_if(|(since, short_ids)| {
-                is_feed
-                    || now - *since >= DEFERRAL && !is_behind
-                    || node.downloads.owed(link).1 + short_ids.len() <= credit
+        while let Some((_, names)) = self.links.get_mut(&link).and_then(|unanswered| {
+            unanswered.deferred.pop_front_if(|(since, names)| {
+                is_feed || now - *since >= DEFERRAL && !is_behind || node.downloads.owed(link).1 + names.len() <= credit
             })
         }) {
-            self.answer(node, link, &short_ids, is_feed);
+            self.answer(node, link, &names, is_feed);
         }
     }
 
     /// Requests what is new in an announcement.
-    fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, short_ids: &[ShortId], is_feed: bool) {
+    fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, names: &Names, is_feed: bool) {
         let Node { context, links, holdings, downloads, .. } = node;
         let Unanswered { skipped, known, .. } = self.links.entry(link).or_default();
-        let Some(mut request) = downloads.begin(context.now, links, link, Purpose::Flood, short_ids.len()) else {
-            context.counters.count(Event::AnnouncementSkipped, short_ids.len());
+        let purpose = if let Names::Short(_) = names { Purpose::Flood } else { Purpose::Mention };
+        let Some(mut request) = downloads.begin(context.now, links, link, purpose, names.len()) else {
+            context.counters.count(Event::AnnouncementSkipped, names.len());
             *skipped += 1;
             return;
         };
-        let recollections = self.recents.recall(short_ids, link);
-        let selection = Selection::of(short_ids.iter().zip(recollections).map(|(&short_id, recollection)| {
-            holdings.span().contains(short_id.slice)
-                && recollection != Recollection::Known
-                && downloads.claim(&mut request, short_id)
-        }));
-        *known += if is_feed { 0 } else { short_ids.len() };
+        let span = holdings.span();
+        let mut claim = |short_id: ShortId| span.contains(short_id.slice) && downloads.claim(&mut request, short_id);
+        let selection = match names {
+            Names::Short(short_ids) => {
+                let recalled = short_ids.iter().zip(self.recents.recall(short_ids, link));
+                Selection::of(recalled.map(|(&short_id, it)| it != Recollection::Known && claim(short_id)))
+            }
+            Names::Full(ids) => {
+                Selection::of(ids.iter().map(|id| !holdings.has(id) && claim(holdings.naming.short_id(id))))
+            }
+        };
+        *known += if is_feed { 0 } else { names.len() };
         if request.is_empty() && *known < KNOWN_MAX {
             *skipped += 1;
             return;
@@ -145,17 +163,29 @@ impl Requester {
         }
     }
 
-    /// Requests what the node lacks of a mention.
-    pub fn mentioned(&self, node: &mut Node<impl Pool>, link: LinkId, mut ids: Vec<TransactionId>) {
-        if !node.charge(link, ids.len() * price::LOOK_UP) {
-            return;
-        }
-        let holdings = &mut node.holdings;
-        ids.retain(|id| !holdings.is_full() && holdings.span().contains(id.slice()) && !holdings.has(id));
-        node.downloads.request_named(&mut node.context, &node.links, holdings.naming, link, ids);
-    }
-
     pub fn link_down(&mut self, link: LinkId) {
         self.links.remove(&link);
+    }
+}
+
+impl Unanswered {
+    fn deferred_ids(&self) -> usize {
+        self.deferred.iter().map(|(_, names)| names.len()).sum()
+    }
+
+    fn skip_oldest(&mut self, context: &mut Context) {
+        if let Some((_, names)) = self.deferred.pop_front() {
+            context.counters.count(Event::AnnouncementSkipped, names.len());
+            self.skipped += 1;
+        }
+    }
+}
+
+impl Names {
+    fn len(&self) -> usize {
+        match self {
+            Self::Short(short_ids) => short_ids.len(),
+            Self::Full(ids) => ids.len(),
+        }
     }
 }

@@ -28,6 +28,8 @@ pub(crate) enum Source {
     Client,
     /// A peer announced it.
     Flood(LinkId),
+    /// A peer announced it by its full ID, as one that others may have had for long.
+    Mention(LinkId),
     /// It was asked for by its full ID, or was among the few that a trade found.
     Repair(LinkId),
     /// It was among the many that a trade found.
@@ -38,7 +40,7 @@ impl Source {
     pub fn link(self) -> Option<LinkId> {
         match self {
             Self::Client => None,
-            Self::Flood(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
+            Self::Flood(link) | Self::Mention(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
         }
     }
 }

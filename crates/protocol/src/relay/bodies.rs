@@ -32,6 +32,7 @@ impl<P: Pool> Relay<P> {
         let purpose = self.node.downloads.parcel(now, link, lane, transactions, &short_ids)?;
         let source = match (purpose, lane) {
             (Purpose::Flood, _) => Source::Flood(link),
+            (Purpose::Mention, _) => Source::Mention(link),
             (_, Lane::Live) => Source::Repair(link),
             (_, Lane::Bulk) => Source::CatchUp(link),
         };
@@ -41,7 +42,7 @@ impl<P: Pool> Relay<P> {
 
         let node = &mut self.node;
         let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
-        if !is_honoured && purpose == Purpose::Flood {
+        if !is_honoured && matches!(purpose, Purpose::Flood | Purpose::Mention) {
             self.let_down(link);
         }
         self.request_lost_parents(parked);
@@ -69,7 +70,7 @@ impl<P: Pool> Relay<P> {
                 }
             }
             Source::CatchUp(_) => self.pressure.caught_up_on(count),
-            Source::Client | Source::Repair(_) => {}
+            Source::Client | Source::Mention(_) | Source::Repair(_) => {}
         }
     }
 

@@ -289,7 +289,8 @@ impl<P: Pool> Relay<P> {
                 let is_fallback = matches!(source, Source::Repair(link) if self.feeds.is_feed(link));
                 self.feeds.supplied(is_flooding || is_fallback);
             }
-            let is_latecomer = is_flooding && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
+            let is_spreading = is_flooding || matches!(source, Source::Mention(_));
+            let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
             self.seeker.admitted(self.node.context.now, is_latecomer);
             // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
             if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {

@@ -5,7 +5,7 @@ use tidewire_transaction::Transaction;
 use super::Relay;
 use crate::context::Violation;
 use crate::effort::price;
-use crate::flood::Hearing;
+use crate::flood::{Hearing, Names};
 use crate::repair::{Asker, Bounds};
 use crate::wire::{Answer, ExchangeId, Lane, Probe, Question, Selection};
 use crate::{Event, LinkId, Message, Pool, Traffic};
@@ -33,12 +33,9 @@ impl<P: Pool> Relay<P> {
             Message::Decline => self.feeds.declined(&mut node.context, &node.links, link),
             Message::Announce(short_ids) => {
                 self.feeds.announced(link, short_ids.len());
-                let has_room = !node.holdings.is_full() && !self.intake.is_crowding(link);
-                let hearing = if self.feeds.has_priority(node, link) { Hearing::Feed } else { Hearing::Unasked };
-                self.requester.announced(node, link, short_ids, if has_room { hearing } else { Hearing::NoRoom });
+                self.receive_announcement(link, Names::Short(short_ids));
             }
-            Message::Mention(_) if self.intake.is_crowding(link) => {}
-            Message::Mention(ids) => self.requester.mentioned(node, link, ids),
+            Message::Mention(ids) => self.receive_announcement(link, Names::Full(ids)),
             Message::Request { skipped, selection } => self.receive_request(link, skipped, &selection)?,
             Message::Want(short_ids) => {
                 let wanted = short_ids.iter().map(|short_id| (short_id.slice, short_id.tag)).collect();
@@ -73,6 +70,12 @@ impl<P: Pool> Relay<P> {
             self.feeds.link_up(&mut self.node.context, &self.node.links, link);
         }
         Ok(())
+    }
+
+    fn receive_announcement(&mut self, link: LinkId, names: Names) {
+        let has_room = !self.node.holdings.is_full() && !self.intake.is_crowding(link);
+        let hearing = if self.feeds.has_priority(&self.node, link) { Hearing::Feed } else { Hearing::Unasked };
+        self.requester.announced(&mut self.node, link, names, if has_room { hearing } else { Hearing::NoRoom });
     }
 
     fn receive_request(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<(), Violation> {

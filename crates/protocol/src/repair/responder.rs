@@ -30,10 +30,8 @@ const DAWDLING_MAX: Duration = Duration::from_secs(2);
 const BACKLOG_MIN: usize = 1024;
 /// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The entries that all open trades together may hold, in 10 MB. Beyond it, the peer that holds most loses a trade.
-const HELD_MAX: usize = 160_000;
-/// Beyond this, those that are left lying are forgotten early.
-const HELD_AT_EASE: usize = 50_000;
+/// The transactions that all open trades together may be about, in 3 MB. Beyond it, the peer that holds most loses a trade.
+const HELD_MAX: usize = 240_000;
 
 #[derive(Default)]
 pub(crate) struct Responder {
@@ -43,16 +41,22 @@ pub(crate) struct Responder {
 }
 
 /// A trade that waits for the asker.
+///
+/// Anyone can open one and leave it lying. So it keeps only a number for each transaction, a seventh of its entry, and
+/// the next step reads the entries again.
 enum Trade {
     Decoding(Snapshot, Box<Decoder>),
-    Offered(Vec<Entry>),
+    /// With the least stretch that covers the offer, and the position in the pool of each of its members.
+    Offered(Stretch, Vec<u64>),
 }
 
 /// The stretch as it was when the trade opened. Sketches of a set that changed between rounds would not add up.
 struct Snapshot {
+    stretch: Stretch,
+    salt: Salt,
     claim: Claim,
-    /// What may be offered, each with its element.
-    offerable: Vec<(Entry, u32)>,
+    /// The positions in the pool of what may be offered, in order.
+    offerable: Vec<u64>,
     their_count: u64,
     /// Where to begin if there are more than one offer can name.
     page_start: usize,
@@ -77,8 +81,14 @@ impl Responder {
         let trade = self.trades.remove(&(asker.link, exchange)).map(|(_, trade)| trade);
         let (answer, next) = match (question, trade) {
             (Question::Take { lane, selection }, trade) => {
-                let offered = if let Some(Trade::Offered(offered)) = trade { offered } else { Vec::new() };
-                let taken: Vec<_> = selection.apply(offered.into_iter()).collect();
+                let taken = match trade {
+                    Some(Trade::Offered(stretch, offered)) => {
+                        let mut positions: Vec<_> = selection.apply(offered.into_iter()).collect();
+                        positions.sort_unstable();
+                        read_again(node, stretch, &positions)
+                    }
+                    _ => Vec::new(),
+                };
                 if lane == Lane::Live && taken.len() > SMALL_REPAIR_MAX {
                     return Err(Violation("a backlog requested in the live lane"));
                 }
@@ -91,10 +101,12 @@ impl Responder {
                 self.open(node, asker, stretch, salt, description)
             }
             (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder)))
-                if node.charge(asker.link, syndromes.len() * price::SYNDROME) =>
+                if node.charge(asker.link, snapshot.offerable.len() + syndromes.len() * price::SYNDROME) =>
             {
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
-                proceed(node, asker, snapshot, decoder, progress)
+                proceed(node, asker, snapshot, decoder, progress, |node, snapshot| {
+                    with_elements(read_again(node, snapshot.stretch, &snapshot.offerable), &snapshot.salt)
+                })
             }
             _ => (Answer::Refusal, None),
         };
@@ -136,8 +148,7 @@ impl Responder {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let timeout = if self.held() > HELD_AT_EASE { DAWDLING_MAX } else { STEP_TIMEOUT };
-        self.trades.retain(|_, (since, _)| now - *since < timeout);
+        self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
         self.queue.tick(now);
     }
 
@@ -161,22 +172,25 @@ impl Responder {
         if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
             return (Answer::Refusal, None);
         }
-        let entries = node.holdings.entries(stretch);
-        let mut offerable: Vec<_> = entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect();
+        let mut offerable = with_elements(node.holdings.entries(stretch), &salt);
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
         let page_start = match offerable.len() > SHORT_IDS_MAX {
             true => self.paging.turn(asker.link, stretch.start, description.count as usize, node.context.now),
             false => 0,
         };
+        let mut positions: Vec<_> = offerable.iter().map(|(entry, _)| entry.position).collect();
+        positions.sort_unstable();
         let snapshot = Snapshot {
+            stretch,
+            salt,
             claim: node.holdings.overview(stretch).claim(&asker.fingerprint_salt),
-            offerable,
+            offerable: positions,
             their_count: description.count,
             page_start,
         };
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
-        proceed(node, asker, snapshot, Box::new(decoder), progress)
+        proceed(node, asker, snapshot, Box::new(decoder), progress, |_, _| offerable)
     }
 
     fn find_place(&mut self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
@@ -184,7 +198,7 @@ impl Responder {
         let moving = self.trades.iter().filter(|(_, (since, _))| now - *since < DAWDLING_MAX);
         let about_to_be_served = moving.filter(|(_, (_, trade))| match trade {
             Trade::Decoding(snapshot, _) => snapshot.claim.count > snapshot.their_count + BACKLOG_MIN as u64,
-            Trade::Offered(offered) => offered.len() > BACKLOG_MIN,
+            Trade::Offered(_, offered) => offered.len() > BACKLOG_MIN,
         });
         let served: BTreeSet<_> =
             about_to_be_served.map(|(&(link, _), _)| link).chain(node.uploads.catching_up()).collect();
@@ -220,7 +234,7 @@ impl Trade {
     fn len(&self) -> usize {
         match self {
             Self::Decoding(snapshot, _) => snapshot.offerable.len(),
-            Self::Offered(offered) => offered.len(),
+            Self::Offered(_, offered) => offered.len(),
         }
     }
 }
@@ -240,21 +254,35 @@ fn survey(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer 
     Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
 }
 
-fn proceed(
-    node: &mut Node<impl Pool>,
+fn with_elements(entries: Vec<Entry>, salt: &Salt) -> Vec<(Entry, u32)> {
+    entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect()
+}
+
+/// The entries of a stretch that are at these positions, which are in order.
+fn read_again(node: &mut Node<impl Pool>, stretch: Stretch, positions: &[u64]) -> Vec<Entry> {
+    let mut entries = if positions.is_empty() { Vec::new() } else { node.holdings.entries(stretch) };
+    entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
+    entries.shrink_to_fit();
+    entries
+}
+
+/// `offerable` gives what may be offered, each with its element, and is asked only when it comes to an offer.
+fn proceed<P: Pool>(
+    node: &mut Node<P>,
     asker: Asker,
-    mut snapshot: Snapshot,
+    snapshot: Snapshot,
     mut decoder: Box<Decoder>,
     progress: Progress,
+    offerable: impl FnOnce(&mut Node<P>, &Snapshot) -> Vec<(Entry, u32)>,
 ) -> Step {
     node.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
-    let offerable = &mut snapshot.offerable;
+    if let Progress::NeedSyndromes(requests) = progress {
+        return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
+    }
+    let mut offerable = offerable(node, &snapshot);
     match progress {
-        Progress::NeedSyndromes(requests) => {
-            return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
-        }
         Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
-        Progress::GiveUp => node.context.counters.count(Event::ListFallback, 1),
+        _ => node.context.counters.count(Event::ListFallback, 1),
     }
     if offerable.len() > SHORT_IDS_MAX {
         offerable.sort_unstable_by_key(|(entry, _)| entry.position);
@@ -265,6 +293,10 @@ fn proceed(
     let naming = asker.naming;
     let named = offerable.iter().zip(0..).map(|((entry, element), place)| (naming.widened(&entry.id, *element), place));
     let (short_ids, places) = in_wire_order(named);
-    let offered: Vec<_> = places.into_iter().map(|place| offerable[usize::from(place)].0).collect();
-    (Answer::Offer { claim: snapshot.claim, short_ids }, (!offered.is_empty()).then_some(Trade::Offered(offered)))
+    let offered = places.into_iter().map(|place| offerable[usize::from(place)].0.position).collect();
+    let cover = short_ids
+        .first()
+        .zip(short_ids.last())
+        .map(|(first, last)| Stretch { start: first.slice, end: last.slice.next() });
+    (Answer::Offer { claim: snapshot.claim, short_ids }, cover.map(|cover| Trade::Offered(cover, offered)))
 }

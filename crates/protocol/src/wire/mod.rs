@@ -59,7 +59,7 @@ pub enum Message {
     Request { skipped: u64, selection: Selection },
     /// A request for what was announced or offered earlier, because another peer failed to send it.
     Want(Vec<ShortId>),
-    /// A request for what was mentioned, or for the parents of something that the receiver sent.
+    /// A request for the parents of something that the receiver sent.
     WantExactly(Vec<TransactionId>),
     /// End all my requests in this lane at once.
     Cancel(Lane),

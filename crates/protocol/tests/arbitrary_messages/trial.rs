@@ -203,7 +203,7 @@ impl Trial {
 
     pub fn reaction(&mut self, heard: Message) -> Option<Message> {
         Some(match heard {
-            Message::Announce(_) => Message::Request { skipped: 0, selection: self.selection() },
+            Message::Announce(_) | Message::Mention(_) => Message::Request { skipped: 0, selection: self.selection() },
             Message::Request { .. } | Message::Want(_) | Message::WantExactly(_) => self.bodies(Lane::Live),
             Message::Ask { question: Question::Take { lane, .. }, .. } => self.bodies(lane),
             Message::Ask { exchange, question } => Message::Reply { exchange, answer: self.answer(question) },

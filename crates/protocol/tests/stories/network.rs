@@ -402,7 +402,7 @@ pub fn address_of(node: usize) -> Address {
 pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
     match message {
         Message::Announce(_) => Some(Message::Announce(vec![])),
-        Message::Mention(_) => None,
+        Message::Mention(_) => Some(Message::Mention(vec![])),
         other => Some(other),
     }
 }
