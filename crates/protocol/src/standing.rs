@@ -70,16 +70,21 @@ impl Standing {
             _ if now < self.doubted_until => Rank::Doubted,
             (false, false) => Rank::Stranger,
             (false, true) => Rank::Familiar,
-            (true, false) if self.was_late || self.letdowns(now) > 0 => Rank::Familiar,
+            (true, false) if self.is_in_arrears(now) => Rank::Familiar,
             (true, false) => Rank::Chosen,
             (true, true) => Rank::Proven,
         }
     }
 
     /// How many transactions the node will wait for at once on the peer's word alone. To hold up so many, a peer must
-    /// first have delivered about as many. One that is doubted gets no loan, but can earn.
+    /// first have delivered about as many. One that has failed gets no second loan until it has made up for that.
     pub fn credit(&self, now: Instant) -> usize {
-        self.credit + if now < self.doubted_until { 0 } else { LOAN }
+        self.credit + if now < self.doubted_until || self.is_in_arrears(now) { 0 } else { LOAN }
+    }
+
+    /// Whether it has been late or let the node down, and has delivered nothing promptly since.
+    pub fn is_in_arrears(&self, now: Instant) -> bool {
+        !self.has_delivered && (self.was_late || self.letdowns(now) > 0)
     }
 
     /// Those that have not been forgiven.
@@ -146,7 +151,9 @@ mod tests {
         assert_eq!((standing.rank(true, at(0)), standing.credit(at(0))), (Rank::Proven, LOAN + 100));
         [0, 1, 3].into_iter().for_each(|seconds| standing.let_down(at(seconds)));
         assert_eq!((standing.rank(true, at(8)), standing.credit(at(8))), (Rank::Doubted, 0));
-        assert_eq!((standing.rank(true, at(9)), standing.credit(at(9))), (Rank::Familiar, LOAN));
+        assert_eq!((standing.rank(true, at(9)), standing.credit(at(9))), (Rank::Familiar, 0));
+        standing.delivered(1);
+        assert_eq!((standing.rank(true, at(9)), standing.credit(at(9))), (Rank::Proven, LOAN + 1));
         assert_eq!([9, 130, 250].map(|seconds| standing.letdowns(at(seconds))), [2, 1, 0]);
     }
 }

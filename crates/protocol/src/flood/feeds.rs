@@ -264,7 +264,9 @@ impl Feeds {
     /// Whether a peer that has what the flood misses may take the near feed's place. It may be inbound, and an attacker
     /// can make itself that peer, so the other feeds are never chosen this way.
     fn may_inform(&self, links: &Links, link: LinkId, now: Instant) -> bool {
-        let is_sound = |peer: &Peer| peer.standing.letdowns(now) == 0 && !peer.audience.is_strained;
+        let is_sound = |peer: &Peer| {
+            peer.standing.letdowns(now) == 0 && !peer.standing.is_in_arrears(now) && !peer.audience.is_strained
+        };
         self.slots.len() > 1
             && !links.is_congested
             && !self.shunned.contains_key(&link)

@@ -117,11 +117,15 @@ impl Requester {
 
     fn answer_due(&mut self, node: &mut Node<impl Pool>, link: LinkId, is_feed: bool) {
         let now = node.context.now;
-        let credit = node.links.get(link).map_or(0, |peer| peer.standing.credit(now));
+        let Some(standing) = node.links.get(link).map(|peer| peer.standing) else { return };
         let is_behind = node.downloads.live_delay(link, now) > DEFERRAL + node.links.round_trip(link);
+        let is_on_trial = standing.letdowns(now) > 0 && standing.is_in_arrears(now);
         while let Some((_, names)) = self.links.get_mut(&link).and_then(|unanswered| {
             unanswered.deferred.pop_front_if(|(since, names)| {
-                is_feed || now - *since >= DEFERRAL && !is_behind || node.downloads.owed(link).1 + names.len() <= credit
+                let owed = || node.downloads.owed(link).1;
+                is_feed
+                    || now - *since >= DEFERRAL && !is_behind && (!is_on_trial || owed() == 0)
+                    || owed() + names.len() <= standing.credit(now)
             })
         }) {
             self.answer(node, link, &names, is_feed);

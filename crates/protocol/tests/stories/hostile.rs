@@ -1,3 +1,5 @@
+use std::cell::RefCell;
+use std::rc::Rc;
 use tidewire_protocol::wire::{Audience, Claim, Description, ExchangeId, Lane, Probe, Question, TALLIES};
 use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, Stretch, Traffic};
 use tidewire_transaction::{Slice, Transaction};
@@ -143,4 +145,45 @@ fn peers_that_hold_every_place_for_backlogs_only_delay_a_catch_up() {
     assert!(!network.holds(newcomer, &history[0]), "the places were not all held");
     (0..6).for_each(|_| squat(&mut network));
     network.assert_everywhere(&history);
+}
+
+#[test]
+fn old_transactions_are_passed_on_without_their_ids_being_sent_back() {
+    let mut network = Network::line(3);
+    network.meddle(ALICE, never_announce);
+    let old: Vec<_> = (0..60).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
+    old.iter().for_each(|transaction| network.accept(ALICE, transaction));
+    network.run_for(seconds(10));
+    network.assert_everywhere(&old);
+    assert!(network.received(CAROL, Traffic::Announcements) >= 60 * 40, "they were not mentioned");
+    assert!(network.received(BOB, Traffic::Requests) < 60);
+}
+
+#[test]
+fn a_peer_that_is_first_to_announce_and_slow_to_send_holds_things_up_only_once() {
+    let mut network = Network::new(&[&[], &[CAROL], &[ALICE], &[ALICE, BOB]], |node, config| {
+        config.feeds = 1;
+        config.batch_interval /= if node == MALLORY { 4 } else { 1 };
+    });
+    let parcels = Rc::new(RefCell::new(Vec::new()));
+    let put_off = |parcels: Rc<RefCell<Vec<Message>>>| {
+        move |to, message| match message {
+            Message::Bodies { .. } if to == BOB => {
+                parcels.borrow_mut().push(message);
+                None
+            }
+            other => Some(other),
+        }
+    };
+    network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
+    let mut late = 0;
+    for round in 0..10 {
+        network.meddle(MALLORY, put_off(parcels.clone()));
+        let transactions = network.load(&[ALICE], 200, seconds(1));
+        network.run_for(milliseconds(200));
+        late += transactions[..100].iter().filter(|it| round > 1 && !network.holds(BOB, it)).count();
+        network.meddle(MALLORY, |_, message| Some(message));
+        parcels.take().into_iter().for_each(|parcel| network.forge(MALLORY, BOB, parcel));
+    }
+    assert_eq!(late, 0);
 }
