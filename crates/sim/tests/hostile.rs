@@ -25,6 +25,12 @@ fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack()
 }
 
 #[test]
+fn peers_that_answer_late_do_not_pass_for_a_thin_uplink() {
+    let siege = "network = { nodes = 4, listening = 0.5 }\nnode.max_inbound = 11\nload.skew = 0\nhostile.siege = true";
+    passes(siege, &[Way::Lying]);
+}
+
+#[test]
 fn one_honest_link_is_enough_in_both_directions() {
     let siege = "network = { nodes = 8, listening = 0.5 }\nnode.max_inbound = 44\nhostile = { siege = true, pace = 2 }";
     for ways in [&Way::ALL[..], &[Way::Selective]] {

@@ -11,7 +11,7 @@
 //! one makes way for a peer that fills it.
 
 use rand::seq::IndexedRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::coverage::Coverage;
@@ -53,6 +53,7 @@ pub(crate) struct Feeds {
     failures: BTreeMap<LinkId, Instant>,
     /// When one last failed by more than being slow.
     cheated_at: Option<Instant>,
+    trusted: BTreeSet<LinkId>,
     coverage: Coverage,
     review_at: Instant,
     roll_call_at: Option<Instant>,
@@ -93,6 +94,7 @@ impl Feeds {
             shunned: BTreeMap::new(),
             failures: BTreeMap::new(),
             cheated_at: None,
+            trusted: BTreeSet::new(),
             coverage: Coverage::default(),
             review_at: context.now,
             roll_call_at: None,
@@ -104,7 +106,7 @@ impl Feeds {
     }
 
     /// Whether the node has lately had a feed that was there, and did not feed it.
-    pub fn has_been_cheated(&self, now: Instant) -> bool {
+    fn has_been_cheated(&self, now: Instant) -> bool {
         self.cheated_at.is_some_and(|at| now - at < FAILURE_REMEMBERED_FOR)
     }
 
@@ -117,6 +119,20 @@ impl Feeds {
 
     pub fn is_feed(&self, link: LinkId) -> bool {
         self.slot_of(link).is_some()
+    }
+
+    /// Whether a peer has been a good feed, which nobody can be without being part of the network.
+    pub fn trusts(&self, link: LinkId) -> bool {
+        self.trusted.contains(&link)
+    }
+
+    pub fn trusts_anyone(&self) -> bool {
+        !self.trusted.is_empty()
+    }
+
+    /// Whether the node may be among attackers: it has been cheated, or some of its first feeds have yet to prove good.
+    pub fn is_wary(&self, now: Instant) -> bool {
+        self.has_been_cheated(now) || (1..self.slots.len()).contains(&self.trusted.len())
     }
 
     /// Whether a peer is a feed, on this link or another.
@@ -157,6 +173,7 @@ impl Feeds {
     pub fn link_down(&mut self, link: LinkId) {
         self.shunned.remove(&link);
         self.failures.remove(&link);
+        self.trusted.remove(&link);
         if let Some(slot) = self.slot_of(link).map(|slot| &mut self.slots[slot]) {
             let gone = slot.feed.take();
             slot.missed = slot.missed.or(gone.filter(|feed| feed.has_announced).map(|feed| feed.key));
@@ -234,13 +251,15 @@ impl Feeds {
             }
         }
         let mut failing = None;
-        for feed in self.feeds() {
+        for feed in self.slots.iter_mut().flat_map(|slot| &mut slot.feed) {
             // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
             let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
             let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
+            let has_evidence = feed.expected >= EVIDENCE_MIN;
             if !feed.review(is_late) && (feed.is_useless || !is_excused) || !links.is_lively(feed.link, now) {
                 failing = Some(feed.link);
             }
+            self.trusted.extend((has_evidence && feed.poor_reviews == 0).then_some(feed.link));
         }
         if let Some(informant) = self.coverage.review().filter(|&link| self.may_inform(links, link, now)) {
             context.counters.count(Event::FeedReplaced, 1);

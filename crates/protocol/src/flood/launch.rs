@@ -5,8 +5,12 @@
 //! that feeds none is a dead end. It keeps the same few, so that their batches are full and TCP's window is open, and
 //! changes one every few seconds, so that no bad choice lasts.
 //! If all of them are **backed up**, it tries one other in their place.
+//!
+//! Hostile peers can swallow what they are told, and answer late to look like a thin uplink. So a node with reason to be
+//! **wary** keeps a trusted peer among the few. Not every node does, since such peers are mostly its feeds, and on an
+//! uplink that is thin its requests to them would wait behind the bodies.
 
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +30,10 @@ const UNANSWERED_MIN: usize = 50;
 const DELAY_MAX: Duration = Duration::from_millis(700);
 /// By then the link has carried them, or is dead.
 const UNANSWERED_FOR: Duration = Duration::from_secs(10);
+/// A thin uplink backs up all links within this time of each other. If only some are, it is the peers' doing.
+const UNEVEN_FOR: Duration = Duration::from_secs(2);
+/// How long that makes the node wary.
+const WARY_FOR: Duration = Duration::from_secs(120);
 
 /// How submissions are getting out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +56,9 @@ pub(super) struct Launch {
     wants_change: bool,
     /// Until then only one peer is told.
     narrow_until: Instant,
+    /// When the few were last all backed up, or none of them.
+    even_at: Instant,
+    wary_until: Instant,
     /// When each link was told of how many, since the last announcement that it answered.
     unanswered: BTreeMap<LinkId, VecDeque<(Instant, usize)>>,
 }
@@ -110,6 +121,11 @@ impl Launch {
         });
         let is_backed_up = |link| links.get(link).is_some_and(|peer| peer.is_backed_up);
         let are_all_backed_up = self.chosen().next().is_some() && self.chosen().all(is_backed_up);
+        if are_all_backed_up || !self.chosen().any(is_backed_up) {
+            self.even_at = now;
+        } else if now - self.even_at >= UNEVEN_FOR {
+            self.wary_until = now + WARY_FOR;
+        }
         self.wants_change = are_all_backed_up && self.narrow_until <= now && !links.is_clogged;
         match (are_all_backed_up, has_cleared) {
             (true, _) => Passage::BackedUp,
@@ -121,12 +137,16 @@ impl Launch {
     fn fill(&mut self, context: &mut Context, links: &Links, feeds: &Feeds, subscribers: &BTreeSet<LinkId>) {
         let (now, bands) = (context.now, self.chosen.len());
         let is_eligible = |link: LinkId| links.is_lively(link, now) && !subscribers.contains(&link);
-        // Among attackers, one of the few has to be a peer that has shown itself to be part of the network.
-        let is_proven = |&link: &LinkId| links.rank(link, now) == Rank::Proven;
-        if feeds.has_been_cheated(now) && bands > 0 && !self.chosen().any(|link| is_proven(&link)) {
-            let proven =
-                links.iter().filter(|(link, peer)| is_proven(link) && is_eligible(*link) && !peer.is_backed_up);
-            self.chosen[0] = proven.map(|(link, _)| link).choose(&mut context.random).or(self.chosen[0]);
+        if bands > 0 && (feeds.is_wary(now) || now < self.wary_until) {
+            let mut sound: Vec<_> =
+                links.iter().filter(|(link, peer)| is_eligible(*link) && peer.rank(now) == Rank::Proven).collect();
+            if sound.iter().any(|&(link, _)| feeds.trusts(link)) {
+                sound.retain(|&(link, _)| feeds.trusts(link));
+            }
+            if !sound.iter().any(|&(link, _)| self.chosen.contains(&Some(link))) {
+                sound.retain(|(_, peer)| !peer.is_backed_up);
+                self.chosen[0] = sound.choose(&mut context.random).map(|&(link, _)| link).or(self.chosen[0]);
+            }
         }
         for band in 0..bands {
             if self.chosen[band].is_some_and(is_eligible) {

@@ -12,6 +12,8 @@ const RISE_SECONDS: f64 = 10.0;
 const FALL_SECONDS: f64 = 600.0;
 /// A node is catching up while that brings at least this much for each transaction that the flood does.
 const BACKLOG_SHARE: f64 = 0.25;
+/// If others had any transactions, the repair would have found them by then, even with one honest link.
+const ALONE_SECONDS: f64 = 8.0;
 
 /// In transactions a second, over about the last second. Add to the fields as they come.
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(super) struct Load {
     usually_offered: f64,
     usually_flooded: f64,
     seconds_of_traffic: f64,
+    /// For which only its own clients have brought anything.
+    seconds_alone: f64,
 }
 
 impl Load {
@@ -35,6 +39,8 @@ impl Load {
             *rate *= kept(1.0);
         }
         self.seconds_of_traffic += if self.offered + self.flooded >= 1.0 { seconds } else { 0.0 };
+        let is_alone = self.offered >= 1.0 && self.flooded + self.backlog < 1.0;
+        self.seconds_alone = if is_alone { self.seconds_alone + seconds } else { 0.0 };
         for (usual, rate) in [(&mut self.usually_offered, self.offered), (&mut self.usually_flooded, self.flooded)] {
             if self.seconds_of_traffic < FIRST_SECONDS {
                 *usual = rate;
@@ -49,6 +55,11 @@ impl Load {
         let exceeds = |rate: f64, usual: f64| rate > SURGE_FACTOR * usual + SURGE_MIN;
         self.seconds_of_traffic >= FIRST_SECONDS
             && (exceeds(self.offered, self.usually_offered) || exceeds(self.flooded, self.usually_flooded))
+    }
+
+    /// Whether all of the network's load seems to enter here.
+    pub fn is_alone(&self) -> bool {
+        self.seconds_alone >= ALONE_SECONDS
     }
 
     pub fn is_catching_up(&self) -> bool {

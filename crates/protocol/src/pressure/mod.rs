@@ -22,7 +22,7 @@ mod load;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::flood::Passage;
+use crate::flood::{Feeds, Passage};
 use crate::links::Links;
 use crate::{Busy, Instant, LinkId};
 use clog::Clog;
@@ -101,7 +101,7 @@ impl Pressure {
         self.load.taken += f64::from(is_taken);
     }
 
-    pub fn tick(&mut self, context: &mut Context, links: &Links, passage: Passage) {
+    pub fn tick(&mut self, context: &mut Context, links: &Links, feeds: &Feeds, passage: Passage) {
         let now = context.now;
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let remember =
@@ -119,7 +119,9 @@ impl Pressure {
         self.overloaded_at = remember(self.overloaded_at, is_overloaded);
         self.network_door.tick(context, elapsed, is_overloaded, self.load.total());
 
-        let is_backed_up = |link| links.get(link).is_some_and(|peer| peer.is_backed_up);
+        // Until the node has found a peer to trust, all that it tells may be answering late on purpose.
+        let can_tell = feeds.trusts_anyone() || self.load.is_alone();
+        let is_backed_up = |link| can_tell && links.get(link).is_some_and(|peer| peer.is_backed_up);
         let is_clogged = self.clog.tick(now, passage, self.is_rationing(), is_backed_up) && !is_recovering;
         self.clogged_at = remember(self.clogged_at, is_clogged);
         self.uplink_door.tick(context, elapsed, is_clogged, self.load.taken);

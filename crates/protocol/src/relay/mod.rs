@@ -209,7 +209,7 @@ impl<P: Pool> Relay<P> {
             self.announcer.dismiss_all(&mut self.node.context);
         }
         let passage = self.announcer.tick(now, &mut self.node.links, &self.node.uploads);
-        self.pressure.tick(&mut self.node.context, &self.node.links, passage);
+        self.pressure.tick(&mut self.node.context, &self.node.links, &self.feeds, passage);
         self.node.uploads.tick(self.pressure.is_rationing(), now);
         self.node.links.is_clogged = self.pressure.is_rationing();
         self.node.links.is_overloaded = self.pressure.is_overloaded();
