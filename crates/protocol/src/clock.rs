@@ -66,8 +66,7 @@ impl Clock {
         }
     }
 
-    /// Returns how long it has been since the last call.
-    pub fn advance(&mut self, now: Now, lifetime: &Lifetime) -> Duration {
+    pub fn advance(&mut self, now: Now, lifetime: &Lifetime) {
         let elapsed = now.instant - self.last.instant;
         self.paused += elapsed.saturating_sub(GAP_MAX);
         // The last transaction accepted before a jump or a start may have been stamped a clock error ahead.
@@ -83,7 +82,6 @@ impl Clock {
         self.jumps.retain(|jump| jump.size_ms > 0 && now.instant < jump.ignored_until);
         self.has_outlived_start = now.instant - self.started >= longest_life;
         self.last = now;
-        elapsed
     }
 
     /// An outbound peer's clock shows this time or a later one.

@@ -29,6 +29,8 @@ enum Defect {
     Dropped,
     /// A client's child does not wait for its parents.
     ChildFirst,
+    /// It says that it is ready as soon as it runs.
+    AlwaysReady,
 }
 
 /// The real protocol, behind a front that mishandles submissions.
@@ -106,13 +108,19 @@ impl Protocol for Defective {
         self.relay.link_counts()
     }
 
+    fn is_ready(&self) -> bool {
+        self.defect == Some(Defect::AlwaysReady) || self.relay.is_ready()
+    }
+
     fn count(&self, tally: &mut Tally) {
         self.relay.count(tally);
     }
 }
 
 fn broken_promises(defect: Option<Defect>) -> Vec<String> {
-    let world = World::new(Plan::new(Scenario::parse(SCENARIO, &[]).unwrap(), 1), Machines::default());
+    // What a node misses in its last 3 s away is excused.
+    let scenario = if defect == Some(Defect::AlwaysReady) { SCENARIO.replace("'1s'", "'5s'") } else { SCENARIO.into() };
+    let world = World::new(Plan::new(Scenario::parse(&scenario, &[]).unwrap(), 1), Machines::default());
     let report = crate::run::run::<Defective>(&world, &defect, 1, |_| ());
     assert_eq!(report.outcome, if defect.is_some() { Outcome::Fail } else { Outcome::Pass }, "{report}");
     report.verdicts.into_iter().filter(|verdict| !verdict.kept).map(|verdict| verdict.promise).collect()
@@ -136,4 +144,9 @@ fn a_run_catches_one_dropped_transaction() {
 #[test]
 fn a_run_catches_a_child_before_its_parent() {
     assert!(broken_promises(Some(Defect::ChildFirst)).contains(&"order".into()));
+}
+
+#[test]
+fn a_run_catches_a_node_that_is_ready_too_soon() {
+    assert!(broken_promises(Some(Defect::AlwaysReady)).contains(&"ready".into()));
 }

@@ -138,6 +138,10 @@ impl<'w, P: Protocol> Host<'w, P> {
         self.process.as_ref().map(|process| process.protocol.link_counts()).unwrap_or_default()
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.put_off.is_none() && process.protocol.is_ready())
+    }
+
     /// Adds its totals since the run began.
     pub fn count(&self, tally: &mut Tally) {
         tally.add(&self.tally);

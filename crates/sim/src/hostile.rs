@@ -60,6 +60,10 @@ impl Protocol for Either {
         self.relay.link_counts()
     }
 
+    fn is_ready(&self) -> bool {
+        self.relay.is_ready()
+    }
+
     fn remembered(&self) -> Vec<Remembered> {
         self.relay.remembered()
     }

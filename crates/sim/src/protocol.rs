@@ -24,6 +24,8 @@ pub(crate) trait Protocol: Send {
     fn pool(&mut self) -> &mut LeanPool;
     fn into_pool(self) -> LeanPool;
     fn link_counts(&self) -> LinkCounts;
+    /// Whether `/readyz` would say so.
+    fn is_ready(&self) -> bool;
     /// What it keeps of its address book.
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
@@ -129,6 +131,11 @@ impl Protocol for Tidewire {
 
     fn link_counts(&self) -> LinkCounts {
         LinkCounts::of(self.status().peers.iter().map(|peer| peer.dialled.is_some()))
+    }
+
+    fn is_ready(&self) -> bool {
+        let status = self.status();
+        status.caught_up && status.busy.is_none() && !status.peers.is_empty()
     }
 
     fn remembered(&self) -> Vec<Remembered> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_protocol::{Instant, Room, Ticket};
 use tidewire_scenario::report::Backlog;
-use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Measurements, Report, Submission};
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, Episode, FaultKind, Measurements, Report, Submission};
 
 use crate::engine::Engine;
 use crate::host::{Event, Host};
@@ -24,6 +24,10 @@ struct Run<'w, P: Protocol> {
     unanswered: BTreeMap<Ticket, (Duration, Submission)>,
     tickets: u64,
     census: Option<Census>,
+    /// The faults that have yet to end, in that order.
+    episodes: &'w [Episode],
+    /// The nodes that have come back from a fault, and have not been ready since.
+    returned: BTreeMap<usize, &'w Episode>,
 }
 
 pub(crate) fn run<P: Protocol>(
@@ -49,7 +53,8 @@ pub(crate) fn run<P: Protocol>(
         if now == scenario.load_end() {
             links_held = run.engine.hosts().map(|host| host.link_counts().outbound).sum();
         }
-        if now >= scenario.deadline() || (now > scenario.load_end() && run.clients.are_done() && backlog.worst == 0) {
+        let is_settled = run.clients.are_done() && backlog.worst == 0 && run.returned.is_empty();
+        if now >= scenario.deadline() || (now > scenario.load_end() && is_settled) {
             break;
         }
         let next_second = Duration::from_secs(now.as_secs() + 1);
@@ -88,7 +93,8 @@ impl<'w, P: Protocol> Run<'w, P> {
         }
         let clients = Clients::new(world.checker.clone()).without_restamping();
         let census = Census::new(&world.plan);
-        Self { world, engine, now: Instant::default(), clients, unanswered: BTreeMap::new(), tickets: 0, census }
+        let (now, unanswered, returned) = Default::default();
+        Self { world, engine, now, clients, unanswered, tickets: 0, census, episodes: &world.plan.episodes, returned }
     }
 
     fn advance_to(&mut self, time: Instant) {
@@ -102,6 +108,7 @@ impl<'w, P: Protocol> Run<'w, P> {
             }
             self.now = end;
             self.give_up_waiting();
+            self.watch_comebacks();
             if let Some(census) = &mut self.census {
                 census.take(&self.world.plan, end, self.engine.hosts().map(Host::link_counts));
             }
@@ -128,6 +135,22 @@ impl<'w, P: Protocol> Run<'w, P> {
                 self.world.checker.failed(now, node, format!("never answered {}", submission.transaction.id()));
             }
             self.clients.answered(now, submission, Answer::None);
+        }
+    }
+
+    /// Between windows, since the checker compares a node with all the others.
+    fn watch_comebacks(&mut self) {
+        let (checker, now) = (&self.world.checker, scenario_time(self.now));
+        let ended;
+        (ended, self.episodes) = self.episodes.split_at(self.episodes.partition_point(|it| it.until < now));
+        for episode in ended.iter().filter(|episode| episode.kind.is_stop()) {
+            for &node in &episode.nodes {
+                checker.returned(now, node, episode);
+                self.returned.insert(node, episode);
+            }
+        }
+        for (node, episode) in self.returned.extract_if(.., |&node, _| self.engine.host(node).is_ready()) {
+            checker.ready(now, node, episode);
         }
     }
 

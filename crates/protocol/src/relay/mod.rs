@@ -14,7 +14,7 @@ use crate::intake::{Admission, Intake};
 use crate::links::Terms;
 use crate::node::Node;
 use crate::pressure::Pressure;
-use crate::repair::{Bounds, Probes, Responder, Seeker};
+use crate::repair::{Bounds, Probes, Readiness, Responder, Seeker};
 use crate::standing::{Rank, Records};
 use crate::wire::{Audience, Probe};
 use crate::{
@@ -42,6 +42,7 @@ pub struct Relay<P> {
     requester: Requester,
     settling: Settling,
     probes: Probes,
+    readiness: Readiness,
     seeker: Seeker,
     responder: Responder,
     records: Records,
@@ -60,6 +61,7 @@ impl<P: Pool> Relay<P> {
             requester: Requester::new(&mut node.context),
             settling: Settling::new(now.instant, node.context.config.feeds > 0),
             probes: Probes::default(),
+            readiness: Readiness::new(now.instant),
             seeker: Seeker::new(now.instant),
             responder: Responder::default(),
             records: Records::default(),
@@ -69,9 +71,9 @@ impl<P: Pool> Relay<P> {
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Now, input: Input) {
-        let gap = self.node.clock.advance(now, &self.node.context.config.lifetime);
+        self.node.clock.advance(now, &self.node.context.config.lifetime);
         self.node.context.now = self.node.clock.running();
-        self.probes.ran_after(gap, self.node.context.now);
+        self.readiness.advance(now.instant);
         if self.tick_at <= self.node.context.now {
             self.tick();
         }
@@ -143,8 +145,8 @@ impl<P: Pool> Relay<P> {
         Status {
             peers: peers.collect(),
             known_addresses: self.node.links.known_addresses(),
-            backlog: self.probes.backlog_left(),
-            caught_up: self.probes.is_caught_up(),
+            backlog: self.readiness.backlog_left(),
+            caught_up: self.readiness.is_caught_up(),
             busy: self.busy(),
             parked_bytes: self.node.holdings.parked.size(),
             downloads: self.node.downloads.len(),
@@ -244,15 +246,14 @@ impl<P: Pool> Relay<P> {
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
         }
-        self.probes.review_readiness(now, self.settling.rate());
+        self.readiness.review(self.settling.rate());
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
-        let is_wary = self.probes.is_wary(self.node.context.now);
-        let backlog = self.seeker.probed(&mut self.node, link, probe, is_wary);
-        self.probes.compared(self.node.context.now, link, probe, backlog);
+        let backlog = self.seeker.probed(&mut self.node, link, probe, self.readiness.is_wary());
+        self.readiness.compared(link, probe, backlog);
     }
 
     /// Tells the other machines of what has just been admitted.
@@ -277,7 +278,10 @@ impl<P: Pool> Relay<P> {
                         self.settling.fed(age_ms);
                     }
                 }
-                Source::CatchUp(_) => self.probes.caught_up_on_some(self.node.context.now),
+                Source::CatchUp(_) => {
+                    self.probes.caught_up_on_some(self.node.context.now);
+                    self.readiness.caught_up_on_one();
+                }
                 _ => {}
             }
             let is_flooding = matches!(source, Source::Client | Source::Flood(_));
@@ -328,6 +332,7 @@ impl<P: Pool> Relay<P> {
         self.announcer.link_down(link);
         self.requester.link_down(link);
         self.probes.link_down(link);
+        self.readiness.link_down(link);
         self.seeker.link_down(link);
     }
 

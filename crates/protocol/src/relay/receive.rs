@@ -65,6 +65,7 @@ impl<P: Pool> Relay<P> {
         if let Some(peer) = self.node.links.get_mut(link) {
             let record = peer.link.dialled.as_ref().and_then(|address| self.records.take(address));
             peer.standing = record.unwrap_or(peer.standing);
+            self.readiness.link_up(link, peer.is_outbound());
             self.node.effort.link_up(link, self.node.context.now);
             self.probes.link_up(link, self.node.context.now);
             self.feeds.link_up(&mut self.node.context, &self.node.links, link);
@@ -118,6 +119,7 @@ impl<P: Pool> Relay<P> {
                 self.node.clock.heard(link, Bounds::sent_no_sooner_than_ms(&probe));
             }
         }
+        self.readiness.heard(link, &probe);
         if !self.probes.keeps_pace(link, self.node.context.now) {
             self.node.context.counters.count(Event::WorkRefused, 1);
         } else if self.node.charge(link, probe.zones.len() * price::STRETCH)

@@ -17,12 +17,14 @@ mod leads;
 mod paging;
 mod probes;
 mod queue;
+mod readiness;
 mod responder;
 mod searched;
 mod seeker;
 mod window;
 
 pub(crate) use probes::{Bounds, Probes};
+pub(crate) use readiness::Readiness;
 pub(crate) use responder::{Asker, Responder};
 pub(crate) use seeker::Seeker;
 

@@ -28,16 +28,6 @@ const NEWEST_WIDTH: u64 = 15 * BEAT;
 const CLOCK_MARGIN: u64 = 2 * BEAT;
 /// A probe whose newest zone ends further beyond ours than this comes from another clock, not from a shorter delay.
 const LEAD_MAX: u64 = 5 * BEAT;
-/// Long enough to find the few misses that latecomers hide.
-/// Among wrong clocks the digests never agree, so it has to end.
-const WARY_FOR: Duration = Duration::from_secs(13);
-/// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
-const STRAGGLERS_MAX: u64 = 500;
-/// A node that has not run for this long no longer knows whether it has caught up.
-const ABSENCE_MIN: Duration = Duration::from_secs(2);
-/// A node that had no peer judges its readiness only after this long. Its first may have been away with it, and what
-/// the two have missed can be hidden from the counts by what only they hold, or by being new to the others.
-const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
 
 /// Where the zones of a probe lie now.
 #[derive(Debug, Clone, Copy)]
@@ -67,12 +57,6 @@ impl Bounds {
         Slice(probe.zones[2].0.start.0.saturating_sub(CLOCK_MARGIN + BEAT)).start_ms()
     }
 
-    /// How old the newest stamps that a probe covers were when it was sent, to within a beat too many.
-    fn lag(probe: &Probe) -> Duration {
-        let slices = probe.zones[2].0.start.0.saturating_sub(CLOCK_MARGIN).saturating_sub(probe.zones[1].0.end.0);
-        Duration::from_millis(Slice(slices).start_ms())
-    }
-
     /// The stretch around now that is left to the flood.
     pub fn band(&self) -> Stretch {
         Stretch { start: self.0[1].end, end: self.0[2].start }
@@ -82,29 +66,20 @@ impl Bounds {
 #[derive(Default)]
 pub(crate) struct Probes {
     links: BTreeMap<LinkId, Probing>,
-    caught_up: bool,
-    /// How many transactions catching up has ever brought.
-    fetched: u64,
+    /// Until when the node has news for all its peers.
     eager_until: Instant,
     was_behind: bool,
-    /// When it last had no link, or woke from a pause.
-    away_at: Instant,
 }
 
 #[derive(Default)]
 struct Probing {
     send_at: Instant,
-    new_until: Instant,
+    /// Until when the peer is waiting for news.
     eager_until: Instant,
     /// When its probes so far would have been over, had they come at the fastest pace that is allowed.
     paced_until: Instant,
     /// Probes that cover slices which have not settled here yet.
     early: VecDeque<Probe>,
-    /// What its last probe showed this node to lack.
-    backlog: Option<u64>,
-    /// What [`Probes::fetched`] was then.
-    fetched_before: u64,
-    is_inconclusive: bool,
 }
 
 impl Probes {
@@ -116,18 +91,19 @@ impl Probes {
     /// The node has admitted something that it will not announce.
     pub fn caught_up_on_some(&mut self, now: Instant) {
         self.eager_until = now + EAGER_FOR;
-        self.fetched += 1;
     }
 
     /// A peer wants to know whether this node is there, and what it may be missing.
     pub fn called(&mut self, link: LinkId, now: Instant) {
-        if let Some(probing) = self.links.get_mut(&link).filter(|probing| probing.eager_until <= now) {
-            (probing.send_at, probing.eager_until) = (Instant::default(), now + EAGER_FOR);
+        let Some(probing) = self.links.get_mut(&link) else { return };
+        if probing.eager_until <= now {
+            probing.send_at = Instant::default();
         }
+        probing.eager_until = probing.eager_until.max(now + EAGER_FOR);
     }
 
     pub fn link_up(&mut self, link: LinkId, now: Instant) {
-        self.links.insert(link, Probing { new_until: now + NEW_LINK_EAGER_FOR, ..Probing::default() });
+        self.links.insert(link, Probing { eager_until: now + NEW_LINK_EAGER_FOR, ..Probing::default() });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -146,7 +122,7 @@ impl Probes {
             self.links.values_mut().for_each(|probing| probing.send_at = Instant::default());
         }
         for (&link, probing) in &mut self.links {
-            let is_eager = context.now < self.eager_until.max(probing.eager_until).max(probing.new_until);
+            let is_eager = context.now < self.eager_until.max(probing.eager_until);
             let interval = if is_eager { Self::interval(BUSY_RATE) } else { links.probe_interval };
             if probing.send_at > context.now + interval * 3 / 2 {
                 probing.send_at = context.now + interval.mul_f64(context.random.random());
@@ -185,57 +161,6 @@ impl Probes {
     pub fn take_ripe(&mut self, bounds: Bounds) -> Vec<(LinkId, Probe)> {
         let ripe = |probing: &mut Probing| probing.early.pop_front_if(|probe| !is_early(probe, bounds));
         self.links.iter_mut().filter_map(|(&link, probing)| Some((link, ripe(probing)?))).collect()
-    }
-
-    /// The node runs again after `gap`.
-    pub fn ran_after(&mut self, gap: Duration, now: Instant) {
-        if gap >= ABSENCE_MIN {
-            (self.caught_up, self.away_at) = (false, now);
-            self.links.values_mut().for_each(|probing| probing.backlog = None);
-        }
-    }
-
-    /// A probe cannot show that nothing is lacking until it covers the moment when the node came back. Before that, the
-    /// last seconds that the node missed have not settled at its sender.
-    pub fn compared(&mut self, now: Instant, link: LinkId, probe: &Probe, backlog: u64) {
-        if let Some(probing) = self.links.get_mut(&link) {
-            (probing.backlog, probing.fetched_before) = (Some(backlog), self.fetched);
-            probing.is_inconclusive = now - self.away_at < Bounds::lag(probe);
-        }
-    }
-
-    /// The backlog, less what has come since the probes that showed it. Readiness waits for a probe to confirm that.
-    pub fn backlog_left(&self) -> Option<u64> {
-        self.median(|probing| Some(probing.backlog?.saturating_sub(self.fetched - probing.fetched_before)))
-    }
-
-    fn backlog(&self) -> Option<u64> {
-        self.median(|probing| Some(probing.backlog?.max(probing.is_inconclusive.into())))
-    }
-
-    /// Over the peers, so that neither a liar nor a laggard decides it.
-    fn median(&self, backlog: impl Fn(&Probing) -> Option<u64>) -> Option<u64> {
-        let mut backlogs: Vec<_> = self.links.values().filter_map(backlog).collect();
-        let middle = backlogs.len() / 2;
-        (!backlogs.is_empty()).then(|| *backlogs.select_nth_unstable(middle).1)
-    }
-
-    pub fn review_readiness(&mut self, now: Instant, rate: f32) {
-        if self.links.is_empty() {
-            self.away_at = now;
-        }
-        let allowed = if self.caught_up { STRAGGLERS_MAX + (rate as u64).min(10_000) } else { 0 };
-        self.caught_up =
-            now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.backlog().is_some_and(|backlog| backlog <= allowed);
-    }
-
-    /// Whether the node has come back so lately that any difference may be a miss of its own.
-    pub fn is_wary(&self, now: Instant) -> bool {
-        !self.caught_up && now < self.away_at + WARY_FOR
-    }
-
-    pub fn is_caught_up(&self) -> bool {
-        self.caught_up
     }
 }
 

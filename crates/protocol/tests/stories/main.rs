@@ -8,6 +8,7 @@ mod hostile;
 mod links;
 mod network;
 mod parents;
+mod readiness;
 mod repair;
 mod submissions;
 

@@ -42,6 +42,10 @@ struct Node {
     ip: IpAddr,
     dials: usize,
     clock_error_ms: i64,
+    /// If it is paused, what has come for it meanwhile.
+    unread: Option<Vec<(Instant, Input)>>,
+    /// It reads nothing new before this.
+    busy_until: Instant,
     meddler: Option<Meddler>,
     close_reasons: Vec<CloseReason>,
 }
@@ -87,6 +91,8 @@ impl Network {
             ip,
             dials,
             clock_error_ms: 0,
+            unread: None,
+            busy_until: self.now,
             meddler,
             close_reasons,
         });
@@ -146,6 +152,25 @@ impl Network {
     /// Holds up all traffic for a while and loses none, like a cut too short for TCP to give up.
     pub fn hold_up(&mut self, duration: Duration) {
         self.held_until = self.now + duration;
+    }
+
+    /// Stops a node's process.
+    pub fn pause(&mut self, node: usize) {
+        self.nodes[node].unread = Some(Vec::new());
+    }
+
+    /// Lets it go on. It is so busy that it takes as long again to read what has waited, and the rest waits behind that.
+    pub fn resume_slowly(&mut self, node: usize) {
+        let unread = self.nodes[node].unread.take().unwrap();
+        let lag = self.now - unread[0].0;
+        self.nodes[node].busy_until = self.now + lag;
+        let on_its_way: Vec<_> = self.in_flight.extract_if(.., |_, (to, _)| *to == node).collect();
+        for (at, input) in unread {
+            self.serial += 1;
+            self.in_flight.insert((at + lag, self.serial), (node, input));
+        }
+        on_its_way.into_iter().for_each(|(_, (_, input))| self.schedule(lag, node, input));
+        self.handle(node, Input::Tick);
     }
 
     pub fn set_clock_error(&mut self, node: usize, error_ms: i64) {
@@ -227,7 +252,8 @@ impl Network {
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
         loop {
-            let deadlines = self.nodes.iter().enumerate().map(|(index, node)| (node.relay.deadline(), index));
+            let running = self.nodes.iter().enumerate().filter(|(_, node)| node.unread.is_none());
+            let deadlines = running.map(|(index, node)| (node.relay.deadline(), index));
             let (deadline, node) = deadlines.min().unwrap();
             if let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= deadline.min(end)) {
                 let ((at, _), (node, input)) = next.remove_entry();
@@ -312,6 +338,9 @@ impl Network {
     }
 
     fn handle(&mut self, node: usize, input: Input) {
+        if let Some(unread) = &mut self.nodes[node].unread {
+            return unread.push((self.now, input));
+        }
         let now = self.clocks(self.nodes[node].clock_error_ms);
         self.nodes[node].relay.handle(now, input);
         while let Some(output) = self.nodes[node].relay.poll_output() {
@@ -376,7 +405,7 @@ impl Network {
 
     fn schedule(&mut self, delay: Duration, node: usize, input: Input) {
         self.serial += 1;
-        self.in_flight.insert((self.now + delay, self.serial), (node, input));
+        self.in_flight.insert(((self.now + delay).max(self.nodes[node].busy_until), self.serial), (node, input));
     }
 
     fn is_cut(&self, one: usize, other: usize) -> bool {

@@ -200,19 +200,3 @@ fn the_backlog_falls_as_transactions_come_and_not_only_with_each_probe() {
     }
     assert_eq!(network.status(newcomer).backlog, Some(0));
 }
-
-#[test]
-fn a_node_is_not_ready_before_what_it_just_missed_has_settled_at_its_peer() {
-    let mut network = Network::line(2);
-    network.load_with(&[ALICE], 200, seconds(5), |network| network.stamped(network.now_ms() - 4500, &[]));
-    network.load_with(&[BOB], 200, seconds(5), |network| network.stamped(network.now_ms() - 4500, &[]));
-    network.run_for(seconds(10));
-    let last = network.transaction();
-    network.accept(ALICE, &last);
-    let newcomer = network.join(Config::default(), &[ALICE]);
-    while !network.status(newcomer).caught_up {
-        assert!(network.now_ms() < last.id().created_ms + 15_000, "it is never ready");
-        network.run_for(milliseconds(100));
-    }
-    assert!(network.holds(newcomer, &last));
-}

@@ -123,6 +123,11 @@ impl Protocol for Node {
         self.intake.pool
     }
 
+    /// It never catches up, so there is nothing to wait for.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
     fn link_counts(&self) -> LinkCounts {
         LinkCounts::of(self.links.peers.values().map(|peer| peer.dialled.is_some()))
     }

@@ -17,8 +17,8 @@ pub use case::Case;
 
 /// What is promised after a partition.
 const HEAL_MAX: Duration = Duration::from_secs(30);
-/// The checker's verdicts on each fault by itself.
-const SINGLE_FAULT_VERDICTS: [&str; 4] = ["meanwhile", "heal", "fresh", "behind"];
+/// The checker's verdicts on each fault by itself. `ready` asks for what most nodes hold, and here most may be down.
+const SINGLE_FAULT_VERDICTS: [&str; 5] = ["meanwhile", "heal", "fresh", "behind", "ready"];
 
 impl Case {
     /// Runs it on this thread alone.

@@ -1,0 +1,151 @@
+//! Whether the node has caught up, as its peers' probes tell.
+//!
+//! A node is *away* while it has no link, or does not run. Afterwards it has caught up when most of its witnesses have
+//! shown it to lack nothing, in probes that cover the moment of its return. Then it stays so until they show it to
+//! lack much. The witnesses are its outbound peers if it has any, since anyone can dial in as often as he likes.
+//!
+//! The time here is the driver's, which goes on through a pause.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::Bounds;
+use crate::stretch::BEAT;
+use crate::wire::Probe;
+use crate::{Instant, LinkId};
+
+/// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
+const STRAGGLERS_MAX: u64 = 500;
+/// A node that has not run for this long no longer knows whether it has caught up.
+const ABSENCE_MIN: Duration = Duration::from_secs(2);
+/// A node that had no peer judges its readiness only after this long. Its first may have been away with it, and what
+/// the two have missed can be hidden from the counts by what only they hold, or by being new to the others.
+const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
+/// Long enough to find the few misses that latecomers hide, once the bulk of a backlog has come.
+/// Among wrong clocks the digests never agree, so it has to end.
+const WARY_FOR: Duration = Duration::from_secs(13);
+
+pub(crate) struct Readiness {
+    now: Instant,
+    peers: BTreeMap<LinkId, Witness>,
+    is_caught_up: bool,
+    away_at: Instant,
+    /// When it was last away, or last known to lack much.
+    far_behind_at: Instant,
+    /// How many transactions catching up has ever brought.
+    fetched: u64,
+}
+
+#[derive(Default)]
+struct Witness {
+    is_outbound: bool,
+    /// What its clock showed when it sent its last probe, at the least.
+    sent_ms: u64,
+    /// How far its clock is ahead of the driver's, at the least.
+    ahead_ms: Option<i128>,
+    finding: Option<Finding>,
+}
+
+/// What a probe showed.
+#[derive(Clone, Copy)]
+struct Finding {
+    backlog: u64,
+    /// What [`Readiness::fetched`] was then.
+    fetched_before: u64,
+    /// If not, the last that the node missed had not settled at the sender, and it may lack more.
+    covers_return: bool,
+}
+
+impl Readiness {
+    pub fn new(now: Instant) -> Self {
+        Self { now, peers: BTreeMap::new(), is_caught_up: false, away_at: now, far_behind_at: now, fetched: 0 }
+    }
+
+    /// The node runs.
+    pub fn advance(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.now, now) >= ABSENCE_MIN {
+            self.note_absence();
+        }
+    }
+
+    pub fn link_up(&mut self, link: LinkId, is_outbound: bool) {
+        self.peers.insert(link, Witness { is_outbound, ..Witness::default() });
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+    }
+
+    pub fn caught_up_on_one(&mut self) {
+        self.fetched += 1;
+    }
+
+    /// Reads a peer's clock from a probe that has just come.
+    ///
+    /// After a pause the first to come are those that waited through it, and they would make the clock seem slow. So
+    /// until the peer has covered the return, its fastest reading stands, unless its clock is seen to go back.
+    pub fn heard(&mut self, link: LinkId, probe: &Probe) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        let sent_ms = Bounds::sent_no_sooner_than_ms(probe);
+        let stands = sent_ms >= peer.sent_ms && !peer.finding.is_some_and(|finding| finding.covers_return);
+        let ahead_ms = Some(i128::from(sent_ms) - milliseconds(self.now));
+        (peer.sent_ms, peer.ahead_ms) = (sent_ms, ahead_ms.max(peer.ahead_ms.filter(|_| stands)));
+    }
+
+    /// A probe has shown the node to lack about so many transactions.
+    pub fn compared(&mut self, link: LinkId, probe: &Probe, backlog: u64) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        // A probe gives its sender's clock away only to within a beat.
+        let covered_ms = i128::from(probe.zones[1].0.end.start_ms()) - i128::from(Slice(BEAT).start_ms());
+        let covers_return = peer.ahead_ms.is_some_and(|ahead_ms| milliseconds(self.away_at) + ahead_ms <= covered_ms);
+        peer.finding = Some(Finding { backlog, fetched_before: self.fetched, covers_return });
+    }
+
+    /// Decides anew, at this many transactions a second.
+    pub fn review(&mut self, rate: f32) {
+        if self.peers.is_empty() {
+            return self.note_absence();
+        }
+        let is_far_behind = self.median(|it| Some(it?.backlog)) > Some(STRAGGLERS_MAX + (rate as u64).min(10_000));
+        if is_far_behind {
+            self.far_behind_at = self.now;
+        }
+        // A witness that has said nothing yet may be the one that knows.
+        let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(|it| it.covers_return && it.backlog == 0)));
+        let has_arrived = || self.now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.median(doubt) == Some(0);
+        self.is_caught_up = !is_far_behind && (self.is_caught_up || has_arrived());
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    /// The backlog, less what has come since the probes that showed it. Readiness waits for a probe to confirm that.
+    pub fn backlog_left(&self) -> Option<u64> {
+        self.median(|finding| finding.map(|it| it.backlog.saturating_sub(self.fetched - it.fetched_before)))
+    }
+
+    /// Whether the node was so lately behind that any difference may be a miss of its own.
+    pub fn is_wary(&self) -> bool {
+        !self.is_caught_up && self.now < self.far_behind_at + WARY_FOR
+    }
+
+    fn note_absence(&mut self) {
+        (self.is_caught_up, self.away_at, self.far_behind_at) = (false, self.now, self.now);
+        self.peers.values_mut().for_each(|peer| peer.finding = None);
+    }
+
+    /// Over the witnesses, so that neither a liar nor a laggard decides it.
+    fn median(&self, figure: impl Fn(Option<Finding>) -> Option<u64>) -> Option<u64> {
+        let has_outbound = self.peers.values().any(|peer| peer.is_outbound);
+        let witnesses = self.peers.values().filter(|peer| peer.is_outbound == has_outbound);
+        let mut figures: Vec<_> = witnesses.filter_map(|peer| figure(peer.finding)).collect();
+        let middle = figures.len() / 2;
+        (!figures.is_empty()).then(|| *figures.select_nth_unstable(middle).1)
+    }
+}
+
+fn milliseconds(instant: Instant) -> i128 {
+    instant.since_start().as_millis() as i128
+}

@@ -1,0 +1,85 @@
+use tidewire_protocol::{Config, Message};
+use tidewire_transaction::Transaction;
+
+use crate::network::{Network, never_announce};
+use crate::*;
+
+/// Runs until a node says that it has caught up, which it must do within a minute, and only once it holds these.
+#[track_caller]
+fn await_ready(network: &mut Network, node: usize, due: &[Transaction]) {
+    let deadline_ms = network.now_ms() + 60_000;
+    while !network.status(node).caught_up {
+        assert!(network.now_ms() < deadline_ms, "it is never ready");
+        network.run_for(milliseconds(100));
+    }
+    assert!(due.iter().all(|transaction| network.holds(node, transaction)), "it is ready too soon");
+}
+
+#[test]
+fn a_node_is_not_ready_before_what_it_just_missed_has_settled_at_its_peer() {
+    let mut network = Network::line(2);
+    network.load_with(&[ALICE], 200, seconds(5), |network| network.stamped(network.now_ms() - 4500, &[]));
+    network.load_with(&[BOB], 200, seconds(5), |network| network.stamped(network.now_ms() - 4500, &[]));
+    network.run_for(seconds(10));
+    let last = network.transaction();
+    network.accept(ALICE, &last);
+    let newcomer = network.join(Config::default(), &[ALICE]);
+    await_ready(&mut network, newcomer, &[last]);
+}
+
+#[test]
+fn probes_that_waited_through_a_pause_do_not_make_a_node_ready() {
+    for clock_error_ms in [0, 60_000, -60_000] {
+        let mut network = Network::line(2);
+        network.set_clock_error(BOB, clock_error_ms);
+        network.run_for(seconds(10));
+        network.pause(BOB);
+        // An idle link carries few probes, so this one is kept up for longer than it would be.
+        for _ in 0..12 {
+            network.forge(BOB, ALICE, Message::Confirm);
+            network.run_for(seconds(1));
+        }
+        let missed = network.load(&[ALICE], 10, seconds(1));
+        network.resume_slowly(BOB);
+        await_ready(&mut network, BOB, &missed);
+    }
+}
+
+#[test]
+fn a_peer_whose_clock_is_put_back_does_not_keep_a_node_waiting() {
+    let mut network = Network::line(1);
+    network.set_clock_error(ALICE, 100_000);
+    let newcomer = network.join(Config::default(), &[ALICE]);
+    network.run_for(seconds(1));
+    network.set_clock_error(ALICE, 0);
+    await_ready(&mut network, newcomer, &[]);
+}
+
+#[test]
+fn the_first_peer_to_speak_does_not_decide_alone() {
+    let mut network = Network::new(&[&[], &[ALICE], &[]], |_, _| {});
+    let transactions = network.load(&[ALICE], 10, seconds(1));
+    network.run_for(seconds(5));
+    let never_probe = |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Probe(_)));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_probe));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    network.run_for(seconds(6));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, |_, message| Some(message)));
+    await_ready(&mut network, newcomer, &transactions);
+}
+
+#[test]
+fn peers_that_dial_in_do_not_decide() {
+    let mut network = Network::line(2);
+    for _ in 0..3 {
+        let liar = network.join(Config::default(), &[BOB]);
+        network.meddle(liar, |_, mut message| {
+            if let Message::Probe(probe) = &mut message {
+                probe.zones[0].1.count = 1_000_000;
+            }
+            Some(message)
+        });
+    }
+    network.run_for(seconds(10));
+    assert!(network.status(BOB).caught_up);
+}
