@@ -117,6 +117,7 @@ impl Node {
             meter: Arc::default(),
             checker: checker.clone(),
             inbox: news,
+            backlog_places: Arc::new(tokio::sync::Semaphore::new(crate::link::BACKLOG_PARCELS_MAX)),
             pace,
         };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction, TransactionId};
 
 use crate::context::Violation;
-use crate::holdings::{Source, Waiting};
+use crate::holdings::{Note, Source, Waiting};
 use crate::node::Node;
 use crate::{Busy, Event, LinkId, Output, Pool, Room, Ticket, Verdict};
 
@@ -101,7 +101,7 @@ impl Intake {
         if !node.is_alive(transaction.id()) || node.holdings.is_full() || node.holdings.has(transaction.id()) {
             return Ok(Receipt::Useless);
         }
-        let Some(parent) = node.missing_for_peer(transaction).pop() else {
+        let Some(parent) = node.awaited_parent(transaction) else {
             self.admit_with_descendants(node, transaction, source);
             return Ok(Receipt::Admitted);
         };
@@ -121,10 +121,11 @@ impl Intake {
             node.answer(&child.note, &verdict);
         }
         let oldest_alive_ms = node.oldest_alive_ms();
-        while let Some(parent) = node.holdings.parked.oldest_awaited().filter(|it| it.created_ms < oldest_alive_ms) {
+        let has_expired = |parent: &TransactionId| parent.created_ms < oldest_alive_ms;
+        while let Some(parent) = node.holdings.parked.children().oldest_awaited().filter(has_expired) {
             self.release_descendants(node, parent);
         }
-        self.crowding = node.sweep_parking(is_feed);
+        self.crowding = node.crowding(is_feed);
     }
 
     fn admit_with_descendants(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {
@@ -152,8 +153,10 @@ impl Intake {
         let mut admitted = Vec::new();
         for child in node.holdings.parked.remove_children_of(parent) {
             let id = *child.transaction.id();
-            if let Some(other) = node.missing_for_peer(&child.transaction).pop() {
-                node.holdings.parked.add(&child.transaction, other, child.note, child.since);
+            if let Some(other) = node.awaited_parent(&child.transaction) {
+                // It may have been put off for long, while it had no other trouble than this parent.
+                let due_at = if child.note.asked == 0 { node.context.now } else { child.note.due_at };
+                node.holdings.parked.add(&child.transaction, other, Note { due_at, ..child.note }, child.since);
             } else if !node.is_alive(&id) || node.holdings.is_full() {
                 node.context.counters.count(Event::ParkedDropped, 1);
             } else if !node.holdings.pool.contains(&id) {
@@ -218,10 +221,13 @@ impl<P: Pool> Node<P> {
     }
 
     /// A parent that has expired is not waited for, or a new node could never catch up.
-    pub fn missing_for_peer(&mut self, child: &Transaction) -> Vec<TransactionId> {
-        let oldest_alive_ms = self.oldest_alive_ms();
-        let awaited = child.parents().filter(|parent| parent.created_ms >= oldest_alive_ms);
-        awaited.filter(|parent| !self.holdings.pool.contains(parent)).collect()
+    pub fn is_awaited(&mut self, parent: &TransactionId) -> bool {
+        parent.created_ms >= self.oldest_alive_ms() && !self.holdings.pool.contains(parent)
+    }
+
+    /// The newest, since that is likely to come last.
+    fn awaited_parent(&mut self, child: &Transaction) -> Option<TransactionId> {
+        child.parents().filter(|parent| self.is_awaited(parent)).max()
     }
 
     fn answer(&mut self, tickets: &[Ticket], verdict: &Verdict) {

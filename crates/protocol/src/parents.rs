@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::node::Node;
+use crate::parking::LOOK_INTERVAL_MIN;
 use crate::repair::Seeker;
 use crate::wire::FULL_IDS_MAX;
 use crate::{Event, LinkId, Pool};
@@ -16,51 +17,59 @@ use crate::{Event, LinkId, Pool};
 const REQUESTS_PER_CHILD_MAX: u8 = 3;
 /// A busy peer may answer with nothing, so it is given time to recover.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// A child that has waited long is most likely waiting for a backlog. So it is looked into again after half the time
+/// that it has waited, up to this.
+const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(4);
 
-/// Requests the lost parents of these parked children from whoever sent them. Returns the peers that have been asked
-/// too often in vain, whose parked children are now gone.
-pub(crate) fn request_lost(
-    node: &mut Node<impl Pool>,
-    seeker: &Seeker,
-    children: impl IntoIterator<Item = TransactionId>,
-) -> Vec<LinkId> {
-    let (mut wanted, mut failed) = (BTreeMap::<LinkId, Vec<_>>::new(), Vec::new());
-    for id in children {
-        let Some(child) = node.holdings.parked.get_mut(&id) else { continue };
-        let (transaction, asked) = (child.transaction.clone(), child.note.asked);
-        if node.context.now < child.note.ask_at {
+/// Looks into the parked children that are due, and requests their lost parents from whoever sent them. Returns the
+/// peers that have been asked too often in vain, whose parked children are now gone.
+pub(crate) fn request_lost(node: &mut Node<impl Pool>, seeker: &Seeker) -> Vec<LinkId> {
+    let (mut wanted, mut failed, now) = (BTreeMap::<LinkId, Vec<_>>::new(), Vec::new(), node.context.now);
+    for id in node.holdings.parked.due(now) {
+        let children = node.holdings.parked.children();
+        let Some(child) = children.get(&id) else { continue };
+        let (transaction, note, waited) = (child.transaction.clone(), child.note, now - child.since);
+        if node.has_waited_too_long(waited) {
+            node.drop_parked(vec![id]);
             continue;
         }
+        let is_in_line = !waited.is_zero() && children.contains(&child.awaited);
+        let mut has_asked = false;
         // If its sender is gone, the repair will bring the parents.
-        let Some(link) = child.note.source.link().filter(|&link| node.links.get(link).is_some()) else { continue };
-        // Spares the pool thousands of look-ups at every tick of a catch-up.
-        if transaction.parents().all(|parent| seeker.is_about_to_bring(parent.slice())) {
-            continue;
-        }
-        let mut lost = node.missing_for_peer(&transaction);
-        lost.retain(|parent| {
-            !node.holdings.parked.contains(parent)
-                && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent))
-                && !seeker.is_about_to_bring(parent.slice())
-        });
-        if asked >= REQUESTS_PER_CHILD_MAX {
-            // Clocks disagree, so the peer may have seen a parent expire that has not expired here yet.
-            let lifetime = node.context.config.lifetime;
-            let oldest_certain_ms = node.clock.expiry_ms().saturating_sub(lifetime.ttl_ms);
-            if lost.iter().any(|parent| parent.created_ms > oldest_certain_ms) {
+        if let Some(link) = note.source.link().filter(|&link| !is_in_line && node.links.get(link).is_some()) {
+            let lost = lost_parents(node, seeker, &transaction);
+            if note.asked < REQUESTS_PER_CHILD_MAX {
+                has_asked = !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX;
+                if has_asked {
+                    wanted.entry(link).or_default().extend(lost);
+                }
+            } else if lost.iter().any(|parent| is_alive_everywhere(node, parent)) {
                 node.drop_parked_from(link, usize::MAX);
                 failed.push(link);
             }
-        } else if !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX {
-            if let Some(child) = node.holdings.parked.get_mut(&id) {
-                (child.note.asked, child.note.ask_at) = (asked + 1, node.context.now + REQUEST_INTERVAL);
-            }
-            wanted.entry(link).or_default().extend(lost);
         }
+        let pause = if has_asked { REQUEST_INTERVAL } else { (waited / 2).clamp(LOOK_INTERVAL_MIN, LOOK_INTERVAL_MAX) };
+        node.holdings.parked.put_off(&id, now + pause, has_asked);
     }
     for (link, parents) in wanted {
         let count = node.downloads.request_named(&mut node.context, &node.links, node.holdings.naming, link, parents);
         node.context.counters.count(Event::ParentRequested, count);
     }
     failed
+}
+
+/// The pool is asked last, since it may have to read the disk.
+fn lost_parents(node: &mut Node<impl Pool>, seeker: &Seeker, child: &Transaction) -> Vec<TransactionId> {
+    let is_lost = |parent: &TransactionId| {
+        !node.holdings.parked.children().contains(parent)
+            && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent))
+            && !seeker.is_about_to_bring(parent.slice())
+            && node.is_awaited(parent)
+    };
+    child.parents().filter(is_lost).collect()
+}
+
+/// Clocks disagree, so a peer may have seen a parent expire that has not expired here yet.
+fn is_alive_everywhere(node: &Node<impl Pool>, parent: &TransactionId) -> bool {
+    parent.created_ms > node.clock.expiry_ms().saturating_sub(node.context.config.lifetime.ttl_ms)
 }

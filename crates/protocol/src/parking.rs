@@ -4,11 +4,11 @@
 //! the peer that fills it, then catches up strictly oldest first, and only as a last resort drops the newest children,
 //! which the repair will fetch later.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::holdings::{Parked, Source};
+use crate::holdings::{Note, Source};
 use crate::node::Node;
 use crate::{Event, LinkId, Pool};
 
@@ -21,53 +21,48 @@ const UNASKED_SHARE: usize = 192 << 10;
 /// Twice as long as a heal may take. A child gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
+/// How soon a child is [looked into](crate::parents) again.
+pub(crate) const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
 impl<P: Pool> Node<P> {
     pub fn park(&mut self, child: &Transaction, awaited: TransactionId, source: Source) {
         let now = self.context.now;
+        // In a catch-up the parent is usually in the stretch before, and about to come.
+        let due_at = if source.is_backlog() { now + LOOK_INTERVAL_MIN } else { now };
         self.context.counters.count(Event::Parked, 1);
-        self.holdings.parked.add(child, awaited, Parked { source, asked: 0, ask_at: now }, now);
-        if self.holdings.parked.size() > self.scale.apply(PARKED_SIZE_MAX) {
+        self.holdings.parked.add(child, awaited, Note { source, asked: 0, due_at }, now);
+        if self.holdings.parked.children().size() > self.scale.apply(PARKED_SIZE_MAX) {
             self.shed_parked();
         }
     }
 
-    /// Drops the children that have waited too long. Returns the peers whose announcements have filled their share.
-    pub fn sweep_parking(&mut self, is_feed: impl Fn(LinkId) -> bool) -> BTreeSet<LinkId> {
-        let clock_error = Duration::from_millis(self.context.config.lifetime.max_clock_error_ms);
-        self.drop_parked(self.holdings.parked.older_than(PARKED_AGE_MAX + clock_error, self.context.now));
-        let shares = self.parked_shares(|source| !matches!(source, Source::CatchUp(_)));
-        let share = |link| if is_feed(link) { self.scale.apply(FEED_SHARE) } else { UNASKED_SHARE };
-        shares.into_iter().filter(|&(link, size)| size > share(link)).map(|(link, _)| link).collect()
+    pub fn has_waited_too_long(&self, waited: Duration) -> bool {
+        waited >= PARKED_AGE_MAX + Duration::from_millis(self.context.config.lifetime.max_clock_error_ms)
+    }
+
+    /// The peers whose announcements have filled their share.
+    pub fn crowding(&self, is_feed: impl Fn(LinkId) -> bool) -> BTreeSet<LinkId> {
+        let allowed = |link| if is_feed(link) { self.scale.apply(FEED_SHARE) } else { UNASKED_SHARE };
+        let shares = self.holdings.parked.shares();
+        shares.filter(|&(link, share)| share.live > allowed(link)).map(|(link, _)| link).collect()
     }
 
     /// Whether catching up must now go strictly oldest first.
     pub fn is_parking_crowded(&self) -> bool {
-        self.holdings.parked.size() > self.scale.apply(PARKED_SIZE_MAX / 2)
-    }
-
-    fn parked_shares(&self, counts: impl Fn(Source) -> bool) -> BTreeMap<LinkId, usize> {
-        let mut shares = BTreeMap::new();
-        for child in self.holdings.parked.iter().filter(|child| counts(child.note.source)) {
-            if let Some(link) = child.note.source.link() {
-                *shares.entry(link).or_default() += child.size();
-            }
-        }
-        shares
+        self.holdings.parked.children().size() > self.scale.apply(PARKED_SIZE_MAX / 2)
     }
 
     /// The last resort: the peer with the most parked loses the newer quarter of it.
     fn shed_parked(&mut self) {
-        let Some((link, share)) = self.parked_shares(|_| true).into_iter().max_by_key(|&(_, share)| share) else {
-            return;
-        };
-        self.drop_parked_from(link, share / 4);
+        let Some((link, share)) = self.holdings.parked.shares().max_by_key(|(_, share)| share.all) else { return };
+        self.drop_parked_from(link, share.all / 4);
     }
 
     /// Drops a peer's parked children, the newest first, until so much memory is free.
     pub fn drop_parked_from(&mut self, link: LinkId, size: usize) {
         let mut freed = 0;
-        let its_own = self.holdings.parked.iter().rev().filter(|child| child.note.source.link() == Some(link));
+        let its_own =
+            self.holdings.parked.children().iter().rev().filter(|child| child.note.source.link() == Some(link));
         let newest = its_own.take_while(|child| {
             let is_needed = freed < size;
             freed += child.size();
@@ -76,7 +71,7 @@ impl<P: Pool> Node<P> {
         self.drop_parked(newest.map(|child| *child.transaction.id()).collect());
     }
 
-    fn drop_parked(&mut self, ids: Vec<TransactionId>) {
+    pub fn drop_parked(&mut self, ids: Vec<TransactionId>) {
         self.context.counters.count(Event::ParkedDropped, ids.len());
         for id in ids {
             self.holdings.parked.remove(&id);

@@ -36,6 +36,8 @@ use vitals::Vitals;
 
 /// News from links that may wait for the driver. It is also the most that one turn takes.
 pub(crate) const INBOX_SIZE: usize = 32;
+/// A turn takes no further request once it has had so many transactions.
+const SUBMISSIONS_PER_TURN: usize = 256;
 
 /// What the API asks of the driver.
 pub(crate) enum Request {
@@ -118,7 +120,7 @@ impl Driver {
             tokio::select! {
                 _ = inbox.recv_many(&mut arrivals, INBOX_SIZE) => arrivals.drain(..).for_each(|news| self.hear(news)),
                 request = requests.recv() => match request {
-                    Some(request) => self.serve(request),
+                    Some(first) => self.serve_waiting(first, &mut requests),
                     None => break,
                 },
                 () = &mut alarm => self.tick()?,
@@ -139,13 +141,23 @@ impl Driver {
                 self.vitals.last_failure = Some(format!("it could not dial {address}: {reason}"));
                 Input::DialFailed(address)
             }
-            News::OnLink(link, _) if !self.links.contains_key(&link) => return,
-            News::OnLink(_, input) => input,
+            News::OnLink(link, _) | News::Backlog(link, ..) if !self.links.contains_key(&link) => return,
+            News::OnLink(_, input) | News::Backlog(_, input, _) => input,
         };
         if let Input::Closed(link) = &input {
             self.links.remove(link);
         }
         self.handle(self.clocks.now(), input);
+    }
+
+    /// A turn of all links is long when the processor is short, so clients get more than one request into each.
+    fn serve_waiting(&mut self, first: Request, others: &mut mpsc::Receiver<Request>) {
+        let (mut next, mut work) = (Some(first), 0);
+        while let Some(request) = next {
+            work += if let Request::Submit { transactions, .. } = &request { transactions.len().max(1) } else { 1 };
+            self.serve(request);
+            next = if work < SUBMISSIONS_PER_TURN { others.try_recv().ok() } else { None };
+        }
     }
 
     fn serve(&mut self, request: Request) {

@@ -40,7 +40,7 @@ impl Network {
                     self.pace.hurry();
                 }
                 self.validate(link, &message).await?;
-                self.report(News::OnLink(link, Input::Received { link, message })).await;
+                self.pass_on(link, message).await;
             }
             if plain.is_empty() {
                 plain = BytesMut::new();
@@ -49,6 +49,15 @@ impl Network {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    async fn pass_on(&self, link: LinkId, message: Message) {
+        let (is_backlog, input) = (message.is_backlog(), Input::Received { link, message });
+        if !is_backlog {
+            return self.report(News::OnLink(link, input)).await;
+        }
+        let place = self.backlog_places.clone().acquire_owned().await.expect("it is never closed");
+        self.report(News::Backlog(link, input, place)).await;
     }
 
     /// Holds a message back, and so all behind it, until the transactions in it have passed the network's rule.

@@ -21,7 +21,7 @@ use tidewire_protocol::{Address, Input, LinkId, NodeKey, WireError};
 use tidewire_store::Reader;
 use tokio::net::TcpStream;
 use tokio::net::tcp::ReadHalf;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::debug;
 
@@ -35,6 +35,10 @@ pub(crate) use outgoing::{Outbox, Outgoing};
 /// How long a link that we close gets to say its last words, so that the peer can tell why.
 const FAREWELL: Duration = Duration::from_secs(1);
 
+/// The parcels of a backlog that may wait for the driver. Each is a hundred times the work of the flood's usual
+/// message, so if links simply took turns, a feed could not get its many small ones through.
+pub(crate) const BACKLOG_PARCELS_MAX: usize = 2;
+
 /// What all links share.
 #[derive(Clone)]
 pub(crate) struct Network {
@@ -46,6 +50,7 @@ pub(crate) struct Network {
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
     pub inbox: mpsc::Sender<News>,
+    pub backlog_places: Arc<Semaphore>,
     pub pace: Arc<Pace>,
 }
 
@@ -55,7 +60,9 @@ pub(crate) enum News {
     Connected { channel: Box<Channel>, dialled: Option<Address> },
     /// A dial came to nothing, for this reason.
     DialFailed(Address, String),
-    /// Something happened on a link. It means nothing once the link is closed.
+    /// A parcel of a backlog, with its place among the [`BACKLOG_PARCELS_MAX`].
+    Backlog(LinkId, Input, OwnedSemaphorePermit),
+    /// Something else happened on a link. It means nothing once the link is closed.
     OnLink(LinkId, Input),
 }
 
@@ -195,6 +202,7 @@ mod tests {
             meter: Arc::default(),
             checker: None,
             inbox,
+            backlog_places: Arc::new(Semaphore::new(BACKLOG_PARCELS_MAX)),
             pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
         };
         let port = TcpListener::bind("127.0.0.1:0").await.unwrap();

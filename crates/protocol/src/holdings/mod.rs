@@ -1,6 +1,7 @@
 //! The pool, with the views of it that the flood and the repair need, kept in step in one place.
 
 mod latecomers;
+mod parked;
 mod tree;
 mod waiting;
 
@@ -11,6 +12,8 @@ use crate::context::Context;
 use crate::wire::{Claim, Naming};
 use crate::{Instant, LinkId, Pool, Room, Salt, Stretch};
 use latecomers::Latecomers;
+pub(crate) use parked::Note;
+use parked::Parked;
 use tree::Tree;
 pub(crate) use waiting::Waiting;
 
@@ -37,6 +40,10 @@ pub(crate) enum Source {
 }
 
 impl Source {
+    pub fn is_backlog(self) -> bool {
+        matches!(self, Self::CatchUp(_))
+    }
+
     pub fn link(self) -> Option<LinkId> {
         match self {
             Self::Client => None,
@@ -45,20 +52,12 @@ impl Source {
     }
 }
 
-/// What is noted about a peer's transaction that waits for a parent.
-pub(crate) struct Parked {
-    pub source: Source,
-    /// How often its sender has been asked for its parents, and when it may be next.
-    pub asked: u8,
-    pub ask_at: Instant,
-}
-
 /// Everything that this node has: admitted, or parked until a parent comes.
 pub(crate) struct Holdings<P> {
     pub pool: P,
     /// How this node has asked its peers to name transactions.
     pub naming: Naming,
-    pub parked: Waiting<Parked>,
+    pub parked: Parked,
     tree: Tree,
     latecomers: Latecomers,
     span: Stretch,
@@ -70,7 +69,7 @@ impl<P: Pool> Holdings<P> {
         Self {
             pool,
             naming: Naming { salt: context.new_salt(), bits },
-            parked: Waiting::default(),
+            parked: Parked::default(),
             tree: Tree::default(),
             latecomers: Latecomers::default(),
             span: Stretch::of_slice(Slice(0)),
@@ -124,13 +123,13 @@ impl<P: Pool> Holdings<P> {
 
     /// Whether the node has a transaction, admitted or parked.
     pub fn has(&mut self, id: &TransactionId) -> bool {
-        self.pool.contains(id) || self.parked.contains(id)
+        self.pool.contains(id) || self.parked.children().contains(id)
     }
 
     /// All that the node has in a stretch, admitted or parked.
     pub fn ids(&mut self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
         let admitted = self.entries(stretch).into_iter().map(|entry| entry.id);
-        admitted.chain(self.parked.ids_in(stretch))
+        admitted.chain(self.parked.children().ids_in(stretch))
     }
 
     /// All that is admitted in a stretch, slice by slice.
@@ -157,9 +156,9 @@ impl<P: Pool> Holdings<P> {
         Overview { admitted: summary.count, held_back, digest: summary.digest }
     }
 
-    /// How many transactions the node has in a stretch, admitted or parked.
+    /// How many transactions the node has in a stretch, admitted or [credibly](Parked::credible_in) parked.
     pub fn count(&mut self, stretch: Stretch) -> u64 {
-        self.admitted_count(stretch) + self.parked.ids_in(stretch).count() as u64
+        self.admitted_count(stretch) + self.parked.credible_in(stretch)
     }
 
     pub fn admitted_count(&mut self, stretch: Stretch) -> u64 {
@@ -179,9 +178,7 @@ impl<P: Pool> Holdings<P> {
         if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
             return None;
         }
-        // A child whose parent had to be asked for may be a forgery, and counting those would hide as many misses.
-        let parked = self.parked.notes_in(stretch).filter(|note| note.asked == 0).count() as u64;
-        Some(Gap { theirs: claim.count, ours: admitted + parked, held_back })
+        Some(Gap { theirs: claim.count, ours: self.count(stretch), held_back })
     }
 }
 
@@ -237,7 +234,7 @@ mod tests {
         let lacking = |asked| {
             let (now, parent) = (Instant::default(), TransactionId { created_ms: 0, hash: [0; 32] });
             let mut holdings = Holdings::new(&mut Context::new(Config::default(), [0; 32], now), MemoryPool::default());
-            let note = Parked { source: Source::Flood(LinkId(1)), asked, ask_at: now };
+            let note = Note { source: Source::Flood(LinkId(1)), asked, due_at: now };
             holdings.parked.add(&Transaction::new(1, &[parent], b"").unwrap(), parent, note, now);
             let gap = holdings.gap(Stretch::of_slice(Slice(0)), Claim { count: 1, fingerprint: 1 }, &Salt([0; 16]));
             gap.unwrap().lacking()

@@ -7,7 +7,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use crate::{Instant, Stretch};
 
 /// What the tables cost for each transaction, beside its bytes.
-const BOOKKEEPING_SIZE: usize = 320;
+const BOOKKEEPING_SIZE: usize = 400;
 
 /// Early children, each with a note of type `T`. Its owner bounds it, by [`size`](Self::size).
 ///
@@ -24,7 +24,8 @@ pub(crate) struct Child<T> {
     pub transaction: Transaction,
     pub note: T,
     pub since: Instant,
-    awaited: TransactionId,
+    /// The parent that it is filed under.
+    pub awaited: TransactionId,
 }
 
 impl<T> Child<T> {
@@ -46,12 +47,14 @@ impl<T> Waiting<T> {
         self.size
     }
 
-    /// Files a child that is not yet waiting.
-    pub fn add(&mut self, transaction: &Transaction, awaited: TransactionId, note: T, since: Instant) {
+    /// Files a child that is not yet waiting, and returns the memory that it takes.
+    pub fn add(&mut self, transaction: &Transaction, awaited: TransactionId, note: T, since: Instant) -> usize {
         let child = Child { transaction: transaction.detached(), note, since, awaited };
-        self.size += child.size();
+        let size = child.size();
+        self.size += size;
         self.awaited.insert((awaited, *transaction.id()));
         self.children.insert(*transaction.id(), child);
+        size
     }
 
     pub fn remove(&mut self, id: &TransactionId) -> Option<Child<T>> {
@@ -80,6 +83,10 @@ impl<T> Waiting<T> {
         self.children.contains_key(id)
     }
 
+    pub fn get(&self, id: &TransactionId) -> Option<&Child<T>> {
+        self.children.get(id)
+    }
+
     pub fn get_mut(&mut self, id: &TransactionId) -> Option<&mut Child<T>> {
         self.children.get_mut(id)
     }
@@ -92,15 +99,6 @@ impl<T> Waiting<T> {
     /// The children that have waited at least this long.
     pub fn older_than(&self, age: Duration, now: Instant) -> Vec<TransactionId> {
         self.iter().filter(|child| now - child.since >= age).map(|child| *child.transaction.id()).collect()
-    }
-
-    /// The children that wait for a parent which is not itself waiting.
-    pub fn roots(&self) -> impl Iterator<Item = TransactionId> {
-        self.awaited.iter().filter(|(parent, _)| !self.contains(parent)).map(|&(_, child)| child)
-    }
-
-    pub fn notes_in(&self, stretch: Stretch) -> impl Iterator<Item = &T> {
-        self.children.range(stretch.ids()).map(|(_, child)| &child.note)
     }
 
     pub fn ids_in(&self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {

@@ -1,6 +1,6 @@
 //! A parcel of transactions: taking it in, and what it shows about the load and about its sender.
 
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::Transaction;
 
 use super::{FRESH_FOR_MS, Relay};
 use crate::context::Violation;
@@ -15,8 +15,8 @@ use crate::{Event, LinkId, Pool, ShortId, Traffic};
 struct Gain {
     /// How many were admitted or parked.
     new: usize,
-    /// Those of the parked whose parents are to be looked into at once.
-    parked: Vec<TransactionId>,
+    /// Whether any has been parked whose parents are to be looked into at once.
+    is_orphaned: bool,
 }
 
 impl<P: Pool> Relay<P> {
@@ -37,7 +37,7 @@ impl<P: Pool> Relay<P> {
             (_, Lane::Bulk) => Source::CatchUp(link),
         };
         self.note_load(source, transactions.len());
-        let Gain { new, parked } = self.take_in(source, transactions, &short_ids)?;
+        let Gain { new, is_orphaned } = self.take_in(source, transactions, &short_ids)?;
         self.judge_sender(link, lane, new);
 
         let node = &mut self.node;
@@ -45,7 +45,9 @@ impl<P: Pool> Relay<P> {
         if !is_honoured && matches!(purpose, Purpose::Flood | Purpose::Mention) {
             self.let_down(link);
         }
-        self.request_lost_parents(parked);
+        if is_orphaned {
+            self.request_lost_parents();
+        }
         if let Purpose::Trade(exchange) = purpose {
             // They are all from one stretch, so the first speaks for the rest.
             let now_ms = self.node.clock.unix_ms();
@@ -79,8 +81,6 @@ impl<P: Pool> Relay<P> {
         // Each table in a pass of its own, which is short enough for the processor to wait for many cache
         // misses at once.
         let are_familiar: Vec<_> = names.iter().map(|&name| self.requester.arrived(node, name, source)).collect();
-        // In a catch-up the parent is usually in the stretch before, so looking into it can wait for the next tick.
-        let is_live = !matches!(source, Source::CatchUp(_));
         for (transaction, is_familiar) in transactions.iter().zip(are_familiar) {
             let receipt = self.intake.receive(node, transaction, source)?;
             if receipt == Receipt::Useless {
@@ -90,7 +90,7 @@ impl<P: Pool> Relay<P> {
             node.context.counters.count(Event::Collision, is_familiar.into());
             node.context.counters.receive(Traffic::Transactions, transaction.size());
             gain.new += 1;
-            gain.parked.extend((receipt == Receipt::Parked && is_live).then_some(*transaction.id()));
+            gain.is_orphaned |= receipt == Receipt::Parked && !source.is_backlog();
         }
         let event = if matches!(source, Source::Flood(_)) { Event::Flooded } else { Event::Repaired };
         node.context.counters.count(event, gain.new);

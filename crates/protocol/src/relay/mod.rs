@@ -4,7 +4,6 @@ mod bodies;
 mod receive;
 
 use std::time::Duration;
-use tidewire_transaction::TransactionId;
 
 use crate::context::Violation;
 use crate::downloads::Purpose;
@@ -113,7 +112,7 @@ impl<P: Pool> Relay<P> {
             Input::Tick => {}
         }
         self.spread_admissions();
-        self.seeker.pursue(&mut self.node);
+        self.seeker.pursue(&mut self.node, |link| self.feeds.is_feed(link));
         // Only at a deadline, so that all of a client's batch goes into one announcement.
         if is_tick {
             self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads, &self.feeds);
@@ -148,7 +147,7 @@ impl<P: Pool> Relay<P> {
             backlog: self.readiness.backlog_left(),
             caught_up: self.readiness.is_caught_up(),
             busy: self.busy(),
-            parked_bytes: self.node.holdings.parked.size(),
+            parked_bytes: self.node.holdings.parked.children().size(),
             downloads: self.node.downloads.len(),
             settling_delay: self.settling.delay(),
             clock_ahead_ms: self.node.clock.ahead_ms(),
@@ -237,7 +236,7 @@ impl<P: Pool> Relay<P> {
     fn tick_waiting(&mut self) {
         self.intake.sweep(&mut self.node, |link| self.feeds.is_feed(link));
         self.spread_admissions();
-        self.request_lost_parents(self.node.holdings.parked.roots().collect());
+        self.request_lost_parents();
     }
 
     fn tick_repair(&mut self) {
@@ -303,8 +302,8 @@ impl<P: Pool> Relay<P> {
         }
     }
 
-    fn request_lost_parents(&mut self, children: Vec<TransactionId>) {
-        for link in parents::request_lost(&mut self.node, &self.seeker, children) {
+    fn request_lost_parents(&mut self) {
+        for link in parents::request_lost(&mut self.node, &self.seeker) {
             self.let_down(link);
         }
     }

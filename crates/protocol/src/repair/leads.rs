@@ -96,6 +96,10 @@ pub(super) struct Leads {
 }
 
 impl Leads {
+    pub fn len(&self) -> usize {
+        self.peers.values().map(BTreeMap::len).sum()
+    }
+
     /// Forgets what was known about a peer in a stretch, since there is newer word.
     pub fn forget(&mut self, link: LinkId, stretch: Stretch) {
         self.peers.entry(link).and_modify(|leads| leads.retain(|_, lead| !lead.stretch.overlaps(&stretch)));

@@ -31,5 +31,7 @@ pub(crate) use seeker::Seeker;
 /// A request for up to this many transactions mends a miss of the flood: it travels in the live lane and is announced
 /// onward, since the node's subscribers probably missed it too. A larger one is catching up.
 const SMALL_REPAIR_MAX: usize = 64;
+/// A peer that lacks more than this in one trade has a backlog, of which a node serves only a few at a time.
+const BACKLOG_MIN: usize = 1024;
 /// How many exchanges a node keeps open with one peer. Several at once hide the round trips of a catch-up.
 const EXCHANGES_PER_PEER_MAX: usize = 4;

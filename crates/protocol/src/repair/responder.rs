@@ -11,7 +11,7 @@ use tidewire_transaction::{Entry, Slice};
 use super::difference::{Decoder, Elements, Progress};
 use super::paging::Paging;
 use super::queue::Queue;
-use super::{EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
+use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
 use crate::context::Violation;
 use crate::effort::price;
 use crate::node::Node;
@@ -26,8 +26,6 @@ const CATCHING_UP_MAX: usize = 8;
 const QUEUED_ENOUGH: usize = 50_000;
 /// One of them loses its place to another that asks, if it leaves an offer or a parcel lying for this long.
 const DAWDLING_MAX: Duration = Duration::from_secs(2);
-/// A peer that lacks more than this in one trade is catching up.
-const BACKLOG_MIN: usize = 1024;
 /// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The transactions that all open trades together may be about, in 3 MB. Beyond it, the peer that holds most loses a trade.

@@ -14,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::EXCHANGES_PER_PEER_MAX;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads, Place};
 use super::searched::Searched;
 use super::window::Window;
+use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX};
 use crate::context::Violation;
 use crate::node::Node;
 use crate::standing::Rank;
@@ -31,6 +31,8 @@ const DOUBTFUL_EXCHANGES_MAX: usize = 8;
 /// Several peers may be surveyed about one stretch at once, in case one is slow, but not all of them.
 const OVERLAPPING_SURVEYS_MAX: usize = 3;
 
+/// All leads are weighed to choose the next, and a heal brings thousands. So news waits a little, the more there are.
+const REST_PER_LEAD: Duration = Duration::from_micros(50);
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 /// How long an exchange stands in the way of a peer of higher rank.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
@@ -46,13 +48,24 @@ pub(crate) struct Seeker {
     resting: BTreeMap<LinkId, Instant>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
+    rested_at: Instant,
 }
 
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
         let (leads, exchanges, searched, resting) = Default::default();
-        Self { leads, exchanges, last_id: 0, budget, window: Window::new(now), searched, resting, has_news: false }
+        Self {
+            leads,
+            exchanges,
+            last_id: 0,
+            budget,
+            window: Window::new(now),
+            searched,
+            resting,
+            has_news: false,
+            rested_at: now,
+        }
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
@@ -153,14 +166,15 @@ impl Seeker {
     }
 
     /// Starts whatever exchanges the rules allow.
-    pub fn pursue(&mut self, node: &mut Node<impl Pool>) {
-        if std::mem::take(&mut self.has_news) && !node.holdings.is_full() {
-            self.pursue_sure(node);
+    pub fn pursue(&mut self, node: &mut Node<impl Pool>, is_feed: impl Fn(LinkId) -> bool) {
+        if self.rested_at <= node.context.now && std::mem::take(&mut self.has_news) && !node.holdings.is_full() {
+            self.rested_at = node.context.now + REST_PER_LEAD * self.leads.len() as u32;
+            self.pursue_sure(node, is_feed);
             self.pursue_doubtful(node);
         }
     }
 
-    fn pursue_sure(&mut self, node: &mut Node<impl Pool>) {
+    fn pursue_sure(&mut self, node: &mut Node<impl Pool>, is_feed: impl Fn(LinkId) -> bool) {
         let (now, can_park) = (node.context.now, !node.is_parking_crowded());
         let window = node.scale.apply(self.window.size(now)) as u64;
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
@@ -177,8 +191,12 @@ impl Seeker {
                 waiting.extend(lead.calls_for_trade().then_some(lead));
                 continue;
             }
-            // A strained peer would hold the stretch up for long, but may be the only one that has it.
-            let is_strained = |lead: &Lead| node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained);
+            // A strained peer would hold the stretch up for long, and a feed's flood would queue behind a backlog. But
+            // either may be the only one that has it.
+            let is_strained = |lead: &Lead| {
+                is_feed(lead.link) && lead.sure_gain() > BACKLOG_MIN as u64
+                    || node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained)
+            };
             let is_better = |other: &Lead| {
                 other.stretch.overlaps(&lead.stretch)
                     && other.rank >= lead.rank.min(Rank::Chosen)
@@ -308,7 +326,7 @@ impl Seeker {
     fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
         node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
         self.searched.traded(lead.stretch, node.context.now);
-        let shown = (node.holdings.count(lead.stretch) + coming).saturating_sub(lead.gap.ours);
+        let shown = node.holdings.count(lead.stretch).saturating_sub(lead.gap.ours).max(gained) + coming;
         // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
         if shown * 16 < lead.sure_gain() && !node.holdings.is_full() {
             return self.distrust(node, lead.link);
