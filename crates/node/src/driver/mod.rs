@@ -141,8 +141,8 @@ impl Driver {
                 self.vitals.last_failure = Some(format!("it could not dial {address}: {reason}"));
                 Input::DialFailed(address)
             }
-            News::OnLink(link, _) | News::Backlog(link, ..) if !self.links.contains_key(&link) => return,
-            News::OnLink(_, input) | News::Backlog(_, input, _) => input,
+            News::OnLink(link, _) | News::Backlog { link, .. } if !self.links.contains_key(&link) => return,
+            News::OnLink(_, input) | News::Backlog { input, .. } => input,
         };
         if let Input::Closed(link) = &input {
             self.links.remove(link);

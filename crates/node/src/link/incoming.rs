@@ -56,8 +56,8 @@ impl Network {
         if !is_backlog {
             return self.report(News::OnLink(link, input)).await;
         }
-        let place = self.backlog_places.clone().acquire_owned().await.expect("it is never closed");
-        self.report(News::Backlog(link, input, place)).await;
+        let _place = self.backlog_places.clone().acquire_owned().await.expect("it is never closed");
+        self.report(News::Backlog { link, input, _place }).await;
     }
 
     /// Holds a message back, and so all behind it, until the transactions in it have passed the network's rule.

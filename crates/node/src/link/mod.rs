@@ -61,7 +61,7 @@ pub(crate) enum News {
     /// A dial came to nothing, for this reason.
     DialFailed(Address, String),
     /// A parcel of a backlog, with its place among the [`BACKLOG_PARCELS_MAX`].
-    Backlog(LinkId, Input, OwnedSemaphorePermit),
+    Backlog { link: LinkId, input: Input, _place: OwnedSemaphorePermit },
     /// Something else happened on a link. It means nothing once the link is closed.
     OnLink(LinkId, Input),
 }

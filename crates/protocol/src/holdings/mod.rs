@@ -1,5 +1,6 @@
 //! The pool, with the views of it that the flood and the repair need, kept in step in one place.
 
+mod flux;
 mod latecomers;
 mod parked;
 mod tree;
@@ -11,6 +12,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::wire::{Claim, Naming};
 use crate::{Instant, LinkId, Pool, Room, Salt, Stretch};
+use flux::Flux;
 use latecomers::Latecomers;
 pub(crate) use parked::Note;
 use parked::Parked;
@@ -24,6 +26,8 @@ const SHORTFALL_TELLING: u64 = 1024;
 /// agree, and none is worked out. Where every clock is wrong, that would be hashing minutes of traffic
 /// many times a second.
 const LATECOMERS_IN_FLUX: u64 = 48;
+/// So is one that has just gained this many after it had settled, which is more than the mending of misses brings.
+const GAINS_IN_FLUX: u64 = 128;
 
 /// How a transaction reached this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,6 +64,7 @@ pub(crate) struct Holdings<P> {
     pub parked: Parked,
     tree: Tree,
     latecomers: Latecomers,
+    flux: Flux,
     span: Stretch,
 }
 
@@ -72,6 +77,7 @@ impl<P: Pool> Holdings<P> {
             parked: Parked::default(),
             tree: Tree::default(),
             latecomers: Latecomers::default(),
+            flux: Flux::default(),
             span: Stretch::of_slice(Slice(0)),
         }
     }
@@ -90,6 +96,11 @@ impl<P: Pool> Holdings<P> {
         let entry = self.pool.insert(transaction, now_ms);
         self.tree.add(entry.id.slice());
         entry
+    }
+
+    /// A transaction has been admitted outside the time that is left to the flood.
+    pub fn unsettled(&mut self, slice: Slice) {
+        self.flux.add(slice);
     }
 
     /// Leaves an admitted transaction out of counts and offers for a while. See [`Latecomers`].
@@ -119,6 +130,7 @@ impl<P: Pool> Holdings<P> {
         self.pool.expire_before(floor_at(clock.certain_ms()));
         self.tree.expire_before(start);
         self.latecomers.tick(context.now);
+        self.flux.tick(context.now);
     }
 
     /// Whether the node has a transaction, admitted or parked.
@@ -149,7 +161,7 @@ impl<P: Pool> Holdings<P> {
     /// Sums up a stretch, once for all links.
     pub fn overview(&mut self, stretch: Stretch) -> Overview {
         let held_back = self.latecomers.count_in(stretch);
-        if held_back >= LATECOMERS_IN_FLUX {
+        if self.is_in_flux(stretch, held_back) {
             return Overview { admitted: self.admitted_count(stretch), held_back, digest: [0; 32] };
         }
         let summary = self.tree.summary(&mut self.pool, stretch);
@@ -172,13 +184,17 @@ impl<P: Pool> Holdings<P> {
         }
         let (admitted, held_back) = (self.admitted_count(stretch), self.latecomers.count_in(stretch));
         // In a catch-up the counts tell, and hashing slices that are still filling would be a fifth of the work.
-        let may_agree = held_back < LATECOMERS_IN_FLUX
-            && claim.count <= admitted
-            && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING;
+        let may_agree = claim.count <= admitted
+            && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING
+            && !self.is_in_flux(stretch, held_back);
         if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
             return None;
         }
         Some(Gap { theirs: claim.count, ours: self.count(stretch), held_back })
+    }
+
+    fn is_in_flux(&self, stretch: Stretch, held_back: u64) -> bool {
+        held_back >= LATECOMERS_IN_FLUX || self.flux.reaches(stretch, GAINS_IN_FLUX)
     }
 }
 

@@ -293,7 +293,11 @@ impl<P: Pool> Relay<P> {
                 self.feeds.supplied(is_flooding || is_fallback);
             }
             let is_spreading = is_flooding || matches!(source, Source::Mention(_));
-            let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && !band.contains(entry.id.slice());
+            let is_out_of_band = !band.contains(entry.id.slice());
+            if is_out_of_band {
+                self.node.holdings.unsettled(entry.id.slice());
+            }
+            let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && is_out_of_band;
             self.seeker.admitted(self.node.context.now, is_latecomer);
             // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
             if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {

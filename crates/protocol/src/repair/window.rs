@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Instant;
 
 /// In transactions: from about one second of the peak to seven. The seeker [scales](crate::scale) the result.
-const SIZE_MIN: f64 = 8000.0;
+const SIZE_MIN: f64 = 2000.0;
 const SIZE_MAX: f64 = 50_000.0;
 const GROWTH_PER_SECOND: f64 = 5000.0;
 /// Well below the lateness that counts as overload, so that catching up gives way before clients are turned away.
@@ -26,7 +26,7 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        Self { size: SIZE_MAX / 2.0, shrunk_at: now }
+        Self { size: SIZE_MAX / 4.0, shrunk_at: now }
     }
 
     pub fn size(&self, now: Instant) -> usize {
