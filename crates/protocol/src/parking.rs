@@ -10,14 +10,17 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::holdings::{Note, Source};
 use crate::node::Node;
+use crate::standing::Rank;
 use crate::{Event, LinkId, Pool};
 
 /// Memory for parked transactions: 6 s of the peak. This and a feed's share [grow](crate::scale) with a heavier flood.
 const PARKED_SIZE_MAX: usize = 32 << 20;
 /// Beyond this a feed's announcements are ignored.
 const FEED_SHARE: usize = PARKED_SIZE_MAX / 4;
-/// And any other peer's. All of them together can just fill the room.
+/// And any other peer's.
 const UNASKED_SHARE: usize = 192 << 10;
+/// Those of them that are not proven may be many, so they also have to share this.
+const UNPROVEN_SIZE_MAX: usize = 2 << 20;
 /// Twice as long as a heal may take. A child gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const PARKED_AGE_MAX: Duration = Duration::from_secs(60);
@@ -42,9 +45,15 @@ impl<P: Pool> Node<P> {
 
     /// The peers whose announcements have filled their share.
     pub fn crowding(&self, is_feed: impl Fn(LinkId) -> bool) -> BTreeSet<LinkId> {
-        let allowed = |link| if is_feed(link) { self.scale.apply(FEED_SHARE) } else { UNASKED_SHARE };
-        let shares = self.holdings.parked.shares();
-        shares.filter(|&(link, share)| share.live > allowed(link)).map(|(link, _)| link).collect()
+        let shares = || self.holdings.parked.shares().filter(|(_, share)| share.live > 0);
+        let is_proven = |link| self.links.rank(link, self.context.now) == Rank::Proven;
+        let unproven = shares().filter(|&(link, _)| !is_feed(link) && !is_proven(link)).count();
+        let allowed = |link| match (is_feed(link), is_proven(link)) {
+            (true, _) => self.scale.apply(FEED_SHARE),
+            (false, true) => UNASKED_SHARE,
+            (false, false) => UNASKED_SHARE.min(UNPROVEN_SIZE_MAX / unproven),
+        };
+        shares().filter(|&(link, share)| share.live > allowed(link)).map(|(link, _)| link).collect()
     }
 
     /// Whether catching up must now go strictly oldest first.

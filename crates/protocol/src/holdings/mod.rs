@@ -168,11 +168,6 @@ impl<P: Pool> Holdings<P> {
         Overview { admitted: summary.count, held_back, digest: summary.digest }
     }
 
-    /// How many transactions the node has in a stretch, admitted or [credibly](Parked::credible_in) parked.
-    pub fn count(&mut self, stretch: Stretch) -> u64 {
-        self.admitted_count(stretch) + self.parked.credible_in(stretch)
-    }
-
     pub fn admitted_count(&mut self, stretch: Stretch) -> u64 {
         self.tree.count(&mut self.pool, stretch)
     }
@@ -190,7 +185,7 @@ impl<P: Pool> Holdings<P> {
         if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
             return None;
         }
-        Some(Gap { theirs: claim.count, ours: self.count(stretch), held_back })
+        Some(Gap { theirs: claim.count, ours: admitted + self.parked.credible_in(stretch), held_back })
     }
 
     fn is_in_flux(&self, stretch: Stretch, held_back: u64) -> bool {

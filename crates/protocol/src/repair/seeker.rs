@@ -33,6 +33,8 @@ const OVERLAPPING_SURVEYS_MAX: usize = 3;
 
 /// All leads are weighed to choose the next, and a heal brings thousands. So news waits a little, the more there are.
 const REST_PER_LEAD: Duration = Duration::from_micros(50);
+/// A catch-up is over when no trade has brought a backlog for this long.
+const CATCH_UP_LINGERS: Duration = Duration::from_millis(1500);
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 /// How long an exchange stands in the way of a peer of higher rank.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
@@ -49,6 +51,7 @@ pub(crate) struct Seeker {
     /// Something has happened that may let another exchange start.
     has_news: bool,
     rested_at: Instant,
+    catching_up_until: Instant,
 }
 
 impl Seeker {
@@ -65,6 +68,7 @@ impl Seeker {
             resting,
             has_news: false,
             rested_at: now,
+            catching_up_until: now,
         }
     }
 
@@ -219,7 +223,9 @@ impl Seeker {
     fn pursue_doubtful(&mut self, node: &mut Node<impl Pool>) {
         let now = node.context.now;
         let running = |seeker: &Self| seeker.exchanges.values().filter(|exchange| !exchange.lead.is_sure).count();
-        while running(self) < DOUBTFUL_EXCHANGES_MAX {
+        // In a catch-up everything differs from everyone, so a mere difference says next to nothing.
+        let running_max = if now < self.catching_up_until { 1 } else { DOUBTFUL_EXCHANGES_MAX };
+        while running(self) < running_max {
             let (allows_doubted, allows_others) = self.budget.allows_doubtful(now);
             if !allows_doubted && !allows_others {
                 return;
@@ -298,6 +304,9 @@ impl Seeker {
     fn end(&mut self, node: &mut Node<impl Pool>, id: ExchangeId, ending: Ending) {
         let Some(Exchange { lead, spent, gained, .. }) = self.exchanges.remove(&id) else { return };
         self.has_news = true;
+        if gained > BACKLOG_MIN as u64 {
+            self.catching_up_until = node.context.now + CATCH_UP_LINGERS;
+        }
         self.budget.settle(node.context.now, &lead, spent, gained);
         match ending {
             Ending::Surveyed(claims) => self.surveyed(node, lead, &claims),
@@ -326,7 +335,9 @@ impl Seeker {
     fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
         node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
         self.searched.traded(lead.stretch, node.context.now);
-        let shown = node.holdings.count(lead.stretch).saturating_sub(lead.gap.ours).max(gained) + coming;
+        // The gap left out the children that may be forgeries, but a peer that counted them was right to offer nothing.
+        let parked = node.holdings.parked.children().ids_in(lead.stretch).count() as u64;
+        let shown = (node.holdings.admitted_count(lead.stretch) + parked + coming).saturating_sub(lead.gap.ours);
         // One offer from a huge slice shows only a share of what is lacking, so a small part of the promise will do.
         if shown * 16 < lead.sure_gain() && !node.holdings.is_full() {
             return self.distrust(node, lead.link);
