@@ -56,9 +56,9 @@ impl<P: Pool> Node<P> {
         shares().filter(|&(link, share)| share.live > allowed(link)).map(|(link, _)| link).collect()
     }
 
-    /// Whether catching up must now go strictly oldest first.
-    pub fn is_parking_crowded(&self) -> bool {
-        self.holdings.parked.children().size() > self.scale.apply(PARKED_SIZE_MAX / 2)
+    /// The share of the room to park that is taken.
+    pub fn parking_fill(&self) -> f32 {
+        self.holdings.parked.children().size() as f32 / self.scale.apply(PARKED_SIZE_MAX) as f32
     }
 
     /// The last resort: the peer with the most parked loses the newer quarter of it.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
+use super::BACKLOG_MIN;
 use crate::context::Context;
 use crate::holdings::Gap;
 use crate::standing::Rank;
@@ -82,6 +83,10 @@ impl Lead {
         self.is_sure && self.rank > Rank::Stranger
     }
 
+    pub fn is_backlog(&self) -> bool {
+        self.sure_gain() > BACKLOG_MIN as u64
+    }
+
     pub fn is_large_trade(&self) -> bool {
         self.sure_gain() >= GAIN_LARGE
     }
@@ -150,8 +155,8 @@ impl Leads {
     }
 
     /// The sure leads, the most urgent first: the oldest, since parents are older than their children, and of those the
-    /// largest. The newest zone jumps the queue while there is room to park what comes early, so that what the flood
-    /// has just missed does not wait behind a backlog.
+    /// largest. The newest zone jumps the queue where it `may_jump`, so that what the flood has just missed does
+    /// not wait behind a backlog.
     ///
     /// But rank comes before all that. And since a liar can make its leads as urgent as it likes, peers that are not
     /// proven take their turns by how long they have been clean. One that has lied goes to the back of the queue,
@@ -159,11 +164,11 @@ impl Leads {
     ///
     /// Age goes by a stretch's end, which puts a part before the whole. So one peer is followed all the way down before
     /// the next is asked the same wide question.
-    pub fn sure(&self, can_park: bool) -> Vec<Lead> {
+    pub fn sure(&self, may_jump: impl Fn(&Lead) -> bool) -> Vec<Lead> {
         let mut sure: Vec<_> = self.all().filter(|lead| lead.is_sure).copied().collect();
         sure.sort_by_key(|lead| {
             let turn = (Reverse(lead.rank), (lead.rank < Rank::Proven).then_some(lead.clean_since));
-            (turn, !(can_park && lead.place.zone == Zone::Newest), lead.stretch.end, Reverse(lead.gap.lacking()))
+            (turn, !(lead.place.zone == Zone::Newest && may_jump(lead)), lead.stretch.end, Reverse(lead.gap.lacking()))
         });
         sure
     }

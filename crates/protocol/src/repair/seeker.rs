@@ -33,6 +33,11 @@ const OVERLAPPING_SURVEYS_MAX: usize = 3;
 
 /// All leads are weighed to choose the next, and a heal brings thousands. So news waits a little, the more there are.
 const REST_PER_LEAD: Duration = Duration::from_micros(50);
+/// Once this share of the room to park is taken, no backlog is fetched ahead of an older one that may hold its parents.
+const PARKING_AT_EASE: f32 = 0.25;
+/// And from this on, catching up goes strictly oldest first.
+const PARKING_CROWDED: f32 = 0.5;
+
 /// A catch-up is over when no trade has brought a backlog for this long.
 const CATCH_UP_LINGERS: Duration = Duration::from_millis(1500);
 const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
@@ -179,13 +184,14 @@ impl Seeker {
     }
 
     fn pursue_sure(&mut self, node: &mut Node<impl Pool>, is_feed: impl Fn(LinkId) -> bool) {
-        let (now, can_park) = (node.context.now, !node.is_parking_crowded());
+        let (now, fill) = (node.context.now, node.parking_fill());
+        let can_park = fill < PARKING_CROWDED;
         let window = node.scale.apply(self.window.size(now)) as u64;
         // A peer whose most urgent lead must wait is not asked about later ones, which keeps a catch-up in order.
         let mut held_up = BTreeSet::new();
         // A lead that waits for its stretch is next, or lower ranks could pass the stretch from one to another for ever.
         let mut waiting = Vec::<Lead>::new();
-        let leads = self.leads.sure(can_park);
+        let leads = self.leads.sure(|lead| if lead.is_backlog() { fill < PARKING_AT_EASE } else { can_park });
         for &lead in &leads {
             let mut betters = waiting.iter().take_while(|other| other.rank > lead.rank);
             if held_up.contains(&lead.link) || betters.any(|other| other.stretch.overlaps(&lead.stretch)) {
@@ -198,7 +204,7 @@ impl Seeker {
             // A strained peer would hold the stretch up for long, and a feed's flood would queue behind a backlog. But
             // either may be the only one that has it.
             let is_strained = |lead: &Lead| {
-                is_feed(lead.link) && lead.sure_gain() > BACKLOG_MIN as u64
+                is_feed(lead.link) && lead.is_backlog()
                     || node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained)
             };
             let is_better = |other: &Lead| {

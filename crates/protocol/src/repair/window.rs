@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// In transactions: from about one second of the peak to seven. The seeker [scales](crate::scale) the result.
+/// In transactions: from a single trade to seven seconds of the peak. The seeker [scales](crate::scale) the result.
 const SIZE_MIN: f64 = 2000.0;
 const SIZE_MAX: f64 = 50_000.0;
 const GROWTH_PER_SECOND: f64 = 5000.0;
