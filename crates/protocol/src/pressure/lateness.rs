@@ -8,11 +8,7 @@ use crate::{Instant, LinkId};
 
 /// How long the last thing that a link carried speaks for it.
 const WITNESS_FOR: Duration = Duration::from_secs(2);
-/// What was stuck behind a cut all comes late, but in one burst. So a first spell of lateness must last this long.
-const PERSISTENCE: Duration = Duration::from_millis(800);
-/// Two cuts in a row make two bursts, and links recover from one at different times. So some one link must also have
-/// been late on this many occasions running, this far apart.
-const OCCASIONS_MIN: u8 = 4;
+/// Lateness on one link is counted in occasions this far apart.
 const OCCASION: Duration = Duration::from_millis(200);
 /// Lateness has passed when it has not been seen for this long.
 const HOLD: Duration = Duration::from_millis(1000);
@@ -25,6 +21,11 @@ pub(super) struct Standard {
     /// Beside a round trip.
     pub delay_max: Duration,
     pub quorum: Quorum,
+    /// What was stuck behind a cut all comes late, but in one burst. So a first spell of lateness must last this long.
+    pub persistence: Duration,
+    /// Two cuts in a row make two bursts, and links recover from one at different times. So some one link must also
+    /// have been late on this many occasions running.
+    pub occasions_min: u8,
 }
 
 /// How many of the witnesses must be late.
@@ -66,11 +67,11 @@ impl Lateness {
         if witness.occasions == 0 || now - witness.occasion_at >= OCCASION {
             (witness.occasions, witness.occasion_at) = (witness.occasions.saturating_add(1), now);
         }
-        let is_steady = witness.occasions >= OCCASIONS_MIN;
+        let is_steady = witness.occasions >= standard.occasions_min;
         if self.has_quorum(standard.quorum, links) {
             let first = self.spell.filter(|&(_, last)| now - last < WITNESS_FOR).map_or(now, |(first, _)| first);
             self.spell = Some((first, now));
-            if is_steady && now - first >= PERSISTENCE || self.is_recent(now) {
+            if is_steady && now - first >= standard.persistence || self.is_recent(now) {
                 self.counted_at = Some(now);
             }
         }

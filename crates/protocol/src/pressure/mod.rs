@@ -31,9 +31,16 @@ use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
 
 const DELAY_MAX: Duration = Duration::from_millis(600);
-const MOST_ARE_LATE: Standard = Standard { delay_max: DELAY_MAX, quorum: Quorum::Most };
+const MOST_ARE_LATE: Standard =
+    Standard { delay_max: DELAY_MAX, quorum: Quorum::Most, persistence: Duration::from_millis(800), occasions_min: 4 };
 /// The queues of a surge are spread over every hop, so each grows slowly while seconds of backlog pile up in all.
-const IN_A_SURGE: Standard = Standard { delay_max: Duration::from_millis(200), quorum: Quorum::Any };
+/// And each moment of hesitation takes several to work off.
+const IN_A_SURGE: Standard = Standard {
+    delay_max: Duration::from_millis(200),
+    quorum: Quorum::Any,
+    persistence: Duration::ZERO,
+    occasions_min: 3,
+};
 /// Twice the time that a heal may take. An overload that began within one would otherwise pass for it for ever.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 /// How long a sign of its own makes a node believe the vote: time for the backlog of a surge to be worked off.
