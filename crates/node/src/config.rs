@@ -36,6 +36,25 @@ pub struct Config {
 }
 
 impl Config {
+    /// A node for trying things out: with a pool of 1 GiB in this folder, on loopback at ports that the system picks, and
+    /// with no seed.
+    pub fn local(data_dir: impl Into<PathBuf>) -> Self {
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        Self {
+            data_dir: data_dir.into(),
+            max_pool_size: 1 << 30,
+            api: any_port,
+            api_token: None,
+            listen: Some(any_port),
+            advertise: None,
+            seeds: Vec::new(),
+            proxy: None,
+            relay: RelayConfig::default(),
+            validator: None,
+            validator_threads: None,
+        }
+    }
+
     /// What peers are told of a node that has opened this port.
     pub(crate) fn advertised(&self, listen: Option<SocketAddr>) -> Option<Address> {
         // For 0.0.0.0 they take the address that they see the node come from, which would be the proxy's.

@@ -136,21 +136,8 @@ struct Stranger {
 
 impl Stranger {
     fn start(validator: Option<Arc<dyn Validator>>) -> Self {
-        let (folder, any_port) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
-        let config = Config {
-            data_dir: folder.path().into(),
-            max_pool_size: 1 << 30,
-            api: any_port,
-            api_token: None,
-            listen: Some(any_port),
-            advertise: None,
-            seeds: Vec::new(),
-            proxy: None,
-            relay: RelayConfig { outbound: 0, ..RelayConfig::default() },
-            validator,
-            validator_threads: None,
-        };
-        let node = Node::start(config).unwrap();
+        let (folder, relay) = (tempfile::tempdir().unwrap(), RelayConfig { outbound: 0, ..RelayConfig::default() });
+        let node = Node::start(Config { relay, validator, ..Config::local(folder.path()) }).unwrap();
         Self { client: Client::new(&node.api_address().to_string()).unwrap(), node, _folder: folder }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
-use tidewire_node::{Config, Directory, Disk, File, Node, RelayConfig, SystemClock, WallClock};
+use tidewire_node::{Config, Directory, Disk, File, Node, SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
 /// Only ends a test that would otherwise hang.
@@ -22,20 +22,7 @@ pub struct TestNode {
 impl TestNode {
     pub fn start(adjust: impl FnOnce(&mut Config)) -> Self {
         let (folder, faults) = (tempfile::tempdir().unwrap(), Arc::<Faults>::default());
-        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
-        let mut config = Config {
-            data_dir: folder.path().into(),
-            max_pool_size: 1 << 30,
-            api: any_port,
-            api_token: None,
-            listen: Some(any_port),
-            advertise: None,
-            seeds: Vec::new(),
-            proxy: None,
-            relay: RelayConfig::default(),
-            validator: None,
-            validator_threads: None,
-        };
+        let mut config = Config::local(folder.path());
         adjust(&mut config);
         let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
         Self { node: Node::start_on(config, Box::new(disk), faults.clone()).unwrap(), faults, _folder: folder }

@@ -95,9 +95,8 @@ fn a_rule_that_cannot_keep_up_means_busy_and_holds_nothing_else_up() {
 
 #[test]
 fn a_pool_keeps_to_the_rule_that_it_was_filled_under() {
-    let (folder, mut plain) = (tempfile::tempdir().unwrap(), None);
-    drop(TestNode::start(|config| plain = Some(Config { data_dir: folder.path().into(), ..config.clone() })));
-    let plain = plain.unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let plain = Config::local(folder.path());
     let ruled = Config { validator: Some(Arc::new(Rule::default())), ..plain.clone() };
     // While the pool is empty, the rule may change at will.
     for config in [&ruled, &plain, &ruled] {
