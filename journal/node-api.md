@@ -37,8 +37,10 @@ each of 40 connections, waits 20 ms and closes them, for 8 s. One run each, in t
 Now whoever does the work holds what it costs: the driver a batch's loan, and a blocking read its place in the queue.
 Cancelling reads instead would not do, since a cancelled one still sits in the queue while the disk is stalled (only reasoned about).
 
-What remains: about a hundred such batches use up the memory for submissions, and everyone hears `busy` until they are
-judged. Whoever can do that can also fill the pool, which is why the API is on loopback or behind a token.
+That left a hundred such batches using up the memory for submissions, so that everyone heard `busy` for 8 s. I had let it stand,
+since whoever can do that can also fill the pool. But a wallet can do it by mistake. Now the batches that wait may have a third of
+the memory, and beyond that the largest is answered at once, with `busy` for its children. Only reasoned about: cutting the oldest
+short, by which a stream of large batches would rob single children of their wait; and a quota for each client, who all look alike behind a proxy.
 
 ## A disk whose syncs hang
 

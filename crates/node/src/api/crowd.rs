@@ -73,6 +73,7 @@ pub(super) struct Client {
 pub(crate) struct Loan {
     crowd: Crowd,
     number: u64,
+    size: usize,
 }
 
 impl Crowd {
@@ -143,7 +144,7 @@ impl Client {
         let (number, callable_at) = (ledger.next_number(), Some(Instant::now() + GRACE));
         ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at });
         ledger.lent[purpose as usize] += bytes;
-        Loan { crowd: self.crowd.clone(), number }
+        Loan { crowd: self.crowd.clone(), number, size: bytes }
     }
 
     /// Accounts for part of an answer, until it has been written to the socket.
@@ -153,7 +154,12 @@ impl Client {
 }
 
 impl Loan {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn grow(&mut self, bytes: usize) {
+        self.size += bytes;
         let ledger = &mut *self.crowd.lock();
         if let Some(debt) = ledger.loans.get_mut(&self.number) {
             ledger.lent[debt.purpose as usize] += bytes;

@@ -1,12 +1,19 @@
 //! Gathers the verdicts on a batch, which the protocol gives one at a time and in any order.
+//!
+//! One child that waits for its parent keeps its whole batch open, on memory that all submitters share. So the batches
+//! that wait may have only a part of that, and beyond it the largest stops waiting.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewire_protocol::{Busy, Ticket, Verdict};
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::oneshot;
 
 use super::pool::{DiskPool, Synced};
 use crate::api::Loan;
+
+/// The loans of all the batches that wait: a third of what the API lends to submitters.
+const WAITING_BYTES_MAX: usize = 8 << 20;
 
 /// What became of a batch.
 pub(crate) struct Judgement {
@@ -26,6 +33,9 @@ pub(super) struct Batches {
     /// By the ticket of their first member. The others have the tickets that follow it.
     open: BTreeMap<u64, Batch>,
     next_ticket: u64,
+    /// The loans and first tickets of those that wait for a parent, in the order in which they would be cut short.
+    waiting: BTreeSet<(Reverse<usize>, u64)>,
+    waiting_bytes: usize,
 }
 
 struct Batch {
@@ -43,7 +53,8 @@ impl Batches {
         loan: Loan,
         reply: oneshot::Sender<Judgement>,
     ) -> impl Iterator<Item = Ticket> + use<> {
-        let verdicts: Vec<_> = members.iter().map(|member| (*member.id(), Verdict::Busy(Busy::NoRoom))).collect();
+        let unjudged = |member: &Transaction| (*member.id(), Verdict::Busy(Busy::TooManyWaiting));
+        let verdicts: Vec<_> = members.iter().map(unjudged).collect();
         let first = self.next_ticket;
         self.next_ticket += verdicts.len() as u64;
         if verdicts.is_empty() {
@@ -54,16 +65,35 @@ impl Batches {
         (first..self.next_ticket).map(Ticket)
     }
 
-    /// Records a verdict, and replies if it was the last of its batch.
-    pub fn judge(&mut self, ticket: Ticket, verdict: Verdict, pool: &mut DiskPool) {
-        let (&first, batch) = self.open.range_mut(..=ticket.0).next_back().expect("each ticket is answered once");
-        batch.verdicts[(ticket.0 - first) as usize].1 = verdict;
-        batch.unjudged -= 1;
-        if batch.unjudged == 0
-            && let Some(batch) = self.open.remove(&first)
+    /// All of the last batch has been submitted. If it is still open, it waits for a parent.
+    pub fn submitted(&mut self, pool: &mut DiskPool) {
+        if let Some((&first, batch)) = self.open.last_key_value()
+            && self.waiting.insert((Reverse(batch.loan.size()), first))
         {
-            reply_when_durable(batch, pool);
+            self.waiting_bytes += batch.loan.size();
         }
+        while let Some(&(_, largest)) = self.waiting.first().filter(|_| self.waiting_bytes > WAITING_BYTES_MAX) {
+            self.close(largest, pool);
+        }
+    }
+
+    /// Records a verdict, and replies if it was the last of its batch. That may have been cut short already.
+    pub fn judge(&mut self, ticket: Ticket, verdict: Verdict, pool: &mut DiskPool) {
+        let Some((&first, batch)) = self.open.range_mut(..=ticket.0).next_back() else { return };
+        let Some((_, place)) = batch.verdicts.get_mut((ticket.0 - first) as usize) else { return };
+        *place = verdict;
+        batch.unjudged -= 1;
+        if batch.unjudged == 0 {
+            self.close(first, pool);
+        }
+    }
+
+    fn close(&mut self, first: u64, pool: &mut DiskPool) {
+        let batch = self.open.remove(&first).expect("only an open batch is closed");
+        if self.waiting.remove(&(Reverse(batch.loan.size()), first)) {
+            self.waiting_bytes -= batch.loan.size();
+        }
+        reply_when_durable(batch, pool);
     }
 }
 

@@ -171,6 +171,7 @@ impl Driver {
                     self.handle(now, Input::Submitted { ticket, transaction });
                 }
                 drop(for_bodies);
+                self.batches.submitted(self.relay.pool_mut());
             }
             Request::Inspect(reply) => {
                 // A process that has just been woken must not answer with what it knew before.

@@ -91,25 +91,42 @@ fn half_finished_batches_do_not_starve_a_submitter() {
     eventually("it is accepted", || node.json("POST", "/v1/batches", &batch)["results"][63]["code"] == "accepted");
 }
 
+/// Sends a full batch whose last member waits for this parent.
+fn send_with_orphan(node: &TestNode, parent: &Transaction) -> TcpStream {
+    let stale = framed(&Transaction::new(0, &[], b"").unwrap()).repeat(999);
+    let batch = [stale, framed(&Transaction::new(parent.id().created_ms, &[*parent.id()], b"").unwrap())].concat();
+    let mut client = node.begin("POST", "/v1/batches", batch.len());
+    client.write_all(&batch).unwrap();
+    client
+}
+
 #[test]
 fn a_batch_that_waits_for_a_parent_counts_against_memory_after_its_client_has_gone() {
     let node = TestNode::start(|_| {});
-    let stale = framed(&Transaction::new(0, &[], b"").unwrap()).repeat(999);
-    // So few at a time are far from the limit, unless those before them still count.
-    let leave_some_waiting = || {
-        let _clients = [(); 16].map(|()| {
-            let parent = *payment(8).id();
-            let batch = [&stale[..], &framed(&Transaction::new(parent.created_ms, &[parent], b"").unwrap())].concat();
-            let mut client = node.begin("POST", "/v1/batches", batch.len());
-            client.write_all(&batch).unwrap();
-            client
-        });
-        node.json("POST", "/v1/transactions", payment(8).bytes())["detail"].take()
-    };
-    eventually("memory runs short", || {
-        leave_some_waiting().as_str().is_some_and(|detail| detail.starts_with("too many submissions are under way"))
+    eventually("one that stays is cut short", || {
+        let (mut stays, mut reply) = (send_with_orphan(&node, &payment(8)), String::new());
+        // So few at a time are far from the limit, unless those before them still count.
+        for _ in 0..8 {
+            let _clients = [(); 8].map(|()| send_with_orphan(&node, &payment(8)));
+            node.submit(&payment(8));
+        }
+        stays.read_to_string(&mut reply).unwrap();
+        reply.contains("too many submissions are waiting for their parents")
     });
     node.accept(&payment(100));
+}
+
+#[test]
+fn batches_that_wait_for_parents_leave_room_for_other_submitters() {
+    let (node, parents) = (TestNode::start(|_| {}), [(); 120].map(|()| payment(8)));
+    let _clients = parents.each_ref().map(|parent| {
+        let client = send_with_orphan(&node, parent);
+        let answer = node.json("POST", "/v1/transactions", payment(8).bytes()).to_string();
+        assert!(!answer.contains("too many submissions are under way"));
+        client
+    });
+    // The protocol still judges the children of batches that were cut short.
+    parents.iter().for_each(|parent| node.accept(parent));
 }
 
 #[test]
