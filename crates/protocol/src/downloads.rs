@@ -286,14 +286,15 @@ impl Downloads {
     pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<(LinkId, Purpose)> {
         let (mut stalled, mut given_up, now) = (Vec::new(), Vec::new(), context.now);
         for (&(link, lane), queue) in &mut self.lanes {
-            let oldest = queue.requests.iter().find(|request| !request.is_empty() && !request.is_given_up);
+            let open = || queue.requests.iter().filter(|request| !request.is_empty() && !request.is_given_up);
+            let oldest = open().next();
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
             let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
             let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
                 && queue.delay(lane, now) > links.round_trip(link) + outbid_after
-                && oldest.is_some_and(|request| request.is_contested(&self.claims, links, now));
+                && open().any(|request| request.is_contested(&self.claims, links, now));
             if is_late || is_outbid || is_stale && !links.is_congested {
                 queue.content_until = None;
                 context.counters.count(Event::DownloadStalled, 1);

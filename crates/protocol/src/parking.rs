@@ -45,15 +45,32 @@ impl<P: Pool> Node<P> {
 
     /// The peers whose announcements have filled their share.
     pub fn crowding(&self, is_feed: impl Fn(LinkId) -> bool) -> BTreeSet<LinkId> {
+        self.live_shares(is_feed).filter(|&(_, size, allowed)| size > allowed).map(|(link, ..)| link).collect()
+    }
+
+    /// Ignoring a peer's announcements comes too late for the first, and attackers can send that on each of many links.
+    /// So one that has never brought anything of use loses what it has parked beyond twice its share.
+    pub fn trim_parked(&mut self, link: LinkId, is_feed: impl Fn(LinkId) -> bool) {
+        if self.links.get(link).is_some_and(|peer| peer.has_supplied()) {
+            return;
+        }
+        let share = self.live_shares(is_feed).find(|&(other, ..)| other == link);
+        if let Some(excess) = share.and_then(|(_, size, allowed)| size.checked_sub(2 * allowed)) {
+            self.drop_parked_from(link, excess);
+        }
+    }
+
+    /// What each peer has parked outside a catch-up, and what it may.
+    fn live_shares(&self, is_feed: impl Fn(LinkId) -> bool) -> impl Iterator<Item = (LinkId, usize, usize)> {
         let shares = || self.holdings.parked.shares().filter(|(_, share)| share.live > 0);
         let is_proven = |link| self.links.rank(link, self.context.now) == Rank::Proven;
         let unproven = shares().filter(|&(link, _)| !is_feed(link) && !is_proven(link)).count();
-        let allowed = |link| match (is_feed(link), is_proven(link)) {
+        let allowed = move |link| match (is_feed(link), is_proven(link)) {
             (true, _) => self.scale.apply(FEED_SHARE),
             (false, true) => UNASKED_SHARE,
             (false, false) => UNASKED_SHARE.min(UNPROVEN_SIZE_MAX / unproven),
         };
-        shares().filter(|&(link, share)| share.live > allowed(link)).map(|(link, _)| link).collect()
+        shares().map(move |(link, share)| (link, share.live, allowed(link)))
     }
 
     /// The share of the room to park that is taken.

@@ -75,10 +75,13 @@ struct Feed {
     /// When it was last sent a subscription, which it must answer.
     asked_at: Instant,
     announced: u64,
-    /// Fresh transactions that any peer supplied.
+    appointed_at: Instant,
+    /// Transactions of its time in office that any peer supplied.
     expected: u64,
     /// Those of them that no feed had announced. Unlike what it announces, a feed cannot fake this.
     missed: u64,
+    /// Fresh transactions that no feed had announced, even from before its time.
+    repaired: u64,
     poor_reviews: u8,
     /// As of its last review, it announces next to nothing.
     is_useless: bool,
@@ -147,12 +150,14 @@ impl Feeds {
         }
     }
 
-    /// A peer supplied a transaction that every good feed has announced, or is about to.
-    pub fn supplied(&mut self, was_announced: bool) {
+    /// A peer supplied a fresh transaction. A new feed is not to blame for one that was missed before its time.
+    pub fn supplied(&mut self, was_announced: bool, made_at: Instant) {
         self.coverage.supplied();
         for feed in self.feeds() {
-            feed.expected += 1;
-            feed.missed += u64::from(!was_announced);
+            let is_due = was_announced || made_at >= feed.appointed_at;
+            feed.expected += u64::from(is_due);
+            feed.missed += u64::from(is_due && !was_announced);
+            feed.repaired += u64::from(!was_announced);
         }
     }
 
@@ -250,14 +255,14 @@ impl Feeds {
                 return self.appoint(context, links, 0, link);
             }
         }
-        let mut failing = None;
+        let mut failing = Vec::new();
         for feed in self.slots.iter_mut().flat_map(|slot| &mut slot.feed) {
             // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
             let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
             let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
             let has_evidence = feed.expected >= EVIDENCE_MIN;
             if !feed.review(is_late) && (feed.is_useless || !is_excused) || !links.is_lively(feed.link, now) {
-                failing = Some(feed.link);
+                failing.push((feed.poor_reviews, feed.link));
             }
             self.trusted.extend((has_evidence && feed.poor_reviews == 0).then_some(feed.link));
         }
@@ -265,8 +270,8 @@ impl Feeds {
             context.counters.count(Event::FeedReplaced, 1);
             return self.appoint(context, links, 0, informant);
         }
-        // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time.
-        if let Some(link) = failing {
+        // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time, worst first.
+        if let Some((_, link)) = failing.into_iter().max() {
             return self.failed(context, links, link);
         }
         let is_due = |feed: &Feed| feed.redraw_at <= now || links.has_outgrown(feed.drawn_from);
@@ -317,6 +322,10 @@ impl Feeds {
             prefer(&mut candidates, has_answered);
         }
         prefer(&mut candidates, |peer| !peer.is_backed_up);
+        // Among attackers, what a peer has done counts for more than what it says, or than a clean record.
+        if self.has_been_cheated(context.now) {
+            prefer(&mut candidates, |peer| peer.rank(context.now) == Rank::Proven);
+        }
         prefer(&mut candidates, |peer| peer.standing.letdowns(context.now) == 0);
         if candidates.iter().any(|(link, _)| !self.failures.contains_key(link)) {
             candidates.retain(|(link, _)| !self.failures.contains_key(link));
@@ -326,7 +335,6 @@ impl Feeds {
         if let Some(silent_since) = silent_since {
             prefer(&mut candidates, |peer| peer.link.heard_at > silent_since + PAUSE_MIN);
         }
-        // After a failure, what a peer has done counts for more than what it says.
         if !self.failures.is_empty() {
             prefer(&mut candidates, |peer| peer.rank(context.now) == Rank::Proven);
         }
@@ -351,9 +359,11 @@ impl Feeds {
             drawn_from: links.outbound_count(),
             redraw_at: context.after_about(TENURE),
             asked_at: context.now,
+            appointed_at: context.now,
             announced: 0,
             expected: 0,
             missed: 0,
+            repaired: 0,
             poor_reviews: 0,
             is_useless: false,
             has_announced: false,
@@ -391,12 +401,13 @@ impl Feed {
 
     /// Whether it is still good enough, given whether it is keeping a request waiting too long.
     fn review(&mut self, is_late: bool) -> bool {
-        if self.expected >= EVIDENCE_MIN {
-            let is_poor = is_late || self.announced * 4 < self.expected * 3 || self.missed * 4 > self.expected;
-            self.is_useless = self.missed >= EVIDENCE_CONCLUSIVE && self.announced * 16 < self.missed;
-            self.poor_reviews =
-                if is_poor { self.poor_reviews.saturating_add(1 + u8::from(self.is_useless)) } else { 0 };
-            (self.announced, self.expected, self.missed) = (0, 0, 0);
+        let is_useless = self.repaired >= EVIDENCE_CONCLUSIVE && self.announced * 16 < self.repaired;
+        if self.expected >= EVIDENCE_MIN || is_useless {
+            let is_poor =
+                is_useless || is_late || self.announced * 4 < self.expected * 3 || self.missed * 4 > self.expected;
+            self.is_useless = is_useless;
+            self.poor_reviews = if is_poor { self.poor_reviews.saturating_add(1 + u8::from(is_useless)) } else { 0 };
+            (self.announced, self.expected, self.missed, self.repaired) = (0, 0, 0, 0);
         }
         self.poor_reviews < POOR_REVIEWS_MAX
     }

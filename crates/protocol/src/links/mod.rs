@@ -100,6 +100,10 @@ impl Peer {
         self.link.dialled.is_some()
     }
 
+    pub fn has_supplied(&self) -> bool {
+        self.link.supplied_at.is_some()
+    }
+
     pub fn rank(&self, now: Instant) -> Rank {
         self.standing.rank(self.is_outbound(), now)
     }

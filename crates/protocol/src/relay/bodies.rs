@@ -15,8 +15,8 @@ use crate::{Event, LinkId, Pool, ShortId, Traffic};
 struct Gain {
     /// How many were admitted or parked.
     new: usize,
-    /// Whether any has been parked whose parents are to be looked into at once.
-    is_orphaned: bool,
+    /// How many of them were parked outside a catch-up. Their parents may not exist, so they earn their sender nothing.
+    orphans: usize,
 }
 
 impl<P: Pool> Relay<P> {
@@ -37,15 +37,16 @@ impl<P: Pool> Relay<P> {
             (_, Lane::Bulk) => Source::CatchUp(link),
         };
         self.note_load(source, transactions.len());
-        let Gain { new, is_orphaned } = self.take_in(source, transactions, &short_ids)?;
-        self.judge_sender(link, lane, new);
+        let Gain { new, orphans } = self.take_in(source, transactions, &short_ids)?;
+        self.judge_sender(link, lane, new - orphans);
 
         let node = &mut self.node;
         let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
         if !is_honoured && matches!(purpose, Purpose::Flood | Purpose::Mention) {
             self.let_down(link);
         }
-        if is_orphaned {
+        if orphans > 0 {
+            self.node.trim_parked(link, |link| self.feeds.is_feed(link));
             self.request_lost_parents();
         }
         if let Purpose::Trade(exchange) = purpose {
@@ -90,7 +91,7 @@ impl<P: Pool> Relay<P> {
             node.context.counters.count(Event::Collision, is_familiar.into());
             node.context.counters.receive(Traffic::Transactions, transaction.size());
             gain.new += 1;
-            gain.is_orphaned |= receipt == Receipt::Parked && !source.is_backlog();
+            gain.orphans += usize::from(receipt == Receipt::Parked && !source.is_backlog());
         }
         let event = if matches!(source, Source::Flood(_)) { Event::Flooded } else { Event::Repaired };
         node.context.counters.count(event, gain.new);

@@ -290,7 +290,8 @@ impl<P: Pool> Relay<P> {
             if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
                 // What a feed sends in another's place, when that one has failed, it had announced too.
                 let is_fallback = matches!(source, Source::Repair(link) if self.feeds.is_feed(link));
-                self.feeds.supplied(is_flooding || is_fallback);
+                let made_at = self.node.context.now - Duration::from_millis(age_ms.unwrap_or(0));
+                self.feeds.supplied(is_flooding || is_fallback, made_at);
             }
             let is_spreading = is_flooding || matches!(source, Source::Mention(_));
             let is_out_of_band = !band.contains(entry.id.slice());
