@@ -177,6 +177,8 @@ pub enum CloseReason {
     NoRoom,
     #[error("the peer fell silent")]
     Silent,
+    #[error("the peer does not read what it asked for, and too many others do the same")]
+    Deaf,
     #[error("the peer broke the protocol: {0}")]
     Violation(&'static str),
 }

@@ -25,6 +25,9 @@ pub(crate) const REQUESTS_MAX: usize = 1024;
 pub(crate) const REQUESTED_MAX: usize = 65_536;
 /// The same for all peers together, in 11 MB. Beyond it, the one that has asked for most gets no more of that.
 const ALL_REQUESTED_MAX: usize = 200_000;
+/// Each link that is not read ties up a parcel or two, about 160 kB. So many may have been stuck for so long.
+const STUCK_MAX: usize = 24;
+const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
 
@@ -121,6 +124,13 @@ impl Uploads {
         oldest.map_or(Duration::ZERO, |&since| now - since)
     }
 
+    /// The link that has been stuck for longest, if too many are.
+    pub fn deafest(&self, now: Instant) -> Option<LinkId> {
+        let stuck = || self.links.keys().copied().filter(|&link| self.delay(link, now) > STUCK_AFTER);
+        stuck().nth(STUCK_MAX)?;
+        stuck().max_by_key(|&link| self.delay(link, now))
+    }
+
     /// How many transactions are waiting to be sent.
     pub fn requested(&self) -> usize {
         self.links.values().map(|upload| upload.requested).sum()
@@ -158,6 +168,9 @@ impl Upload {
         });
         let mut entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
         let ends_request = request.entries.is_empty();
+        if request.entries.len() < request.entries.capacity() / 2 {
+            request.entries.shrink_to_fit();
+        }
         self.requested -= entries.len();
         if let Some(ration) = ration {
             entries.retain(|entry| ration.lets_out(entry));

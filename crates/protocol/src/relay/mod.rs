@@ -206,6 +206,9 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
+        if let Some(link) = self.node.uploads.deafest(now).filter(|_| !self.pressure.is_overloaded()) {
+            self.close(link, Some(CloseReason::Deaf));
+        }
         if self.node.holdings.is_full() {
             self.announcer.dismiss_all(&mut self.node.context);
         }

@@ -205,7 +205,8 @@ impl Responder {
             return false;
         }
         let has_room = served.len() < CATCHING_UP_MAX || served.contains(&asker.link);
-        let dawdler = node.uploads.catching_up().find(is_dawdling).filter(|_| !has_room);
+        let is_crowded = !has_room || node.uploads.requested() >= QUEUED_ENOUGH;
+        let dawdler = node.uploads.catching_up().find(is_dawdling).filter(|_| is_crowded);
         if let Some(dawdler) = dawdler {
             node.uploads.cancel(dawdler, Lane::Bulk);
         }

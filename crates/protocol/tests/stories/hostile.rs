@@ -187,3 +187,38 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_holds_things_up_only_once()
     }
     assert_eq!(late, 0);
 }
+
+#[test]
+fn a_few_peers_may_leave_parcels_lying_but_not_a_crowd() {
+    let mut seeds = [&[ALICE][..]; 31];
+    seeds[ALICE] = &[];
+    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    for node in 1..=30 {
+        network.deafen(node);
+        network.forge(node, ALICE, Message::WantExactly(Vec::new()));
+    }
+    network.run_for(seconds(8));
+    assert_eq!(network.close_reasons(ALICE), [CloseReason::Deaf; 6]);
+}
+
+#[test]
+fn one_good_peer_among_many_that_feed_nothing_soon_is_a_feed_and_stays_one() {
+    let mut seeds = vec![&[][..]; 24];
+    let listeners: Vec<_> = (0..24).collect();
+    seeds[BOB] = &listeners;
+    let mut network = Network::new(&seeds, |node, config| {
+        config.outbound = 23;
+        config.feeds = if node == BOB { 2 } else { 0 };
+        config.first_announcements = 0;
+        config.max_subscribers = if node == BOB { 0 } else { 1 };
+    });
+    for node in 2..24 {
+        network.meddle(node, |_, message| (!matches!(message, Message::Ask { .. })).then_some(message));
+    }
+    assert!(!network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
+    network.load(&[ALICE], 500, seconds(7));
+    for _ in 0..10 {
+        network.load(&[ALICE], 500, seconds(1));
+        assert!(network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
+    }
+}

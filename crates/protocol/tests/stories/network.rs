@@ -47,6 +47,7 @@ struct Node {
     /// It reads nothing new before this.
     busy_until: Instant,
     meddler: Option<Meddler>,
+    is_deaf: bool,
     close_reasons: Vec<CloseReason>,
 }
 
@@ -94,6 +95,7 @@ impl Network {
             unread: None,
             busy_until: self.now,
             meddler,
+            is_deaf: false,
             close_reasons,
         });
         self.give_seeds(node);
@@ -179,6 +181,11 @@ impl Network {
 
     pub fn meddle(&mut self, node: usize, meddler: impl FnMut(usize, Message) -> Option<Message> + 'static) {
         self.nodes[node].meddler = Some(Box::new(meddler));
+    }
+
+    /// No more parcels get through to a node, and their senders are left waiting.
+    pub fn deafen(&mut self, node: usize) {
+        self.nodes[node].is_deaf = true;
     }
 
     /// Sends a message of the story's own on the newest link between two nodes.
@@ -348,6 +355,7 @@ impl Network {
                 Output::Answer { ticket, verdict } => assert!(self.verdicts.insert(ticket, verdict).is_none()),
                 Output::Dial(address) => self.dial(node, address),
                 Output::Send { link, message } => self.send(node, link, message),
+                Output::Serve { link, .. } if self.nodes[self.other_end(link, node)].is_deaf => {}
                 Output::Serve { link, parcel } => {
                     let pool = self.nodes[node].relay.pool();
                     let transactions = parcel.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
