@@ -49,9 +49,9 @@ impl<P: Pool> Node<P> {
     }
 
     /// Ignoring a peer's announcements comes too late for the first, and attackers can send that on each of many links.
-    /// So one that has never brought anything of use loses what it has parked beyond twice its share.
+    /// So one that dialled in, and has brought nothing of use, loses what it has parked beyond twice its share.
     pub fn trim_parked(&mut self, link: LinkId, is_feed: impl Fn(LinkId) -> bool) {
-        if self.links.get(link).is_some_and(|peer| peer.has_supplied()) {
+        if self.links.get(link).is_some_and(|peer| peer.is_outbound() || peer.has_supplied()) {
             return;
         }
         let share = self.live_shares(is_feed).find(|&(other, ..)| other == link);

@@ -302,7 +302,8 @@ impl<P: Pool> Relay<P> {
                 self.node.holdings.unsettled(entry.id.slice());
             }
             let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && is_out_of_band;
-            self.seeker.admitted(self.node.context.now, is_latecomer);
+            // Mentions come at an attacker's bidding, and hide no misses that are new, so they pay for no searching.
+            self.seeker.admitted(self.node.context.now, is_latecomer && is_flooding);
             // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
             if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {
                 self.node.holdings.hold_back(&entry, flood_ends_at);
