@@ -241,6 +241,22 @@ mod tests {
     use crate::{Config, MemoryPool};
 
     #[test]
+    fn a_stretch_has_no_digest_only_while_a_backlog_pours_into_it() {
+        let mut holdings =
+            Holdings::new(&mut Context::new(Config::default(), [0; 32], Instant::default()), MemoryPool::default());
+        let has_digest = |holdings: &mut Holdings<_>| holdings.overview(Stretch::of_slice(Slice(0))).digest != [0; 32];
+        for number in 1..=GAINS_IN_FLUX {
+            let entry = holdings.admit(&Transaction::new(1, &[], &number.to_le_bytes()).unwrap(), 0);
+            holdings.unsettled(entry.id.slice());
+            assert_eq!(has_digest(&mut holdings), number < GAINS_IN_FLUX);
+        }
+        [1, 2]
+            .into_iter()
+            .for_each(|seconds| holdings.flux.tick(Instant::from_start(std::time::Duration::from_secs(seconds))));
+        assert!(has_digest(&mut holdings));
+    }
+
+    #[test]
     fn a_child_of_a_lost_parent_does_not_hide_a_miss() {
         let lacking = |asked| {
             let (now, parent) = (Instant::default(), TransactionId { created_ms: 0, hash: [0; 32] });

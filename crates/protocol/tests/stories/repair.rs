@@ -1,4 +1,7 @@
 use rand::{Rng, SeedableRng};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use tidewire_protocol::{Config, Event, Message, Room, Traffic};
 
 use crate::network::{Network, never_announce, withhold_bodies};
@@ -199,4 +202,30 @@ fn the_backlog_falls_as_transactions_come_and_not_only_with_each_probe() {
         network.run_for(seconds(1) / 20);
     }
     assert_eq!(network.status(newcomer).backlog, Some(0));
+}
+
+#[test]
+fn a_backlog_is_asked_of_other_peers_than_the_feeds() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let backlog = network.load(&[ALICE], 4000, seconds(20));
+    network.run_for(seconds(15));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    let (feeds, from_feeds) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(0)));
+    for node in [ALICE, BOB, CAROL, newcomer] {
+        let (feeds, from_feeds) = (feeds.clone(), from_feeds.clone());
+        network.meddle(node, move |to, message| {
+            match &message {
+                Message::Subscribe { .. } if node == newcomer => _ = feeds.borrow_mut().insert(to),
+                Message::Unsubscribe if node == newcomer => _ = feeds.borrow_mut().remove(&to),
+                Message::Bodies { transactions, .. } if feeds.borrow().contains(&node) => {
+                    from_feeds.update(|count| count + transactions.len());
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+    }
+    network.run_for(seconds(10));
+    network.assert_everywhere(&backlog);
+    assert!(from_feeds.get() < backlog.len() / 10, "{from_feeds:?}");
 }
