@@ -203,7 +203,8 @@ impl<'w, P: Protocol> Host<'w, P> {
         if let Some(fault) = after {
             let mut entries: Vec<_> = pool.all().collect();
             entries.sort_unstable_by_key(|entry| entry.position);
-            checker.restarted(scenario_time(self.now), self.node, fault, entries.iter().map(|entry| entry.id));
+            let now = scenario_time(self.now);
+            checker.restarted(now..now, self.node, fault, entries.iter().map(|entry| entry.id));
         }
         let (config, key, now) = (self.config(), key_of(self.node), self.read_clocks());
         let seeds = plan.scenario.network.seeds.unwrap_or(SEEDS_MIN.max(4 * config.outbound));

@@ -133,7 +133,7 @@ impl Watch {
         self.node.list(&AdmissionsQuery::default(), note).await?;
         self.run.wan.set_unplugged(self.node.index, false);
         self.cursor = cursor;
-        let (checker, index) = (self.run.checker.clone(), self.node.index);
-        Ok(spawn_blocking(move || checker.restarted(asked_at, index, kind, ids)).await?)
+        let (checker, index, listing) = (self.run.checker.clone(), self.node.index, asked_at..self.run.now());
+        Ok(spawn_blocking(move || checker.restarted(listing, index, kind, ids)).await?)
     }
 }

@@ -1,10 +1,11 @@
 //! What a node holds when a fault is over, and when it says that it is ready again.
 
+use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use super::bits::Bits;
-use super::{Checker, Rule};
+use super::{CLOCK_SLACK_MS, Checker, Rule};
 use crate::{Episode, FaultKind};
 
 /// What was accepted this shortly before a node came back may still be on its way, as it is to a node that never left.
@@ -21,7 +22,17 @@ impl Checker {
     /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
     ///
     /// Unless its folder was wiped, they must include all that it had said OK to.
-    pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
+    ///
+    /// The `listing` takes time, and on a starved machine more than the slack for clocks covers. What expires before it
+    /// ends may rightly be missing from it.
+    pub fn restarted(
+        &self,
+        listing: Range<Duration>,
+        node: usize,
+        kind: FaultKind,
+        ids: impl IntoIterator<Item = TransactionId>,
+    ) {
+        let now = listing.start.max(listing.end.saturating_sub(Duration::from_millis(CLOCK_SLACK_MS)));
         let record = &mut *self.nodes[node].lock();
         // What has expired need not be listed again, and keeps the standing that it had.
         record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
@@ -35,11 +46,11 @@ impl Checker {
             }
         }
         if kind == FaultKind::Wipe {
-            record.promised.retain(|&(_, at)| at >= now);
+            record.promised.retain(|&(_, at)| at >= listing.start);
         }
         for &(serial, at) in &record.promised {
             let id = self.entries[serial].id;
-            if at < now && !record.held.contains(serial) && !self.has_expired(&id, now) {
+            if at < listing.start && !record.held.contains(serial) && !self.has_expired(&id, now) {
                 self.breach(Rule::Durable, now, node, format!("lost {id}, which it had accepted at {at:.1?}"));
             }
         }

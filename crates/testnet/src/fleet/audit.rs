@@ -115,7 +115,7 @@ async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
     }
     for restart in restarts {
         let kept = log.iter().take_while(|(_, at)| *at < restart.until).map(|(id, _)| *id);
-        run.checker.restarted(restart.until, node.index, restart.kind, kept);
+        run.checker.restarted(restart.until..restart.until, node.index, restart.kind, kept);
     }
 }
 
