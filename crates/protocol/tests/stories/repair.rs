@@ -225,6 +225,10 @@ fn a_backlog_is_asked_of_other_peers_than_the_feeds() {
             Some(message)
         });
     }
+    // A feed would rightly be asked if it were the first to tell of the backlog. So all get time to.
+    network.pool(newcomer).room = Room::Full;
+    network.run_for(seconds(3));
+    network.pool(newcomer).room = Room::Plenty;
     network.run_for(seconds(10));
     network.assert_everywhere(&backlog);
     assert!(from_feeds.get() < backlog.len() / 10, "{from_feeds:?}");

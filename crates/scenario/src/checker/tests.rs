@@ -289,6 +289,16 @@ fn what_is_about_to_expire_may_be_fetched_again_only_once_and_only_if_a_restart_
 }
 
 #[test]
+fn a_slow_listing_excuses_only_what_expires_before_it_ends() {
+    for (ends_at, is_lost) in [(104 * SECOND, true), (106 * SECOND, false)] {
+        let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
+        run.relay_soundly();
+        run.checker.restarted(60 * SECOND..ends_at, run.accepted[0].node, FaultKind::Kill, run.ids().skip(1));
+        assert_eq!(run.broken().contains(&"durable".into()), is_lost);
+    }
+}
+
+#[test]
 fn one_fault_that_is_still_healing_does_not_excuse_the_victim_of_another() {
     let run = Run::new(
         "load.families = 0
