@@ -1,8 +1,8 @@
 //! Work that blocks, such as reading the disk, done on other threads.
 //!
 //! The runtime's queue for such work has no limit, and keeps what nobody waits for any more. Whoever asked and hung up,
-//! over and over, could fill it faster than it empties. So an errand needs a place, which it keeps until it is done.
-//! Those that wait for a place wait in their own tasks, and are gone when those are.
+//! over and over, could fill it faster than it empties. So an errand needs a place, which it keeps until its result has been
+//! fetched. Those that wait for a place wait in their own tasks, and are gone when those are.
 
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -20,11 +20,7 @@ impl Errands {
     /// It fails only if the runtime is shutting down.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, JoinError> {
         let place = self.0.clone().acquire_owned().await.expect("it is never closed");
-        spawn_blocking(move || {
-            let _place = place;
-            work()
-        })
-        .await
+        spawn_blocking(move || (work(), place)).await.map(|(result, _place)| result)
     }
 }
 

@@ -119,6 +119,7 @@ struct TuningFlags {
 }
 
 pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
+    use_one_heap();
     flags.logs.start();
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
@@ -132,6 +133,17 @@ pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<E
         node.stop()?;
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// glibc gives each thread a heap, and each stays as large as it has ever been. Peers that keep all the readers busy
+/// would make that 15 MB more.
+#[allow(unsafe_code, reason = "a running process has no other way to tell its allocator")]
+fn use_one_heap() {
+    // SAFETY: it takes two numbers, and only affects threads that start later.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
 }
 
 fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
