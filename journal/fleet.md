@@ -61,6 +61,24 @@ has a small part of the clients. What it saves there was not measured.
   too near the 7 to 9 s that [the slowest transaction](short-ids.md#widths) takes. Both were changed before any run on
   separate machines.
 
+## What four machines taught, and what 250 would have
+
+- **A digest is no snapshot.** Fourteen nodes that were still catching up were accused of lying. Now one is a liar only if it has
+  gained nothing since, and is otherwise judged by its own list.
+- **Four holdings were too few** after an outage. What was never sent is lacking everywhere, and was named again for each. Now each
+  is a difference from the one before.
+- **`healed` went by stamps**, so clients could not have wrong clocks. It now goes by where each log ended.
+- **A heal fills a listener's cap**, so checking it afterwards voids the runs that matter. The second proxy is now there on request
+  (`--gates`). In a partition of 20 nodes on three loopback hosts, the busiest listener then used 101.4% of its cap by its own
+  counters, which include what is still in buffers.
+- Found by reading: one late answer about the clock made all the rest seem a second late, and one missing machine or unlisted node
+  took every figure for overhead with it. Buffers of 64 kB would hold a link to 25 Mbit/s at a real round trip of 20 ms, so between
+  machines they are 256 kB. That is arithmetic, and was not measured.
+
+`tidewire sim scenarios/fleet-peak.toml --seed 1 --rate 20 --set network.seeds=3400 --warm-up 1s --duration 13s` had all links of
+10,000 nodes up in 4.75 s at p99 and 7.5 s at worst, so the lead went from 8 s to 12. One real result of `fleet-partition.toml`, padded
+by a script with bytes for 1,700 nodes and 20,000 lacking, took 76 kB, and 250 of those merged in 8.4 s and 420 MB.
+
 ## Every run
 
 The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared

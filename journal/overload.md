@@ -114,11 +114,22 @@ at that rate, and so nodes replaced one dead feed with another for up to three s
 the gap. Now a pause brings a roll call, which both shows who is left and speeds up their probes. The p99 went from 4.2 s
 to 2.7, but to 3.5 on the code as committed, which is still over the limit of 3. Having a new feed announce its last two seconds again should do better still, and [since has](gaps-in-the-flood.md).
 
+### The end of a cut looks like a thin uplink
+
+The search for bugs (seeds 362 and 363, networks of three and two) found 8% and 6% of answers `busy` after cuts of under 2 s. A link
+that comes back answers, and stays backed up for longer than the 600 ms of grace. But its answers come ever sooner, and on a thin
+uplink ever later, so a link that has gained 300 ms no longer convicts. Both seeds then had no `busy`. At first any gain counted, and
+`thin-uplink.toml` got worse (13.5 to 14.8 s with seed 1, and 8.6 to 10.6 with seed 2), presumably as prompt answers differ by chance.
+With the 300 ms, seed 2 is as it was. Seed 1 fails either way, and still by the larger figure.
+
 ## Still open
 
 - **`thin-uplink-half.toml` fails**, with a p99 of 12 to 19 s over four seeds. What a listener has handed to the kernel for its
   subscribers cannot be taken back, and what it accepted in the first seconds waits behind that. `thin-uplink.toml` passes
-  partly because such transactions are under 1% of its load: the slowest still take as long as the fault lasts.
+  only with some seeds (8.6 to 14.8 s), because such transactions are about 1% of its load: the slowest still take as long as the fault lasts.
+  A trace of the thin node (seed 1) shows why no rule of admission will do. Within a second of its line shrinking, before any answer
+  could be overdue, it handed 800 kB to nine links, most of it copies: 13 s of the new line. It shut its door at 2.6 s. Resetting those
+  links would drop what the kernel still has, but not what is queued in the network, and was only reasoned about.
 - **A surge on a network that was already two-thirds full, or that is there from the first second,** is not seen as one in the
   flood's rate. Nodes whose own clients do not show it wait for the 600 ms.
 - **Peers that hold nearly all of a node's outbound links can make it busy** if it has many clients, by answering its

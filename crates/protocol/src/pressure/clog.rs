@@ -4,6 +4,8 @@
 //! seconds. But the launch then moves to idle links. Behind a cut those never answer, or else stay prompt. On a thin
 //! uplink they answer once, since an announcement is small, and then back up in their turn. It has to be the
 //! same link that does both: when only some are cut, those back up while the others answer.
+//!
+//! When a cut ends, a link answers and is backed up too. But its answers come ever sooner, and on a thin uplink ever later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +15,8 @@ use crate::{Instant, LinkId};
 
 /// How long links that have begun to answer get to work off what a cut held up.
 const GRACE: Duration = Duration::from_millis(600);
+/// Prompt answers differ by less than this among themselves.
+const GAIN_MIN: Duration = Duration::from_millis(300);
 /// An older answer no longer shows that the node is not cut off.
 const PROOF_LASTS: Duration = Duration::from_secs(3);
 /// A link that has not answered for this long has been closed as silent, or is no longer told anything.
@@ -28,14 +32,22 @@ pub(super) struct Clog {
 struct Spell {
     backed_up_at: Instant,
     /// Each link's first and last answer since it began.
-    answers: BTreeMap<LinkId, (Instant, Instant)>,
+    answers: BTreeMap<LinkId, (Answer, Answer)>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    at: Instant,
+    /// How long after its announcement it came.
+    age: Duration,
 }
 
 impl Clog {
     /// A peer has answered an announcement of submissions, however late.
-    pub fn answered(&mut self, link: LinkId, now: Instant) {
+    pub fn answered(&mut self, link: LinkId, age: Duration, now: Instant) {
         if let Some(spell) = &mut self.spell {
-            spell.answers.entry(link).or_insert((now, now)).1 = now;
+            let answer = Answer { at: now, age };
+            spell.answers.entry(link).or_insert((answer, answer)).1 = answer;
         }
     }
 
@@ -54,8 +66,11 @@ impl Clog {
         }
         let spell = self.spell.get_or_insert(Spell { backed_up_at: now, answers: BTreeMap::new() });
         spell.backed_up_at = now;
-        spell.answers.retain(|_, &mut (_, last)| now - last < ANSWER_REMEMBERED_FOR);
-        let is_slow = |&(first, last): &(Instant, Instant)| now - first >= GRACE && now - last < PROOF_LASTS;
+        spell.answers.retain(|_, &mut (_, last)| now - last.at < ANSWER_REMEMBERED_FOR);
+        let is_slow = |&(first, last): &(Answer, Answer)| {
+            let is_gaining = last.age + GAIN_MIN < first.age && !was_clogged;
+            now - first.at >= GRACE && now - last.at < PROOF_LASTS && !is_gaining
+        };
         spell.answers.iter().any(|(&link, answers)| is_slow(answers) && is_backed_up(link))
     }
 }
@@ -65,13 +80,15 @@ mod tests {
     use super::*;
 
     /// Each character is a tick: `#` backed up, `!` that and an answer, `.` an answer and free, `c` an answer and cleared,
-    /// `o` free and an answer from another link, which never backs up.
+    /// `o` free and an answer from another link, which never backs up. A digit is like `!`, with an answer so many
+    /// seconds late.
     fn is_ever_clogged(ticks: &str) -> bool {
         let mut clog = Clog::default();
         ticks.chars().zip(0..).any(|(tick, number)| {
             let now = Instant::from_start(Duration::from_millis(100 * number));
             if tick != '#' {
-                clog.answered(LinkId((tick == 'o').into()), now);
+                let age = Duration::from_secs(tick.to_digit(10).unwrap_or(0).into());
+                clog.answered(LinkId((tick == 'o').into()), age, now);
             }
             let passage = match tick {
                 '.' | 'o' => Passage::Free,
@@ -91,5 +108,7 @@ mod tests {
         assert!(!is_ever_clogged("...#oooooooooooo####"), "a cut of some links");
         assert!(is_ever_clogged("...#.......####"), "an idle link backs up in its turn");
         assert!(is_ever_clogged("...##########!##########"), "a trickle");
+        assert!(!is_ever_clogged("...##########4443333222211c..."), "the slow end of a cut");
+        assert!(is_ever_clogged("...##########1112222"), "a queue that grows");
     }
 }

@@ -79,9 +79,9 @@ impl Pressure {
         self.outgoing.witness(MOST_ARE_LATE, links, link, delay, now);
     }
 
-    /// A peer that is told of submissions unasked has answered.
-    pub fn launch_answered(&mut self, link: LinkId, now: Instant) {
-        self.clog.answered(link, now);
+    /// A peer that is told of submissions unasked has answered an announcement of this age.
+    pub fn launch_answered(&mut self, link: LinkId, age: Duration, now: Instant) {
+        self.clog.answered(link, age, now);
     }
 
     /// A parcel of the flood has come with so many transactions.
