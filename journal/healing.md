@@ -46,3 +46,44 @@ while it lacked 21 transactions. It waited 2 s after its first link before it be
 longer than its peers' settling delay. When [the delay grew](cpu.md#the-second-round), their probes no longer covered the last second
 that it had missed. Now a probe counts only if its own bounds reach the moment of the node's return, and a link's first probes
 come a second apart so that an idle network does not keep it waiting.
+
+## A heal that feeds on itself
+
+For a long time I took the slow heals for a plain want of CPU, since the profile of a small heal was flat. That was half
+wrong. A profile of the full one (`partition-even.toml` at `36ae465`, with a fifth of the machine taken by other work) showed
+taking transactions in to be **a tenth** of the relay thread's time. It healed in 54 s, with 6.8% `busy`. The rest was work
+that goes by the clock or by how far behind the node is, and so grows as the node gets less of a core:
+
+- Every probe, and every tick twice over, walked all parked children.
+- Every piece of news had thousands of leads copied and sorted.
+- Ten times a second, slices that were still filling were read, sorted and hashed, for a digest that could match nobody's.
+- The driver took one client's request for each turn of all links, and one message from each link. A backlog's parcel is a
+  hundred times the work of the flood's, so clients waited 0.9 s and were refused, and feeds fell behind.
+- A late flood makes every probe differ, which starts trades that find nothing, which makes the flood later.
+
+One run of each, on 16 cores with other work on the rest. I watched the counters more than the times, which are noisy.
+
+```sh
+taskset -c 0-15 tidewire testnet scenarios/partition-even.toml --nodes 64 --seed 1 --warm-up 4s --duration 72s \
+    --set 'fault.0.at="1s"' --set 'fault.0.lasting="50s"' --data-dir /dev/shm
+```
+
+| | Healed in | Fresh, p99 | `busy` | Bytes for each gained | Fruitless trades |
+|---|---|---|---|---|---|
+| `36ae465` | 28.9 s | 14.0 s | 14,517 | 1.130 | 19,400 |
+| Running accounts of the parked; a rest between weighings of leads; two parcels of backlog at a time, and many requests, in a turn; no backlog from a feed | 24.2 s | 8.0 s | 0 | 1.089 | 19,600 |
+| And no digest of what is filling; a window that shrinks to one trade, not 8,000 | 20.1, 17.0 s | 6.2, 5.3 s | 0 | 1.104, 1.085 | 23,100 |
+| And one doubtful exchange at a time during a catch-up | 17.6 s | 5.5 s | 0 | 1.065 | 13,200 |
+
+What is left is flat indeed: about 11 µs for each transaction on these cores, of which the test network takes a fifth.
+
+- **A wrong guess.** I blamed the duplicate bodies on backlogs being taken from late servers. A trace showed 96% of them in the live
+  lane, where requests that were merely slow had been given up. They fell as the flood became prompt.
+- **A tidying that was wrong.** Two counts of parked children differ by those whose parents were asked for, and I merged them.
+  A peer that counts such a child then has "more", offers nothing, and is doubted as a liar. They are two again, with the reason.
+- **The newest backlog went first until half the room to park was gone**, and what was on its way then overflowed it. A story of one
+  long chain caught that as soon as the order changed. Now it goes first only up to a quarter.
+- **Only reasoned about:** reading backlogs ahead into a queue of their own, so that they never hold up a link. That costs
+  memory that an attacker can fill. And serving fewer peers while the node's own flood is late.
+- **Scattered misses spread slowly, and now a little more so.** When ten single nodes return with 18 s of their own transactions each, no
+  slice differs by much, and each hop takes a probe, a survey and a trade. Simulated at 8 links, that took 13.2 s before and 14.8 after (one seed).

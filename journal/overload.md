@@ -78,6 +78,24 @@ Only reasoned about: the age of arriving transactions, which is the true sum ove
 age carried in announcements, which is any relay's to choose; and a quota of each node's usual share, which means nothing at
 a node with one client in ten seconds.
 
+### Sooner still
+
+Changes made against attackers let the surge in `crates/sim/tests/hardships.rs` break its 25 s. I tried five things on seeds 1 to 16
+of that scenario. The figures are the least and the most of the p99 to the last node.
+
+| | s |
+|---|---|
+| Before those changes (`36ae465`) | 11.0 to 20.6 |
+| After them | 11.3 to 26.7 |
+| Holding no lateness against a peer during an overload | 11.7 to 27.2 |
+| Holding no letdown against it | 11.3 to 25.6 |
+| Searching as hard during a catch-up as otherwise | 11.3 to 26.9 |
+| A vote of a quarter, not of half, for a node that is behind itself | 10.6 to 21.8 |
+| **In a surge, three late occasions and no waiting, not four and 800 ms** | 9.7 to 16.9 |
+
+I had expected the first two to matter, since the regression came with harsher standing. But every 100 ms of hesitation lets in half
+a second of work, and that outweighs all else. The smaller vote was left out because attackers may be three in ten.
+
 ### A thin uplink looks like a cut
 
 The plan was to shed subscribers once answers came late. But on 1 Mbit/s shared by a dozen links, a listener took **ten

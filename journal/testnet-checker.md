@@ -45,3 +45,11 @@ tidewire testnet scenarios/churn.toml --nodes 20 --outbound 6 --rate 200 --durat
 That run still breaks `accepted`, with 1.5% never accepted. A client waits 12 s for a paused node, by when its stamp is
 beyond those 10 s of `max_clock_error`, and those clients did not wrap a payload anew as a wallet would. They
 [do now](testnet-faults.md#clients-that-stamp-anew).
+
+## A loss that was none
+
+`durability.toml` on a starved machine once broke **durable** 61 times and **order** 4,388 times. The first transactions named lay just beyond the
+2 s that the checker allows a clock before expiry. Starving the run further, on nine cores, left a third of the links down: restarted nodes
+are kept apart until they have been listed, and the listings were taking many seconds. The checker judged a listing by when it was *asked* for, so
+it demanded what had expired before the node came to it. It now goes by the listing's end where that is more than those 2 s later, and a test holds it
+to exactly that. The same seed kept every promise in the simulator.
