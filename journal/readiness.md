@@ -31,6 +31,7 @@ Which of these struck the real run is not known. The simulator has no processors
 | | `ready` |
 |---|---|
 | `tidewire sim scenarios/churn.toml --rate 500`, seeds 1 and 2 | Kept in 214 and 223 returns |
+| `tidewire sim scenarios/churn.toml --seed 3`, at the full rate | **Broken 3 times**, first at 178 s by one transaction. Not traced. Every other verdict was kept |
 | `tidewire testnet scenarios/churn.toml --nodes 40 --outbound 12 --rate 500 --seed 1`, machine overloaded | Kept in 193 |
 | `tidewire sim scenarios/tenfold-stall.toml`, at `5c586b3` | Kept with seed 1. **Broken once with seed 3**, by 4 transactions |
 
