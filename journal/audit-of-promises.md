@@ -55,7 +55,7 @@ Every change to a test, a scenario or the checker from `26d6844` to `1d7bf38` wa
 - **`sim-discovery.toml` was.** It demands that no link is missing at the end. As that proved slow to come, its warm-up went
   from 14 s to 29, 69 and 109 s, and its rate from 20 to 2. So a pass shows that the links are found in the end, and no
   more. At 14 s, [50 of 64,000 were missing](discovery.md#the-last-links-are-slow-to-find) among 2,000 nodes.
-  The cause has [since been found](discovery.md#the-book-was-stale), and the warm-up is 14 s again.
+  The cause has [since been found](discovery.md#the-book-was-stale), and the warm-up is 14 s again, and the rate 20.
 - The three `fleet-*.toml` drain for 16 s, where it was 12 or 15. [No failure prompted that](fleet.md#mistakes), and their limits
   on delivery and healing are unchanged.
 - The measurement in `crates/scale/src/short_ttl.rs` allows clocks an error of 5 s, where it was 1 s, so as to bear a stall.

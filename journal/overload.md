@@ -151,7 +151,7 @@ With the 300 ms, seed 2 is as it was. Seed 1 fails either way, and still by the 
 - **A surge on a network that was already two-thirds full, or that is there from the first second,** is not seen as one in the
   flood's rate. Nodes whose own clients do not show it wait for the 600 ms.
 - **Peers that hold nearly all of a node's outbound links can make it busy** if it has many clients, by answering its
-  announcements late. It cannot tell that from a thin uplink.
+  announcements late. It cannot tell that from a thin uplink. [That has since been narrowed](hostile-peers.md#late-answers-and-thin-uplinks).
 - **Real processes have confirmed little.** Both scenarios were run once with 20 nodes, and a fifth of the load and of the caps,
   on a machine that the test network called overloaded. The surge had a p99 of 29.9 s and resumed in 17; the thin uplinks had
   11.0 s, which is over the limit.

@@ -10,7 +10,7 @@
 //! **wary** keeps a trusted peer among the few. Not every node does, since such peers are mostly its feeds, and on an
 //! uplink that is thin its requests to them would wait behind the bodies.
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -138,15 +138,7 @@ impl Launch {
         let (now, bands) = (context.now, self.chosen.len());
         let is_eligible = |link: LinkId| links.is_lively(link, now) && !subscribers.contains(&link);
         if bands > 0 && (feeds.is_wary(now) || now < self.wary_until) {
-            let mut sound: Vec<_> =
-                links.iter().filter(|(link, peer)| is_eligible(*link) && peer.rank(now) == Rank::Proven).collect();
-            if sound.iter().any(|&(link, _)| feeds.trusts(link)) {
-                sound.retain(|&(link, _)| feeds.trusts(link));
-            }
-            if !sound.iter().any(|&(link, _)| self.chosen.contains(&Some(link))) {
-                sound.retain(|(_, peer)| !peer.is_backed_up);
-                self.chosen[0] = sound.choose(&mut context.random).map(|&(link, _)| link).or(self.chosen[0]);
-            }
+            self.keep_one_sound(context, links, feeds, is_eligible);
         }
         for band in 0..bands {
             if self.chosen[band].is_some_and(is_eligible) {
@@ -167,6 +159,26 @@ impl Launch {
             others.sort_by_key(|(_, peer)| peer.link.round_trip);
             let within_band = &others[others.len() * band / bands..(others.len() * (band + 1)).div_ceil(bands)];
             self.chosen[band] = within_band.choose(&mut context.random).map(|&(link, _)| link);
+        }
+    }
+
+    /// Sees that one of the few is among the peers that have done most to show that they are part of the network.
+    fn keep_one_sound(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        feeds: &Feeds,
+        is_eligible: impl Fn(LinkId) -> bool,
+    ) {
+        let now = context.now;
+        let merit = |link: LinkId| {
+            (feeds.trusts(link) && links.rank(link, now) > Rank::Doubted, links.rank(link, now) == Rank::Proven)
+        };
+        let eligible = || links.iter().filter(|&(link, _)| is_eligible(link));
+        let best = eligible().map(|(link, _)| merit(link)).max().filter(|&best| best != (false, false));
+        if best.is_some() && !self.chosen().any(|link| Some(merit(link)) >= best) {
+            let sound = eligible().filter(|&(link, peer)| Some(merit(link)) == best && !peer.is_backed_up);
+            self.chosen[0] = sound.map(|(link, _)| link).choose(&mut context.random).or(self.chosen[0]);
         }
     }
 

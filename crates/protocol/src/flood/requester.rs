@@ -136,7 +136,9 @@ impl Requester {
     fn answer(&mut self, node: &mut Node<impl Pool>, link: LinkId, names: &Names, is_feed: bool) {
         let Node { context, links, holdings, downloads, .. } = node;
         let Unanswered { skipped, known, .. } = self.links.entry(link).or_default();
-        let purpose = if let Names::Short(_) = names { Purpose::Flood } else { Purpose::Mention };
+        // Only a feed has cause to mention anything. What any other peer does could as well have been announced, and
+        // is passed on as cheaply.
+        let purpose = if is_feed && matches!(names, Names::Full(_)) { Purpose::Mention } else { Purpose::Flood };
         let Some(mut request) = downloads.begin(context.now, links, link, purpose, names.len()) else {
             context.counters.count(Event::AnnouncementSkipped, names.len());
             *skipped += 1;

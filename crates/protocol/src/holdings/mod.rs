@@ -35,7 +35,7 @@ pub(crate) enum Source {
     Client,
     /// A peer announced it.
     Flood(LinkId),
-    /// A peer announced it by its full ID, as one that others may have had for long.
+    /// A feed announced it by its full ID, as one that others may have had for long.
     Mention(LinkId),
     /// It was asked for by its full ID, or was among the few that a trade found.
     Repair(LinkId),

@@ -302,8 +302,10 @@ impl<P: Pool> Relay<P> {
                 self.node.holdings.unsettled(entry.id.slice());
             }
             let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && is_out_of_band;
-            // Mentions come at an attacker's bidding, and hide no misses that are new, so they pay for no searching.
-            self.seeker.admitted(self.node.context.now, is_latecomer && is_flooding);
+            // Wrong clocks have to be searched among. What is older than any clock explains is an attacker's doing.
+            let error_max_ms = self.node.context.config.lifetime.max_clock_error_ms.saturating_mul(2);
+            let is_misdated = is_flooding && age_ms.is_none_or(|age| age <= error_max_ms.max(FRESH_FOR_MS));
+            self.seeker.admitted(self.node.context.now, is_latecomer && is_misdated);
             // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
             if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {
                 self.node.holdings.hold_back(&entry, flood_ends_at);
