@@ -201,15 +201,15 @@ impl Feeds {
         let silent = links.get(link).map(|peer| &peer.link).filter(|link| context.now - link.heard_at > PAUSE_MIN);
         let Some(&Feed { has_announced, is_useless, .. }) = self.slots[slot].feed.as_ref() else { return };
         let silent = silent.filter(|_| has_announced || !is_useless);
+        let is_bearable = silent.is_none() && !is_useless && links.rank(link, context.now) != Rank::Doubted;
+        self.cheated_at = (silent.is_none() && !is_bearable).then_some(context.now).or(self.cheated_at);
         let Some(successor) = self.draw(context, links, slot, silent.map(|link| link.heard_at)) else { return };
         // A feed that is merely slow is no worse than a strained one.
-        let is_bearable = silent.is_none() && !is_useless && links.rank(link, context.now) != Rank::Doubted;
         if is_bearable && links.get(successor).is_some_and(|peer| peer.audience.is_strained) {
             return;
         }
         self.slots[slot].missed = self.slots[slot].missed.or(silent.filter(|_| has_announced).map(|link| link.key));
         context.counters.count(Event::FeedReplaced, 1);
-        self.cheated_at = (silent.is_none() && !is_bearable).then_some(context.now).or(self.cheated_at);
         self.failures.extend(silent.is_none().then_some((link, context.now + FAILURE_REMEMBERED_FOR)));
         self.shunned.insert(link, context.after_about(SHUNNED_FOR));
         self.appoint(context, links, slot, successor);
@@ -262,7 +262,7 @@ impl Feeds {
             let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
             let has_evidence = feed.expected >= EVIDENCE_MIN;
             if !feed.review(is_late) && (feed.is_useless || !is_excused) || !links.is_lively(feed.link, now) {
-                failing.push((feed.poor_reviews, feed.link));
+                failing.push((feed.is_useless, feed.poor_reviews, feed.link));
             }
             self.trusted.extend((has_evidence && feed.poor_reviews == 0).then_some(feed.link));
         }
@@ -270,9 +270,11 @@ impl Feeds {
             context.counters.count(Event::FeedReplaced, 1);
             return self.appoint(context, links, 0, informant);
         }
-        // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time, worst first.
-        if let Some((_, link)) = failing.into_iter().max() {
-            return self.failed(context, links, link);
+        // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time, the worst
+        // first, unless they cover nothing.
+        if let Some(worst) = failing.iter().copied().max() {
+            let going = failing.into_iter().filter(|&feed @ (is_useless, ..)| is_useless || feed == worst);
+            return going.for_each(|(.., link)| self.failed(context, links, link));
         }
         let is_due = |feed: &Feed| feed.redraw_at <= now || links.has_outgrown(feed.drawn_from);
         let due = self.slots.iter().position(|slot| slot.feed.as_ref().is_some_and(is_due));
