@@ -112,3 +112,81 @@ Someone who had written none of the protocol then read it as an attacker would, 
   taken would just have raised the price to a parcel every 2 s, so whoever has been refused for 10 s needs no place.
 
 The lesson is that a price has to follow all that a message sets off, and not only what it names.
+
+## Making the limits hold
+
+By then the limits on overhead, memory and `busy` were each broken somewhere. All figures here are single runs with `--seed 1`
+on ten cores, each taken as the change was made.
+
+### A second loan
+
+Tricklers cost listeners 35.0 B (`sim-hostile.toml --nodes 600`). I expected that nodes were slow to be rid of them as feeds. A
+trace of every node's feeds showed that 98% were within five seconds, and that the flood limped on all the same. Each trickler
+also announces unasked, and had its loan of 512 back whenever a spell of doubt ended, which is half a second of that traffic. The
+repair then raced the flood, and nodes took that for a gap and kept changing good feeds. Now there is no second loan, and a peer
+that has failed is asked for one batch at a time: 27.2 B, p99 from 5.8 s to 2.6, and 40 changes of feed where there were 424.
+About 6 B of that are still the tricklers' own announcements. Hanging up on them was only reasoned about: they would come back with a new loan.
+
+### Stuffing history
+
+Transactions that were missing at the end were not seen again, with 24 real nodes; that run had been on an overloaded machine.
+The cost was real. A transaction that came by its full ID went on by it, from both feeds, and was asked for by it too: 120 B.
+
+| `sim-hostile.toml`, `stuffing-history` | Nodes | Listeners' overhead |
+|---|---|---|
+| A mention is answered by a bitmap, and what it brings is left out of counts while it spreads | 500 | 33.0 B |
+| And pays for no searching, as other latecomers do | 400 | 30.5 B |
+| The same | 1,200 | 36.2 B |
+| And what a peer that is no feed mentions goes on by short ID | 1,200 | 32.7 B |
+| **And two useless feeds are replaced at once, by proven peers** | 1,200 | 27.9 B |
+
+I took the growth with size for the mentions. Much of it was the start: attackers never decline, so with `silent` ones 74% of nodes
+begin with two hostile feeds. The finds of those first seconds fill the purse for doubtful leads, which is then spent on the stuffing. An
+attacker that hands its old transactions over as a feed, or by trades, still has them mentioned.
+
+### Sieges in one way
+
+Only the mix and `selective` had been tried on a victim. At `siege.toml --nodes 6 --rate 3500 --warm-up 25s --duration 5s`, in eight of the
+seventeen ways it lived on the repair, with a median of 2.5 s and more, and tricklers took it to 11.5 s at p99. A trace showed why.
+
+- It found its honest peer, blamed it for the backlog from before its time, and put it behind 30 attackers that it had not tried.
+- Of two useless feeds, always the same one was replaced.
+- A late peer was outbid only for its oldest request, and the repair offers what is older still.
+
+With those mended the median was 0.4 s against four of those ways, and tricklers got 4.9 s. In so small a network they and the withholders
+still hold all the honest peer's places for subscribers. On real processes a siege by `orphans` stopped the victim altogether, with 11% `busy`
+and 109 MB. Orphans had counted as deliveries, and every tick walked over all that was parked. With both changed, and strangers' excess dropped: 0.6 s and 66 MB.
+
+### Late answers and thin uplinks
+
+A siege by liars gave 2% `busy`: all four peers that heard of submissions answered late, and so did the fifth that was tried.
+
+| Design | `thin-uplink.toml`, p99 | Siege by liars |
+|---|---|---|
+| As it was | 9.4 s | 3,583 `busy` |
+| The link that is tried is a feed that has done its job, and only that can convict the uplink | 15.0 s | None |
+| The same, and it stays trusted once it is replaced | 14.7 s | Not run |
+| **Only a wary node keeps a trusted peer among the four** | 9.8 s | None, over 330 s |
+
+The first two were not committed. On a line that really is thin, bodies on a feed's link hold up the node's requests. Only
+reasoned about: taking a matching fingerprint as proof that a peer is real, which an attacker can pass on from an honest node; and trying
+all 32 links, which alone is proof against every attacker, but would take many seconds to find a thin uplink.
+
+### Memory
+
+heaptrack on the victim of `siege.toml --nodes 8`, and its mappings:
+
+| What held it | MB | Now |
+|---|---|---|
+| Entries offered in trades, and queued for sending | 14 | A trade keeps positions, and reads the entries again. That is 12% of a besieged node's processor time |
+| Parked orphans | 6 in the mix | Shared by rank, and trimmed as they come |
+| Deferred announcements of phantoms | 3 | Bounded for the node |
+| Sealed frames for peers that do not read | 15 with `deaf` alone | Beyond 24 such links, the worst is closed |
+| The readers' own heaps in glibc | 15 with `greedy` alone | One heap for all threads. At `peak.toml --nodes 16` that took 17.9 µs for each transaction, against 18.5 |
+
+I had blamed glibc's threshold for `mmap`. Fixing it took `greedy` only from 89 MB to 84; one heap took it from 80 to 65.
+
+### Who pays for the mix
+
+With 18 nodes and 16 attackers at 7,000 tx/s, the attackers' processes took 1.2 cores and the honest nodes 5.2, or 41 µs for each
+transaction. Stuffed history alone took 37 µs at 24 nodes, where every node pays for it; the other ways load only listeners.
