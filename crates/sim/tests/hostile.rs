@@ -26,8 +26,13 @@ fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack()
 
 #[test]
 fn peers_that_answer_late_do_not_pass_for_a_thin_uplink() {
-    let siege = "network = { nodes = 4, listening = 0.5 }\nnode.max_inbound = 11\nload.skew = 0\nhostile.siege = true";
-    passes(siege, &[Way::Lying]);
+    let text = "warm_up = '10s'\nduration = '2s'\nnetwork = { nodes = 8, listening = 0.5 }\nnode.outbound = 32
+        load = { rate = 2000, skew = 0 }\nhostile = { siege = true, ways = ['lying'], pace = 1 }";
+    (1..=4).into_par_iter().for_each(|seed| {
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+        assert_eq!((report.outcome, report.answers.busy), (Outcome::Pass, 0), "{report}");
+    });
 }
 
 #[test]

@@ -160,8 +160,8 @@ fn old_transactions_are_passed_on_without_their_ids_being_sent_back() {
 }
 
 #[test]
-fn a_peer_that_is_first_to_announce_and_slow_to_send_holds_things_up_only_once() {
-    let mut network = Network::new(&[&[], &[CAROL], &[ALICE], &[ALICE, BOB]], |node, config| {
+fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() {
+    let mut network = Network::new(&[&[], &[CAROL], &[4], &[ALICE, BOB], &[ALICE]], |node, config| {
         config.feeds = 1;
         config.batch_interval /= if node == MALLORY { 4 } else { 1 };
     });
@@ -176,16 +176,20 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_holds_things_up_only_once()
         }
     };
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let mut late = 0;
+    let mut asked_for = 0;
     for round in 0..10 {
         network.meddle(MALLORY, put_off(parcels.clone()));
-        let transactions = network.load(&[ALICE], 200, seconds(1));
-        network.run_for(milliseconds(200));
-        late += transactions[..100].iter().filter(|it| round > 1 && !network.holds(BOB, it)).count();
+        network.load(&[ALICE], 200, milliseconds(1500));
         network.meddle(MALLORY, |_, message| Some(message));
-        parcels.take().into_iter().for_each(|parcel| network.forge(MALLORY, BOB, parcel));
+        for parcel in parcels.take() {
+            if let (Message::Bodies { transactions, .. }, 1..) = (&parcel, round) {
+                asked_for += transactions.len();
+            }
+            network.forge(MALLORY, BOB, parcel);
+        }
     }
-    assert_eq!(late, 0);
+    assert!(network.events(BOB, Event::Letdown) > 0, "it was never first");
+    assert!(asked_for < 100, "{asked_for} of 2,700");
 }
 
 #[test]
@@ -202,7 +206,7 @@ fn a_few_peers_may_leave_parcels_lying_but_not_a_crowd() {
 }
 
 #[test]
-fn one_good_peer_among_many_that_feed_nothing_soon_is_a_feed_and_stays_one() {
+fn one_good_peer_among_many_that_feed_nothing_is_the_next_feed_and_stays_one() {
     let mut seeds = vec![&[][..]; 24];
     let listeners: Vec<_> = (0..24).collect();
     seeds[BOB] = &listeners;
@@ -212,13 +216,15 @@ fn one_good_peer_among_many_that_feed_nothing_soon_is_a_feed_and_stays_one() {
         config.first_announcements = 0;
         config.max_subscribers = if node == BOB { 0 } else { 1 };
     });
-    for node in 2..24 {
-        network.meddle(node, |_, message| (!matches!(message, Message::Ask { .. })).then_some(message));
-    }
     assert!(!network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
-    network.load(&[ALICE], 500, seconds(7));
+    let first_feeds = network.peers(BOB, |peer| peer.is_feed);
+    while network.peers(BOB, |peer| peer.is_feed) == first_feeds {
+        assert!(network.pool(ALICE).admitted().len() < 5000, "no feed was replaced in 10 s");
+        network.load(&[ALICE], 500, milliseconds(100));
+    }
+    assert!(network.peers(BOB, |peer| peer.is_feed).is_disjoint(&first_feeds));
     for _ in 0..10 {
-        network.load(&[ALICE], 500, seconds(1));
         assert!(network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
+        network.load(&[ALICE], 500, seconds(1));
     }
 }
