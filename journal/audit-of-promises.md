@@ -116,3 +116,25 @@ One change of code came after this run, `68662cc`, and was only read. It alters 
 **Then run once on `68662cc`** (release, defaults, normal priority), by someone who had written none of the code: **no promise broken, status 0**, 195 kept. OKs: `storm` 122,056, `expiry` 40,804,
 `full` 5,353, `discovery` 38,320, `commands` 17,248 and 8,818 by `submit`. Those and `solo` kept every promise but for the same three exceptions, one in `storm` (60 of 208,569 lines
 before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 14 in `storm`, 20 in `expiry`, 2 in `commands`.
+
+## Tests changed from `36ae465` to `efe1ccf`
+
+Read by someone who had written none of them. Nothing was built or run. `audit/` is unchanged, and the one scenario that
+changed, `sim-discovery.toml`, is harder. **Five changes let through something that they should not.**
+
+| Change | Could a defect now pass? | What would close that |
+|---|---|---|
+| `a_node_is_not_ready_before_what_it_just_missed…` moved to `readiness.rs` | **Yes.** The newcomer had 15 s to be ready, and the shared helper gives it 60. No reason is given | The 15 s again |
+| With `--gates`, a listener over its cap does not make a run overloaded | **Yes.** The old rule was wrong there, since counters include what is in buffers (101.4%). But now any excess passes, so a gate that leaks would too | A limit of 105% with gates |
+| `healed` goes by where each log ended, not by a digest | **Yes**, though it is stricter about misdated transactions. The end is found by a listing that runs until it has caught up, so what a node admits during that counts as in time, however long it takes. The timed sample is not affected | Stop at the first line admitted after the time allowed |
+| A listing after a restart is judged by its end | **Yes, on a starved machine.** The old rule was wrong: it demanded what had rightly expired. But a listing may take any time, and in `durability.toml` one of 25 s excuses every OK without a word. Under 2 s, and in the simulator, nothing has changed | No pass if a listing outlasts `ttl` |
+| The stories of the slow announcer and of the one good feed (`efe1ccf`), both new | **Yes**, though the old forms passed without their fixes. The first now counts what is requested, and no longer that transactions come in time. The second allows 10 s where it allowed 8 | Keep the old assertion beside the new; 8 s |
+| A digest that fits no list is no lie if the node has gained since | Hardly. A digest is no snapshot, so the old rule was wrong. Such a node is judged by its own list, up to the count that it gave, and breaks `complete` if what it gained later was owed | |
+| A fleet that lost a machine's counts gives the costs of the rest | No. If costs are limited, it still cannot pass | |
+| A fleet's nodes get 12 s to link, not 8, and buffers between machines are 256 kB, not 64 | Both are kinder. No limit is on either, and neither followed a failed verdict. Results from before and after are not quite comparable | |
+| `a_batch_that_waits_for_a_parent_counts_against_memory…` | No. It had demanded that other submitters be starved, which was the defect. It still fails if a batch ceases to count among those that wait when its client goes | |
+| The search leaves out `ready` | No. The simulator did not judge it at all before | |
+| `standing.rs` expects no second loan; `never_announce` sends an empty mention; the attackers answer mentions by bitmap; late answers are tried on four seeds | No. They follow the protocol, or ask for more | |
+
+The rest only add tests, or reword code. One of the new ones lacks its control: the defect of being ready too soon is planted in a
+scenario with a longer fault, which the sound relay is never shown to pass.
