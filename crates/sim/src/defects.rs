@@ -117,10 +117,13 @@ impl Protocol for Defective {
     }
 }
 
-fn broken_promises(defect: Option<Defect>) -> Vec<String> {
-    // What a node misses in its last 3 s away is excused.
-    let scenario = if defect == Some(Defect::AlwaysReady) { SCENARIO.replace("'1s'", "'5s'") } else { SCENARIO.into() };
-    let world = World::new(Plan::new(Scenario::parse(&scenario, &[]).unwrap(), 1), Machines::default());
+/// What a node misses in its last 3 s away does not count against its readiness.
+fn with_long_faults() -> String {
+    SCENARIO.replace("'1s'", "'5s'")
+}
+
+fn broken_promises(scenario: &str, defect: Option<Defect>) -> Vec<String> {
+    let world = World::new(Plan::new(Scenario::parse(scenario, &[]).unwrap(), 1), Machines::default());
     let report = crate::run::run::<Defective>(&world, &defect, 1, |_| ());
     assert_eq!(report.outcome, if defect.is_some() { Outcome::Fail } else { Outcome::Pass }, "{report}");
     report.verdicts.into_iter().filter(|verdict| !verdict.kept).map(|verdict| verdict.promise).collect()
@@ -128,25 +131,26 @@ fn broken_promises(defect: Option<Defect>) -> Vec<String> {
 
 #[test]
 fn the_run_passes_without_a_defect() {
-    assert!(broken_promises(None).is_empty());
+    assert!(broken_promises(SCENARIO, None).is_empty());
+    assert!(broken_promises(&with_long_faults(), None).is_empty());
 }
 
 #[test]
 fn a_run_catches_an_ok_before_the_sync() {
-    assert!(broken_promises(Some(Defect::OkBeforeSync)).contains(&"durable".into()));
+    assert!(broken_promises(SCENARIO, Some(Defect::OkBeforeSync)).contains(&"durable".into()));
 }
 
 #[test]
 fn a_run_catches_one_dropped_transaction() {
-    assert!(broken_promises(Some(Defect::Dropped)).contains(&"complete".into()));
+    assert!(broken_promises(SCENARIO, Some(Defect::Dropped)).contains(&"complete".into()));
 }
 
 #[test]
 fn a_run_catches_a_child_before_its_parent() {
-    assert!(broken_promises(Some(Defect::ChildFirst)).contains(&"order".into()));
+    assert!(broken_promises(SCENARIO, Some(Defect::ChildFirst)).contains(&"order".into()));
 }
 
 #[test]
 fn a_run_catches_a_node_that_is_ready_too_soon() {
-    assert!(broken_promises(Some(Defect::AlwaysReady)).contains(&"ready".into()));
+    assert!(broken_promises(&with_long_faults(), Some(Defect::AlwaysReady)).contains(&"ready".into()));
 }

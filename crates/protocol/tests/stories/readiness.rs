@@ -24,7 +24,9 @@ fn a_node_is_not_ready_before_what_it_just_missed_has_settled_at_its_peer() {
     let last = network.transaction();
     network.accept(ALICE, &last);
     let newcomer = network.join(Config::default(), &[ALICE]);
+    let deadline_ms = last.id().created_ms + 15_100;
     await_ready(&mut network, newcomer, &[last]);
+    assert!(network.now_ms() < deadline_ms, "it is not ready in 15 s");
 }
 
 #[test]

@@ -21,7 +21,16 @@ pub(super) async fn note_ends(member: Arc<Member>, node: Arc<Node>) {
         member.run.sleep_until(time.end).await;
         let mut cursor = member.seen_of(node.index).cursor.clone();
         let query = AdmissionsQuery { after: cursor.clone(), ..AdmissionsQuery::default() };
-        if node.list(&query, |admission| cursor = Some(admission.cursor.into())).await.is_ok() {
+        // The listing takes time, and what the node admits meanwhile is late.
+        let end_ms = member.fleet.epoch_ms + time.end.as_millis() as u64;
+        let listing = node.list_while(&query, |admission| {
+            let is_in_time = admission.admitted_at_ms <= end_ms;
+            if is_in_time {
+                cursor = Some(admission.cursor.into());
+            }
+            is_in_time
+        });
+        if listing.await.is_ok() {
             member.journal.note(Note::EndAtHeal { heal, node: node.index, cursor });
         }
     }

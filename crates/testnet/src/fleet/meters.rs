@@ -60,7 +60,9 @@ pub(super) async fn read_until_deadline(member: &Member, host: SocketAddr, wires
     run.note_failed_dials(&mut measurements);
     if let Some(share) = caps.await? {
         measurements.driver.insert("a listener's cap used, %".into(), 100.0 * share);
-        if share > 1.0 && run.nodes.iter().all(|node| run.wan.behind_gate(node.index).is_none()) {
+        // Behind a gate the counters include what is still in buffers.
+        let is_gated = run.nodes.iter().any(|node| run.wan.behind_gate(node.index).is_some());
+        if share > if is_gated { 1.05 } else { 1.0 } {
             measurements.overloads.push(format!("a listener moved {share:.2} times what its cap allows"));
         }
     }
