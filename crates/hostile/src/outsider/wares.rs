@@ -34,7 +34,8 @@ impl Wares {
         self.remember(link, batch);
     }
 
-    /// Whoever takes these has to pass them on by their full IDs too, which is the costliest way.
+    /// A node that takes these from a feed passes them on by their full IDs too, which is the costliest way. From any
+    /// other peer, it passes them on by short ID.
     pub fn mention(&mut self, stage: &mut Stage, link: LinkId, batch: &[Transaction]) {
         for batch in batch.chunks(FULL_IDS_MAX) {
             stage.send(link, Message::Mention(batch.iter().map(|transaction| *transaction.id()).collect()));

@@ -14,7 +14,7 @@ use crate::{Address, NetworkName, Salt, ShortId, Stretch, Traffic};
 pub use selection::Selection;
 
 /// The version of the protocol that this crate speaks.
-pub const VERSION: u64 = 1;
+pub const VERSION: u64 = 2;
 /// The longest a message may be, its length prefix aside.
 pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 /// The most short IDs in one message.

@@ -38,8 +38,8 @@ fn examples() -> Vec<(Message, String)> {
     let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
     let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
     vec![
-        (Message::Hello(hello), format!("00 01 03616263 e807 64 1b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
-        (Message::OtherVersion(2), "00 02".into()),
+        (Message::Hello(hello), format!("00 02 03616263 e807 64 1b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
+        (Message::OtherVersion(1), "00 01".into()),
         (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
         (Message::Subscribe { insists: true }, "02 01".into()),
         (Message::Unsubscribe, "03".into()),
@@ -98,7 +98,7 @@ fn a_stream_may_be_cut_anywhere() {
 fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
-    assert_eq!(decode(&framed("00 01 01 0a")), Err(WireError::OutOfRange("network name")));
+    assert_eq!(decode(&framed("00 02 01 0a")), Err(WireError::OutOfRange("network name")));
     assert_eq!(decode(&framed("1c 01 20 0100")), Err(WireError::OutOfRange("host name")));
     let too_many = [&[0x85, 0x01, 0x1c][..], &[1, b'a', 1, 0].repeat(ADDRESSES_MAX + 1)].concat();
     assert_eq!(decode(&too_many), Err(WireError::OutOfRange("number of addresses")));
