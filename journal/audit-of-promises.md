@@ -138,3 +138,30 @@ changed, `sim-discovery.toml`, is harder. **Five changes let through something t
 
 The rest only add tests, or reword code. One of the new ones lacks its control: the defect of being ready too soon is planted in a
 scenario with a longer fault, which the sound relay is never shown to pass.
+
+### What was tightened
+
+By someone who had written neither those tests nor this reading. All five are closed as the table says, and the control is added.
+
+| Test | Now |
+|---|---|
+| The newcomer's readiness | Within 15 s again, and the 100 ms between two looks |
+| A listener's cap with `--gates` | 105% |
+| `healed` in a fleet | The log's end is its last line admitted in the time allowed |
+| A listing after a restart | Fails the run if it takes as long as `ttl` |
+| The slow announcer | Again, nothing made in a round's first 0.5 s may be missing at 1.2 s. The new assertions stay |
+| The one good feed | A feed is replaced within 8 s |
+| Ready too soon | The sound relay passes the same scenario |
+
+The stories and the control passed at the first try. The three rules of the test network have no test of their own, and no run on real
+processes was made with them for this entry.
+
+The reading also led to changes of code, which were reasoned about and not measured:
+
+- The protocol is version 2. A Request now counts Mentions too, so old and new nodes would have accused each other.
+- A node that has once had a good feed goes on noticing a clogged uplink after that link is lost. In return, peers that answer late can
+  make such a node `busy`, until a draw finds an honest one. No test shows either side of this.
+- The seeker rests for 150 ms at most, where strangers' leads could make it 0.58 s.
+- Each link keeps a total of its deferred names, which an empty announcement could have had added up for all links.
+- Of a crowd that leaves parcels lying, the lowest in rank is closed first. None was or is closed while the node's own uplink is clogged.
+- The second read of a trade stays unpaid, since honest heals could not afford it. [The threat model](../docs/threat-model.md#what-is-not-defended) has the sum.

@@ -6,11 +6,13 @@
 //! links take turns, and all live traffic goes before any catch-up.
 
 use rand::seq::SliceRandom;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
+use crate::links::Links;
 use crate::ration::Ration;
 use crate::wire::Lane;
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
@@ -124,11 +126,11 @@ impl Uploads {
         oldest.map_or(Duration::ZERO, |&since| now - since)
     }
 
-    /// The link that has been stuck for longest, if too many are.
-    pub fn deafest(&self, now: Instant) -> Option<LinkId> {
+    /// The link to close if too many are stuck: of those of the lowest rank, the one that has been for longest.
+    pub fn deafest(&self, links: &Links, now: Instant) -> Option<LinkId> {
         let stuck = || self.links.keys().copied().filter(|&link| self.delay(link, now) > STUCK_AFTER);
         stuck().nth(STUCK_MAX)?;
-        stuck().max_by_key(|&link| self.delay(link, now))
+        stuck().max_by_key(|&link| (Reverse(links.rank(link, now)), self.delay(link, now)))
     }
 
     /// How many transactions are waiting to be sent.

@@ -54,6 +54,7 @@ pub(crate) struct Feeds {
     /// When one last failed by more than being slow.
     cheated_at: Option<Instant>,
     trusted: BTreeSet<LinkId>,
+    has_ever_trusted: bool,
     coverage: Coverage,
     review_at: Instant,
     roll_call_at: Option<Instant>,
@@ -98,6 +99,7 @@ impl Feeds {
             failures: BTreeMap::new(),
             cheated_at: None,
             trusted: BTreeSet::new(),
+            has_ever_trusted: false,
             coverage: Coverage::default(),
             review_at: context.now,
             roll_call_at: None,
@@ -129,12 +131,13 @@ impl Feeds {
         self.trusted.contains(&link)
     }
 
-    pub fn trusts_anyone(&self) -> bool {
-        !self.trusted.is_empty()
+    /// Whether any peer has, even one that is gone. A clogged uplink loses links, and must still be noticed then.
+    pub fn has_ever_trusted(&self) -> bool {
+        self.has_ever_trusted
     }
 
-    /// Whether the node may be among attackers: it has been cheated, or some of its first feeds have yet to prove good.
-    pub fn is_wary(&self, now: Instant) -> bool {
+    /// Whether the node has been cheated, or some of its first feeds have yet to prove good.
+    pub fn may_be_among_attackers(&self, now: Instant) -> bool {
         self.has_been_cheated(now) || (1..self.slots.len()).contains(&self.trusted.len())
     }
 
@@ -266,6 +269,7 @@ impl Feeds {
             }
             self.trusted.extend((has_evidence && feed.poor_reviews == 0).then_some(feed.link));
         }
+        self.has_ever_trusted |= !self.trusted.is_empty();
         if let Some(informant) = self.coverage.review().filter(|&link| self.may_inform(links, link, now)) {
             context.counters.count(Event::FeedReplaced, 1);
             return self.appoint(context, links, 0, informant);

@@ -6,8 +6,8 @@
 //! changes one every few seconds, so that no bad choice lasts.
 //! If all of them are **backed up**, it tries one other in their place.
 //!
-//! Hostile peers can swallow what they are told, and answer late to look like a thin uplink. So a node with reason to be
-//! **wary** keeps a trusted peer among the few. Not every node does, since such peers are mostly its feeds, and on an
+//! Hostile peers can swallow what they are told, and answer late to look like a thin uplink. So a node with reason to
+//! suspect it keeps a trusted peer among the few. Not every node does, since such peers are mostly its feeds, and on an
 //! uplink that is thin its requests to them would wait behind the bodies.
 
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -32,8 +32,8 @@ const DELAY_MAX: Duration = Duration::from_millis(700);
 const UNANSWERED_FOR: Duration = Duration::from_secs(10);
 /// A thin uplink backs up all links within this time of each other. If only some are, it is the peers' doing.
 const UNEVEN_FOR: Duration = Duration::from_secs(2);
-/// How long that makes the node wary.
-const WARY_FOR: Duration = Duration::from_secs(120);
+/// How long the node then suspects its peers.
+const SUSPICION_LASTS: Duration = Duration::from_secs(120);
 
 /// How submissions are getting out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,7 +58,7 @@ pub(super) struct Launch {
     narrow_until: Instant,
     /// When the few were last all backed up, or none of them.
     even_at: Instant,
-    wary_until: Instant,
+    suspects_peers_until: Instant,
     /// When each link was told of how many, since the last announcement that it answered.
     unanswered: BTreeMap<LinkId, VecDeque<(Instant, usize)>>,
 }
@@ -124,7 +124,7 @@ impl Launch {
         if are_all_backed_up || !self.chosen().any(is_backed_up) {
             self.even_at = now;
         } else if now - self.even_at >= UNEVEN_FOR {
-            self.wary_until = now + WARY_FOR;
+            self.suspects_peers_until = now + SUSPICION_LASTS;
         }
         self.wants_change = are_all_backed_up && self.narrow_until <= now && !links.is_clogged;
         match (are_all_backed_up, has_cleared) {
@@ -137,7 +137,7 @@ impl Launch {
     fn fill(&mut self, context: &mut Context, links: &Links, feeds: &Feeds, subscribers: &BTreeSet<LinkId>) {
         let (now, bands) = (context.now, self.chosen.len());
         let is_eligible = |link: LinkId| links.is_lively(link, now) && !subscribers.contains(&link);
-        if bands > 0 && (feeds.is_wary(now) || now < self.wary_until) {
+        if bands > 0 && (feeds.may_be_among_attackers(now) || now < self.suspects_peers_until) {
             self.keep_one_sound(context, links, feeds, is_eligible);
         }
         for band in 0..bands {

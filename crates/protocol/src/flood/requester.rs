@@ -46,6 +46,8 @@ struct Unanswered {
     known: usize,
     /// Those after them, with when each came.
     deferred: VecDeque<(Instant, Names)>,
+    /// The names in those, together.
+    deferred_ids: usize,
 }
 
 /// The transactions in an announcement.
@@ -90,19 +92,20 @@ impl Requester {
             names = Names::Short(Vec::new());
         }
         let unanswered = self.links.entry(link).or_default();
-        unanswered.deferred.push_back((node.context.now, names));
-        while unanswered.deferred.len() > DEFERRED_MAX || unanswered.deferred_ids() > DEFERRED_IDS_MAX {
+        let has_names = names.len() > 0;
+        unanswered.defer(node.context.now, names);
+        while unanswered.deferred.len() > DEFERRED_MAX || unanswered.deferred_ids > DEFERRED_IDS_MAX {
             unanswered.skip_oldest(&mut node.context);
         }
         self.answer_due(node, link, hearing == Hearing::Feed);
-        if !self.links[&link].deferred.is_empty() {
+        if has_names && !self.links[&link].deferred.is_empty() {
             self.make_room(&mut node.context);
         }
     }
 
     fn make_room(&mut self, context: &mut Context) {
-        while self.links.values().map(Unanswered::deferred_ids).sum::<usize>() > ALL_DEFERRED_IDS_MAX
-            && let Some(fullest) = self.links.values_mut().max_by_key(|unanswered| unanswered.deferred_ids())
+        while self.links.values().map(|unanswered| unanswered.deferred_ids).sum::<usize>() > ALL_DEFERRED_IDS_MAX
+            && let Some(fullest) = self.links.values_mut().max_by_key(|unanswered| unanswered.deferred_ids)
         {
             fullest.skip_oldest(context);
         }
@@ -120,11 +123,11 @@ impl Requester {
         let Some(standing) = node.links.get(link).map(|peer| peer.standing) else { return };
         let is_behind = node.downloads.live_delay(link, now) > DEFERRAL + node.links.round_trip(link);
         let is_on_trial = standing.letdowns(now) > 0 && standing.is_in_arrears(now);
-        while let Some((_, names)) = self.links.get_mut(&link).and_then(|unanswered| {
-            unanswered.deferred.pop_front_if(|(since, names)| {
+        while let Some(names) = self.links.get_mut(&link).and_then(|unanswered| {
+            unanswered.take_oldest_if(|since, names| {
                 let owed = || node.downloads.owed(link).1;
                 is_feed
-                    || now - *since >= DEFERRAL && !is_behind && (!is_on_trial || owed() == 0)
+                    || now - since >= DEFERRAL && !is_behind && (!is_on_trial || owed() == 0)
                     || owed() + names.len() <= standing.credit(now)
             })
         }) {
@@ -175,12 +178,19 @@ impl Requester {
 }
 
 impl Unanswered {
-    fn deferred_ids(&self) -> usize {
-        self.deferred.iter().map(|(_, names)| names.len()).sum()
+    fn defer(&mut self, now: Instant, names: Names) {
+        self.deferred_ids += names.len();
+        self.deferred.push_back((now, names));
+    }
+
+    fn take_oldest_if(&mut self, is_due: impl FnOnce(Instant, &Names) -> bool) -> Option<Names> {
+        let (_, names) = self.deferred.pop_front_if(|(since, names)| is_due(*since, names))?;
+        self.deferred_ids -= names.len();
+        Some(names)
     }
 
     fn skip_oldest(&mut self, context: &mut Context) {
-        if let Some((_, names)) = self.deferred.pop_front() {
+        if let Some(names) = self.take_oldest_if(|_, _| true) {
             context.counters.count(Event::AnnouncementSkipped, names.len());
             self.skipped += 1;
         }

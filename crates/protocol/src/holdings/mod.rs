@@ -48,6 +48,16 @@ impl Source {
         matches!(self, Self::CatchUp(_))
     }
 
+    /// Whether it came the usual way: submitted here, or announced by short ID.
+    pub fn is_flooding(self) -> bool {
+        matches!(self, Self::Client | Self::Flood(_))
+    }
+
+    /// Whether it is still being passed from node to node, by either kind of ID.
+    pub fn is_spreading(self) -> bool {
+        self.is_flooding() || matches!(self, Self::Mention(_))
+    }
+
     pub fn link(self) -> Option<LinkId> {
         match self {
             Self::Client => None,

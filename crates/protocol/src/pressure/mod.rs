@@ -127,7 +127,7 @@ impl Pressure {
         self.network_door.tick(context, elapsed, is_overloaded, self.load.total());
 
         // Until the node has found a peer to trust, all that it tells may be answering late on purpose.
-        let can_tell = feeds.trusts_anyone() || self.load.is_alone();
+        let can_tell = feeds.has_ever_trusted() || self.load.is_alone();
         let is_backed_up = |link| can_tell && links.get(link).is_some_and(|peer| peer.is_backed_up);
         let is_clogged = self.clog.tick(now, passage, self.is_rationing(), is_backed_up) && !is_recovering;
         self.clogged_at = remember(self.clogged_at, is_clogged);

@@ -1,5 +1,6 @@
 //! The whole protocol behind four calls. It hands each event to the machines that it concerns.
 
+mod admissions;
 mod bodies;
 mod receive;
 
@@ -8,8 +9,7 @@ use std::time::Duration;
 use crate::context::Violation;
 use crate::downloads::Purpose;
 use crate::flood::{Announcer, Feeds, Requester, Settling};
-use crate::holdings::Source;
-use crate::intake::{Admission, Intake};
+use crate::intake::Intake;
 use crate::links::Terms;
 use crate::node::Node;
 use crate::pressure::Pressure;
@@ -206,7 +206,9 @@ impl<P: Pool> Relay<P> {
         for link in self.node.links.tick(&mut self.node.context) {
             self.close(link, Some(CloseReason::Silent));
         }
-        if let Some(link) = self.node.uploads.deafest(now).filter(|_| !self.pressure.is_overloaded()) {
+        // When the node's own uplink is clogged, or the network overloaded, honest links are stuck too.
+        if let Some(link) = self.node.uploads.deafest(&self.node.links, now).filter(|_| !self.pressure.is_overloaded())
+        {
             self.close(link, Some(CloseReason::Deaf));
         }
         if self.node.holdings.is_full() {
@@ -256,61 +258,6 @@ impl<P: Pool> Relay<P> {
     fn compare(&mut self, link: LinkId, probe: &Probe) {
         let backlog = self.seeker.probed(&mut self.node, link, probe, self.readiness.is_wary());
         self.readiness.compared(link, probe, backlog);
-    }
-
-    /// Tells the other machines of what has just been admitted.
-    fn spread_admissions(&mut self) {
-        if self.intake.admitted.is_empty() {
-            return;
-        }
-        let (band, now_ms) = (self.bounds().band(), self.node.clock.unix_ms());
-        // A second longer than this node gives the flood, since its peers may be further from the source.
-        let flood_ends_at = self.node.context.now + self.settling.delay() + Duration::from_secs(1);
-        for Admission { entry, source } in self.intake.admitted.drain(..) {
-            let age_ms = now_ms.checked_sub(entry.id.created_ms);
-            self.announcer.admitted(&self.node.context, entry, source, age_ms.map(Duration::from_millis));
-            self.settling.admitted();
-            match source {
-                Source::Client => {
-                    let short_id = self.node.holdings.naming.short_id(&entry.id);
-                    self.requester.arrived(&self.node, short_id, source);
-                }
-                Source::Flood(link) if self.feeds.is_feed(link) => {
-                    if let Some(age_ms) = age_ms {
-                        self.settling.fed(age_ms);
-                    }
-                }
-                Source::CatchUp(_) => {
-                    self.probes.caught_up_on_some(self.node.context.now);
-                    self.readiness.caught_up_on_one();
-                }
-                _ => {}
-            }
-            let is_flooding = matches!(source, Source::Client | Source::Flood(_));
-            if is_flooding {
-                self.node.scale.flooded();
-            }
-            if source != Source::Client && (is_flooding || age_ms.is_some_and(|age| age < FRESH_FOR_MS)) {
-                // What a feed sends in another's place, when that one has failed, it had announced too.
-                let is_fallback = matches!(source, Source::Repair(link) if self.feeds.is_feed(link));
-                let made_at = self.node.context.now - Duration::from_millis(age_ms.unwrap_or(0));
-                self.feeds.supplied(is_flooding || is_fallback, made_at);
-            }
-            let is_spreading = is_flooding || matches!(source, Source::Mention(_));
-            let is_out_of_band = !band.contains(entry.id.slice());
-            if is_out_of_band {
-                self.node.holdings.unsettled(entry.id.slice());
-            }
-            let is_latecomer = is_spreading && self.node.context.config.feeds > 0 && is_out_of_band;
-            // Wrong clocks have to be searched among. What is older than any clock explains is an attacker's doing.
-            let error_max_ms = self.node.context.config.lifetime.max_clock_error_ms.saturating_mul(2);
-            let is_misdated = is_flooding && age_ms.is_none_or(|age| age <= error_max_ms.max(FRESH_FOR_MS));
-            self.seeker.admitted(self.node.context.now, is_latecomer && is_misdated);
-            // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
-            if is_latecomer && age_ms.is_none_or(|age| age >= FRESH_FOR_MS) {
-                self.node.holdings.hold_back(&entry, flood_ends_at);
-            }
-        }
     }
 
     fn request_lost_parents(&mut self) {

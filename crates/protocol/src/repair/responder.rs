@@ -83,6 +83,7 @@ impl Responder {
                     Some(Trade::Offered(stretch, offered)) => {
                         let mut positions: Vec<_> = selection.apply(offered.into_iter()).collect();
                         positions.sort_unstable();
+                        // Not charged for: it happens once in a trade, and honest heals could not afford it.
                         read_again(node, stretch, &positions)
                     }
                     _ => Vec::new(),

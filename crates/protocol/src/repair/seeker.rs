@@ -33,6 +33,8 @@ const OVERLAPPING_SURVEYS_MAX: usize = 3;
 
 /// All leads are weighed to choose the next, and a heal brings thousands. So news waits a little, the more there are.
 const REST_PER_LEAD: Duration = Duration::from_micros(50);
+/// Strangers can make leads at will, and must not hold up the repair with them.
+const REST_MAX: Duration = Duration::from_millis(150);
 /// Once this share of the room to park is taken, no backlog is fetched ahead of an older one that may hold its parents.
 const PARKING_AT_EASE: f32 = 0.25;
 /// And from this on, catching up goes strictly oldest first.
@@ -177,7 +179,7 @@ impl Seeker {
     /// Starts whatever exchanges the rules allow.
     pub fn pursue(&mut self, node: &mut Node<impl Pool>, is_feed: impl Fn(LinkId) -> bool) {
         if self.rested_at <= node.context.now && std::mem::take(&mut self.has_news) && !node.holdings.is_full() {
-            self.rested_at = node.context.now + REST_PER_LEAD * self.leads.len() as u32;
+            self.rested_at = node.context.now + (REST_PER_LEAD * self.leads.len() as u32).min(REST_MAX);
             self.pursue_sure(node, is_feed);
             self.pursue_doubtful(node);
         }

@@ -176,10 +176,12 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() 
         }
     };
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let mut asked_for = 0;
+    let (mut asked_for, mut late) = (0, 0);
     for round in 0..10 {
         network.meddle(MALLORY, put_off(parcels.clone()));
-        network.load(&[ALICE], 200, milliseconds(1500));
+        let transactions = network.load(&[ALICE], 200, milliseconds(1200));
+        late += transactions[..100].iter().filter(|it| round > 1 && !network.holds(BOB, it)).count();
+        network.load(&[ALICE], 200, milliseconds(300));
         network.meddle(MALLORY, |_, message| Some(message));
         for parcel in parcels.take() {
             if let (Message::Bodies { transactions, .. }, 1..) = (&parcel, round) {
@@ -190,6 +192,7 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() 
     }
     assert!(network.events(BOB, Event::Letdown) > 0, "it was never first");
     assert!(asked_for < 100, "{asked_for} of 2,700");
+    assert_eq!(late, 0);
 }
 
 #[test]
@@ -206,6 +209,23 @@ fn a_few_peers_may_leave_parcels_lying_but_not_a_crowd() {
 }
 
 #[test]
+fn of_a_crowd_that_leaves_parcels_lying_strangers_are_closed_first() {
+    let mut seeds = [&[ALICE][..]; 31];
+    (seeds[ALICE], seeds[BOB]) = (&[BOB], &[]);
+    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    for node in BOB..=30 {
+        network.deafen(node);
+        network.forge(node, ALICE, Message::WantExactly(Vec::new()));
+        // The one peer that was dialled has been stuck for longest.
+        network.run_for(milliseconds(if node == BOB { 500 } else { 0 }));
+    }
+    network.run_for(seconds(8));
+    assert_eq!(network.close_reasons(ALICE), [CloseReason::Deaf; 6]);
+    assert_eq!(network.dials(ALICE), 1);
+    assert!(network.peers(ALICE, |_| true).contains(&BOB));
+}
+
+#[test]
 fn one_good_peer_among_many_that_feed_nothing_is_the_next_feed_and_stays_one() {
     let mut seeds = vec![&[][..]; 24];
     let listeners: Vec<_> = (0..24).collect();
@@ -219,7 +239,7 @@ fn one_good_peer_among_many_that_feed_nothing_is_the_next_feed_and_stays_one() {
     assert!(!network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
     let first_feeds = network.peers(BOB, |peer| peer.is_feed);
     while network.peers(BOB, |peer| peer.is_feed) == first_feeds {
-        assert!(network.pool(ALICE).admitted().len() < 5000, "no feed was replaced in 10 s");
+        assert!(network.pool(ALICE).admitted().len() < 4000, "no feed was replaced in 8 s");
         network.load(&[ALICE], 500, milliseconds(100));
     }
     assert!(network.peers(BOB, |peer| peer.is_feed).is_disjoint(&first_feeds));
