@@ -218,21 +218,33 @@ impl Feeds {
         self.appoint(context, links, slot, successor);
     }
 
-    /// `rate` is the transactions a second that the node has been seeing. Returns the feeds that did not answer.
+    /// `rate` is the transactions a second that the node has been seeing. Returns the peers that did not answer.
     pub fn tick(&mut self, context: &mut Context, links: &Links, downloads: &Downloads, rate: f32) -> Vec<LinkId> {
         self.fill(context, links);
         let pause_max = Duration::from_secs_f32(PAUSE_TRANSACTIONS / rate.max(1.0)).max(PAUSE_MIN);
         self.call_roll(context, links, rate);
         let gone =
             self.feeds().filter_map(|feed| (!feed.check_presence(context, links, pause_max)).then_some(feed.link));
-        let gone: Vec<_> = gone.collect();
+        let mut gone: Vec<_> = gone.collect();
         for &link in &gone {
             self.failed(context, links, link);
         }
         if self.review_at <= context.now {
             self.review(context, links, downloads);
         }
+        gone.extend(self.absentees(links, context.now));
         gone
+    }
+
+    /// The outbound peers that have not answered the roll call, if that is nearly all. The few that are left may be an
+    /// island, and the node dials no others until it gives these up.
+    fn absentees(&self, links: &Links, now: Instant) -> Vec<LinkId> {
+        let is_absent = |peer: &Peer| {
+            let answer_time = ANSWER_TIME + 2 * peer.link.round_trip;
+            self.roll_call_at.is_some_and(|at| peer.link.heard_at <= at && now - at >= answer_time)
+        };
+        let absent: Vec<_> = links.outbound().filter(|(_, peer)| is_absent(peer)).map(|(link, _)| link).collect();
+        if 4 * absent.len() >= 3 * links.outbound_count() { absent } else { Vec::new() }
     }
 
     /// Whatever silences a feed may have silenced others too. So at its first pause the node finds out who is left.

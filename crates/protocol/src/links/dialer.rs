@@ -25,6 +25,9 @@ const LOST_FOR_GOOD: Duration = Duration::from_secs(24 * 60 * 60);
 /// A node that starts during a partition has lost nobody, and would fill up from its own side for good. So a few
 /// addresses that do not answer count as lost too.
 const HOPED_FOR_MAX: usize = 2;
+/// A node that has lost most of its peers is probably on the small side of a partition, where most dials hang. So it makes
+/// this many at once, however few links it wants.
+const STRANDED_DIALS: usize = 32;
 /// With fewer promising ranges than this, a node asks the listeners that it dials for more.
 const PROMISING_MIN: usize = 64;
 /// A node that a listener has turned away so often has evidently found no room elsewhere.
@@ -211,7 +214,9 @@ impl Dialer {
             anchors.into_iter().for_each(|anchor| self.dial(context, anchor, 0));
         }
         self.follow_referrals(context);
-        let vacancies = context.config.outbound.saturating_sub(self.busy.len());
+        let is_stranded = self.lost.len() > HOPED_FOR_MAX.max(2 * self.linked_addresses().count());
+        let dials_max = context.config.outbound.max(if is_stranded { STRANDED_DIALS } else { 0 });
+        let vacancies = dials_max.saturating_sub(self.busy.len());
         if vacancies > 0 {
             let drawn = self.book.draw(context, vacancies, &self.taken_ranges(), self.awaits_seeds(now));
             drawn.into_iter().for_each(|address| self.dial(context, address, 0));
