@@ -54,6 +54,8 @@ impl<P: Pool> Relay<P> {
         }
         if source.is_flooding() {
             self.node.scale.flooded();
+        } else if let Some(age_ms) = age_ms {
+            self.readiness.gained(Duration::from_millis(age_ms));
         }
     }
 

@@ -4,6 +4,9 @@
 //! shown it to lack nothing, in probes that cover the moment of its return. Then it stays so until they show it to
 //! lack much. The witnesses are its outbound peers if it has any, since anyone can dial in as often as he likes.
 //!
+//! What it missed may be new to the witnesses too, if another fault had kept it at its origin. So while any of that is
+//! still coming in, their earlier word does not count, and nothing will do but digests that agree.
+//!
 //! The time here is the driver's, which goes on through a pause.
 
 use std::collections::BTreeMap;
@@ -25,6 +28,10 @@ const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
 /// Long enough to find the few misses that latecomers hide, once the bulk of a backlog has come.
 /// Among wrong clocks the digests never agree, so it has to end.
 const WARY_FOR: Duration = Duration::from_secs(13);
+/// As long as a latecomer can be held back, and so hide the lack of others that are spreading with it.
+const WARY_AFTER_GAIN_FOR: Duration = Duration::from_secs(6);
+/// Anyone can make up old transactions, so they keep a node waiting for no longer than a heal may take.
+const GAINS_HEEDED_FOR: Duration = Duration::from_secs(30);
 
 pub(crate) struct Readiness {
     now: Instant,
@@ -33,6 +40,8 @@ pub(crate) struct Readiness {
     away_at: Instant,
     /// When it was last away, or last known to lack much.
     far_behind_at: Instant,
+    /// When it last gained something from before its return.
+    gained_at: Instant,
     /// How many transactions catching up has ever brought.
     fetched: u64,
 }
@@ -50,6 +59,7 @@ struct Witness {
 /// What a probe showed.
 #[derive(Clone, Copy)]
 struct Finding {
+    at: Instant,
     backlog: u64,
     /// What [`Readiness::fetched`] was then.
     fetched_before: u64,
@@ -59,7 +69,8 @@ struct Finding {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        Self { now, peers: BTreeMap::new(), is_caught_up: false, away_at: now, far_behind_at: now, fetched: 0 }
+        let peers = BTreeMap::new();
+        Self { now, peers, is_caught_up: false, away_at: now, far_behind_at: now, gained_at: now, fetched: 0 }
     }
 
     /// The node runs.
@@ -81,6 +92,13 @@ impl Readiness {
         self.fetched += 1;
     }
 
+    /// A transaction of this age has come, which the flood had not brought.
+    pub fn gained(&mut self, age: Duration) {
+        if age > self.now - self.away_at && self.now < self.far_behind_at + GAINS_HEEDED_FOR {
+            self.gained_at = self.now;
+        }
+    }
+
     /// Reads a peer's clock from a probe that has just come.
     ///
     /// After a pause the first to come are those that waited through it, and they would make the clock seem slow. So
@@ -99,7 +117,7 @@ impl Readiness {
         // A probe gives its sender's clock away only to within a beat.
         let covered_ms = i128::from(probe.zones[1].0.end.start_ms()) - i128::from(Slice(BEAT).start_ms());
         let covers_return = peer.ahead_ms.is_some_and(|ahead_ms| milliseconds(self.away_at) + ahead_ms <= covered_ms);
-        peer.finding = Some(Finding { backlog, fetched_before: self.fetched, covers_return });
+        peer.finding = Some(Finding { at: self.now, backlog, fetched_before: self.fetched, covers_return });
     }
 
     /// Decides anew, at this many transactions a second.
@@ -111,8 +129,9 @@ impl Readiness {
         if is_far_behind {
             self.far_behind_at = self.now;
         }
+        let is_clear = |it: Finding| it.covers_return && it.backlog == 0 && it.at > self.gained_at;
         // A witness that has said nothing yet may be the one that knows.
-        let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(|it| it.covers_return && it.backlog == 0)));
+        let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(is_clear)));
         let has_arrived = || self.now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.median(doubt) == Some(0);
         self.is_caught_up = !is_far_behind && (self.is_caught_up || has_arrived());
     }
@@ -128,7 +147,7 @@ impl Readiness {
 
     /// Whether the node was so lately behind that any difference may be a miss of its own.
     pub fn is_wary(&self) -> bool {
-        !self.is_caught_up && self.now < self.far_behind_at + WARY_FOR
+        !self.is_caught_up && self.now < (self.far_behind_at + WARY_FOR).max(self.gained_at + WARY_AFTER_GAIN_FOR)
     }
 
     fn note_absence(&mut self) {

@@ -85,3 +85,54 @@ fn peers_that_dial_in_do_not_decide() {
     network.run_for(seconds(10));
     assert!(network.status(BOB).caught_up);
 }
+
+/// Bob joins Alice, who goes on finding old transactions at Carol and mentioning them to him.
+/// Returns for how many seconds of that, up to a minute, he is not ready.
+fn wait_among_stragglers(stamp: impl Fn(u64, u64) -> u64) -> usize {
+    let mut network = Network::new(&[&[], &[], &[ALICE]], |_, _| {});
+    network.meddle(CAROL, never_announce);
+    let joins_at_ms = network.now_ms() + 10_000;
+    let is_ready_after = |second: &usize| {
+        if *second == 10 {
+            network.introduce(BOB, ALICE);
+        }
+        network.forge(ALICE, CAROL, Message::RollCall);
+        network.load_with(&[CAROL], 50, seconds(1), |it| it.stamped(stamp(joins_at_ms, it.now_ms()), &[]));
+        network.status(BOB).caught_up
+    };
+    (0..70).find(is_ready_after).unwrap_or(70) - 10
+}
+
+#[test]
+fn a_node_waits_while_what_it_missed_is_still_spreading_but_not_for_ever() {
+    let waited = wait_among_stragglers(|joins_at_ms, _| joins_at_ms - 30_000);
+    assert!((30..45).contains(&waited), "{waited} s");
+}
+
+#[test]
+fn stragglers_from_after_its_return_do_not_keep_a_node_waiting() {
+    let waited = wait_among_stragglers(|_, now_ms| now_ms - 12_000);
+    assert!(waited < 30, "{waited} s");
+}
+
+#[test]
+fn a_peer_that_spoke_before_the_last_straggler_came_must_speak_again() {
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    let never_probe = |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Probe(_)));
+    let stragglers = [network.transaction(), network.transaction()];
+    network.meddle(BOB, never_probe);
+    let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+    network.run_for(seconds(5));
+
+    network.meddle(ALICE, never_probe);
+    network.meddle(BOB, never_announce);
+    network.accept(ALICE, &stragglers[0]);
+    network.accept(BOB, &stragglers[1]);
+    for _ in 0..6 {
+        network.forge(newcomer, BOB, Message::RollCall);
+        network.run_for(seconds(1));
+    }
+    assert!(network.holds(newcomer, &stragglers[1]));
+    network.meddle(ALICE, never_announce);
+    await_ready(&mut network, newcomer, &stragglers);
+}
