@@ -31,12 +31,11 @@ Which of these struck the real run is not known. The simulator has no processors
 | | `ready` |
 |---|---|
 | `tidewire sim scenarios/churn.toml --rate 500`, seeds 1 and 2 | Kept in 214 and 223 returns |
-| `tidewire sim scenarios/churn.toml --seed 3`, at the full rate | **Broken 3 times**, first at 178 s by one transaction. Not traced. Every other verdict was kept |
+| `tidewire sim scenarios/churn.toml --seed 3`, at the full rate | **Broken 3 times**, first at 178 s by one transaction. Every other verdict was kept |
 | `tidewire testnet scenarios/churn.toml --nodes 40 --outbound 12 --rate 500 --seed 1`, machine overloaded | Kept in 193 |
 | `tidewire sim scenarios/tenfold-stall.toml`, at `5c586b3` | Kept with seed 1. **Broken once with seed 3**, by 4 transactions |
 
-That last node was ready 0.25 s before the heal ended. I suppose that the four had only just left the node that accepted them, so that
-most of its witnesses lacked them too when they probed. I have not traced it.
+Those were before [the next repair](#ready-in-the-middle-of-a-heal).
 
 The real run broke `flat`: the largest node went from 33 MB to 43. I feared a leak. But the memory of recent short IDs is bounded by
 count, and at 500 tx/s takes 456 s to fill. Without faults a node's heap grew to 11 MB in six minutes and stayed there for the last two,
@@ -46,3 +45,38 @@ With `ready` judged, the search for bugs broke it in 17 of its first 335 seeds b
 fifteen. In each the pause was under the 2 s that a node notices, or half of the nodes or more were down, cut off or just wiped. The verdict
 asks for what most nodes hold, even if they are down, so the search leaves it out. A bit in each probe that says whether its sender
 has itself caught up would help where most peers come back together, and was not built.
+
+## Ready in the middle of a heal
+
+The break in `tenfold-stall.toml` came back at `5c586b3` with a trace of each witness's last probe. The one in `churn.toml` did not, there
+(276 s were run) or at `efe1ccf` (470 s), so its cause is inferred. But `--nodes 24 --outbound 8` with seeds 1 to 5 broke `ready` six times.
+All seven traces tell one story:
+
+1. Another fault had kept some transactions at their origin, and they were now spreading, a few at a time.
+2. The node held some of them back as latecomers, as its peers did, so no digests agreed and its own count was the larger.
+3. The 13 s of wariness ran out. From then on latecomers excused any difference, and at the next probes the node was ready.
+
+The 13 s were meant for wrong clocks, but in the full `churn.toml` about a quarter of all returns ended that way. Of my other guesses, none of the
+traced transactions was near expiry or too new for the zones.
+
+Now each transaction from before the return that comes by repair or mention keeps the node wary for 6 s more, and voids what the witnesses
+said before it. Anyone can make up old transactions, so this ends after 30 s. No message changed. Only reasoned about: a longer wariness for
+all, which every network with wrong clocks would pay at each start; and a veto for any one witness, which a liar could use.
+
+| Those five runs, at `efe1ccf`, cut short by a time limit | Broken | Ready after: median | p90 | Worst |
+|---|---|---|---|---|
+| Before | 6 of 626 returns | 14.5 s | 16.5 s | 21.6 s |
+| With the repair, and run further | 0 of 728 | 16.5 s | 25.7 s | 36.5 s |
+
+The times are of the 589 returns that were judged both times. With the repair, `tenfold-stall.toml --seed 3` at `5c586b3` keeps `ready`. Its
+six nodes are ready 21 to 22 s after the pause, where four had been after 14 s.
+
+## What no node can know
+
+I traced five of the search's seeds. None is mended by this, and the search still leaves `ready` out.
+
+- **What only absent nodes hold.** In seeds 7 and 14 nearly every holder was paused or down, and the verdict counts those.
+- **What most of its witnesses lacked at their last probe**, which at 2,000 tx/s may be 1.75 s old. In 5 and 293 the only nodes that had
+  kept the transactions had come back under half a second before. `churn.toml` has not shown this since the repair, but nothing rules it out.
+
+In seed 109 the pause lasted 0.7 s, and the node, which was ready before it, did not notice.
