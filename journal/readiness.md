@@ -69,7 +69,8 @@ all, which every network with wrong clocks would pay at each start; and a veto f
 | With the repair, and run further | 0 of 728 | 16.5 s | 25.7 s | 36.5 s |
 
 The times are of the 589 returns that were judged both times. With the repair, `tenfold-stall.toml --seed 3` at `5c586b3` keeps `ready`. Its
-six nodes are ready 21 to 22 s after the pause, where four had been after 14 s.
+six nodes are ready 21 to 22 s after the pause, where four had been after 14 s. The full `churn.toml --seed 3` at `efe1ccf` passes with it, in 214
+returns, though it had not broken there without it either.
 
 ## What no node can know
 
