@@ -28,6 +28,21 @@ means nothing for 7 s. The replacement was as likely as not to be across the cut
 I had guessed that seed 3 was a closed ring of feeds. Only the last step moved it, which points to a side that had no
 links across *itself* until dead ones timed out and were replaced.
 
+### The small side
+
+`partition-uneven.toml` at 8 links, on real machines, healed in time but broke **meanwhile**: at the *start* of the partition, the
+tenth that takes all the load needed 10.6 s at p99 to reach itself. Nine in ten of its links are dead there, and so are nine in ten of its dials.
+Simulated with 20 s of it at 700 tx/s, the slowest transaction of seeds 1 to 12 took:
+
+| | Mean, s | Worst |
+|---|---|---|
+| Before | 8.9 | 13.1 |
+| A node that gets no answer at all to a roll call gives its links up after 3 s, and with none left makes 32 dials at once | 8.6 | 12.5 |
+| **The same once three in four are absent, and once it has lost twice as many as it has** | 7.8 | 10.5 |
+
+I had guessed at nodes with no link at all. The second step moved it, which points to islands: two listeners with a few nodes each, all
+content with their one live link. What is left is a dial that hangs for 2.5 s, and a probe, a survey and a trade for each hop.
+
 ## Catching up is limited by CPU
 
 Simulated, 300 nodes heal 90 s of the peak in 14 s, and 24 real ones heal 40 s of it in 5.5 s. But the first run of 100
@@ -75,6 +90,10 @@ taskset -c 0-15 tidewire testnet scenarios/partition-even.toml --nodes 64 --seed
 | And no digest of what is filling; a window that shrinks to one trade, not 8,000 | 20.1, 17.0 s | 6.2, 5.3 s | 0 | 1.104, 1.085 | 23,100 |
 | And one doubtful exchange at a time during a catch-up | 17.6 s | 5.5 s | 0 | 1.065 | 13,200 |
 
+At full size on a quiet machine, alternating, the even partition healed in 31.4, 24.9 and 20.0 s before (`36ae465`), and in 23.7, 17.8 and 16.0 s after (`35c03b8`).
+The machine grew quieter as it went on and the new code always ran second, so that does not establish the gain in time. Fresh transactions
+went from 8.9–12.8 s to 3.2–4.8 at p99, and `busy` from 1.9–4.5% to none.
+
 What is left is flat indeed: about 11 µs for each transaction on these cores, of which the test network takes a fifth.
 
 - **A wrong guess.** I blamed the duplicate bodies on backlogs being taken from late servers. A trace showed 96% of them in the live
@@ -83,6 +102,9 @@ What is left is flat indeed: about 11 µs for each transaction on these cores, o
   A peer that counts such a child then has "more", offers nothing, and is doubted as a liar. They are two again, with the reason.
 - **The newest backlog went first until half the room to park was gone**, and what was on its way then overflowed it. A story of one
   long chain caught that as soon as the order changed. Now it goes first only up to a quarter.
+- **Giving way still further did little.** With 640 nodes at five to a core and 6,000 tx/s, fresh transactions took 13.8 s at p99 in a heal. With half the
+  lateness allowed, a window that grows by doubling, and pauses between trades, they took 11.9 s, and the heal 15.9 s for 15.0. Those are single runs, some
+  commits apart, on machines that were three quarters busy before the heal began. It was not kept, nor committed.
 - **Only reasoned about:** reading backlogs ahead into a queue of their own, so that they never hold up a link. That costs
   memory that an attacker can fill. And serving fewer peers while the node's own flood is late.
 - **Scattered misses spread slowly, and now a little more so.** When ten single nodes return with 18 s of their own transactions each, no
