@@ -205,16 +205,16 @@ impl Seeker {
             }
             // A strained peer would hold the stretch up for long, and a feed's flood would queue behind a backlog. But
             // either may be the only one that has it.
-            let is_strained = |lead: &Lead| {
+            let is_last_resort = |lead: &Lead| {
                 is_feed(lead.link) && lead.is_backlog()
                     || node.links.get(lead.link).is_some_and(|peer| peer.audience.is_strained)
             };
             let is_better = |other: &Lead| {
                 other.stretch.overlaps(&lead.stretch)
                     && other.rank >= lead.rank.min(Rank::Chosen)
-                    && !is_strained(other)
+                    && !is_last_resort(other)
             };
-            let is_unwise = is_strained(&lead)
+            let is_unwise = is_last_resort(&lead)
                 && lead.is_large_trade()
                 && !node.links.is_congested
                 && leads.iter().chain(self.exchanges.values().map(|exchange| &exchange.lead)).any(is_better);
