@@ -79,6 +79,16 @@ has a small part of the clients. What it saves there was not measured.
 10,000 nodes up in 4.75 s at p99 and 7.5 s at worst, so the lead went from 8 s to 12. One real result of `fleet-partition.toml`, padded
 by a script with bytes for 1,700 nodes and 20,000 lacking, took 76 kB, and 250 of those merged in 8.4 s and 420 MB.
 
+## What sixteen machines taught
+
+- **The steady load fits five nodes to a core, and a heal at the full rate does not.** The nodes themselves take 1.6 cores of eight, by the
+  harness's count. The rest of the 70% is the proxy, the tunnels, the disk and the host's own share. So the partition runs at 3,000 tx/s there.
+- **The fleet is the better place for a heal of 100 nodes.** On one machine its time is that of the machine. Two runs side by side on sixteen
+  machines, with the list of hosts rotated for one of them, took 200 s for both, and found two faults that saturation had hidden:
+  [the small side's slow start](healing.md#the-small-side), and what `partition-crowded.toml` does at 32 links.
+- **A cut from outside has to be timed by the start of the load.** My first came 4 s late, and `apart` rightly broke.
+- **The notes of a run in progress can be 45 MB** on a machine that has most of the clients. Gather results only when a run has ended.
+
 ## Every run
 
 The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared
