@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use super::bits::Bits;
-use super::{CLOCK_SLACK_MS, Checker, Rule};
+use super::{Acceptance, CLOCK_SLACK_MS, Checker, Rule};
 use crate::{Episode, FaultKind};
 
 /// What was accepted this shortly before a node came back may still be on its way, as it is to a node that never left.
@@ -78,10 +78,21 @@ impl Checker {
         let record = &mut *self.nodes[node].lock();
         record.comebacks += 1;
         let lacking = due.without(&record.held).chain(gained).map(|serial| &self.entries[serial]);
-        if let missed @ 1.. = lacking.filter(|entry| !self.has_expired(&entry.id, now)).count() {
-            let what = format!("was ready after a {}, while it lacked {missed} transactions", fault.kind.name());
+        let mut lacking = lacking.filter(|entry| !self.has_expired(&entry.id, now));
+        if let Some(&Acceptance { at, node: origin }) = lacking.next().and_then(|first| first.accepted.get()) {
+            let (kind, missed, release) = (fault.kind.name(), 1 + lacking.count(), self.last_fault_end(origin, now));
+            let what = format!(
+                "was ready after a {kind} that ended at {:.1?}, while it lacked {missed} transactions. Node {origin} \
+                 accepted the first at {at:.1?}, and its own last fault ended at {release:.1?}",
+                fault.until
+            );
             self.breach(Rule::Ready, now, node, what);
         }
+    }
+
+    fn last_fault_end(&self, node: usize, now: Duration) -> Duration {
+        let over = self.plan.episodes.iter().filter(|episode| episode.strikes(node) && episode.until <= now);
+        over.map(|episode| episode.until).max().unwrap_or_default()
     }
 
     /// What a node lacks and most nodes hold, of all that was accepted well before the end of its fault.
