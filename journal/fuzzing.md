@@ -56,3 +56,6 @@ The first five had stopped growing. The last two had not, and deserve hours.
 That includes every line of the wire decoder, the log's records, and the sketch's locator and roots, and 94% or more of
 each file of the repair. The largest gaps were in the real disk, unreadable sectors, status reports and the address book.
 I had expected to need valid messages as seeds for `wire`; it covered the decoder from noise.
+
+At `efe1ccf`, `fuzz/run 600` from noise, with a core for each target, had no finding either. That was 140 million inputs for `transaction`, 113 million for `batch`,
+30 million for `wire`, 660,000 for `frames`, 590,000 for `sketch`, 62,000 for `recovery` and 28,000 for `protocol`.
