@@ -165,3 +165,17 @@ The reading also led to changes of code, which were reasoned about and not measu
 - Each link keeps a total of its deferred names, which an empty announcement could have had added up for all links.
 - Of a crowd that leaves parcels lying, the lowest in rank is closed first. None was or is closed while the node's own uplink is clogged.
 - The second read of a trade stays unpaid, since honest heals could not afford it. [The threat model](../docs/threat-model.md#what-is-not-defended) has the sum.
+
+## The run on `cb70f8b`
+
+By someone who had written none of the code. One run of `audit/run`, unchanged and with its default limits, on a release build:
+**no promise broken, status 0**, 196 kept. OKs: `storm` 125,016, `expiry` 42,052, `full` 5,319, `discovery` 37,797, `commands` 18,672 and
+9,575 by `submit`. Delivery took at most 1.9 s at p99, and 5.0 s after a fault. The same three exceptions showed, one in `storm` (42 of 213,867
+lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 14 in `storm`, 12 in `expiry`, 8 in `commands`.
+The planted defects were not run again. The audit saw only 20 returns to readiness, so it does not speak against the
+[break of **ready** in `churn.toml`](../docs/results.md#the-other-faults) on the same build.
+
+The changes to tests and judges from `607f10f` to `3be815a` were read, not run. Each is as strict as before, or stricter. `Checker::ready` now
+reports a breach only if the first transaction lacking has a known acceptance. That is always so, since `missed` yields no others, so only
+its message has changed. Every test and scenario that the list of promises names exists. The three rules of the test network that were
+tightened above still have no test of their own, and nothing checks that a node which has lost its good feeds still notices a thin uplink.
