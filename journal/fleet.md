@@ -89,6 +89,17 @@ by a script with bytes for 1,700 nodes and 20,000 lacking, took 76 kB, and 250 o
 - **A cut from outside has to be timed by the start of the load.** My first came 4 s late, and `apart` rightly broke.
 - **The notes of a run in progress can be 45 MB** on a machine that has most of the clients. Gather results only when a run has ended.
 
+## What 132 machines taught
+
+No more could be had, so the size and the rate were run apart: 5,280 nodes at 7,000 tx/s, and 10,032 at 3,000. The harness needed no change. Both were complete,
+and both [missed the aims](../docs/results.md#on-several-machines) that 640 nodes had met with ease. I had expected only the median to grow.
+
+- **The tail grew faster than the median.** At 5,280 nodes nine transactions in ten were everywhere in 3.3 s, and the hundredth took 5.7. The time is that of the last
+  node, so the more nodes there are, the more transactions are missed by some one of them and wait for the repair. That is my reading of the shape, and was not traced.
+- **The repair and the feeds are less at rest.** From 640 nodes to 5,280, the share that the repair brought went from 0.10% to 0.34%, and feeds replaced from 0.4 for each
+  node to 5, in 25 s. Sketches went from 0.09 B to 0.51, and announcements from 4.55 to 5.26. The replacements look like the cause, since each leaves a gap, and
+  are where I would begin.
+
 ## Every run
 
 The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared

@@ -78,6 +78,12 @@ I traced five of the search's seeds. None is mended by this, and the search stil
 
 - **What only absent nodes hold.** In seeds 7 and 14 nearly every holder was paused or down, and the verdict counts those.
 - **What most of its witnesses lacked at their last probe**, which at 2,000 tx/s may be 1.75 s old. In 5 and 293 the only nodes that had
-  kept the transactions had come back under half a second before. `churn.toml` has not shown this since the repair, but nothing rules it out.
+  kept the transactions had come back under half a second before. Simulated, `churn.toml` has not shown this since the repair.
 
 In seed 109 the pause lasted 0.7 s, and the node, which was ready before it, did not notice.
+
+## On real processes
+
+With the repair, `churn.toml` at 32 links broke `ready` three times in four runs of about 210 returns each, and at 8 links not at all in one. The verdict now names the
+origin of what was lacking, which has been seen once: a single transaction, whose accepting node had come back from a fault of its own 5.6 s earlier, on an
+overloaded machine. That fits the second case above, but one trace does not prove it, and the checker's excuse of 3 s was left as it is.
