@@ -98,7 +98,8 @@ and both [missed the aims](../docs/results.md#on-several-machines) that 640 node
   node, so the more nodes there are, the more transactions are missed by some one of them and wait for the repair. That is my reading of the shape, and was not traced.
 - **The repair and the feeds are less at rest.** From 640 nodes to 5,280, the share that the repair brought went from 0.10% to 0.34%, and feeds replaced from 0.4 for each
   node to 5, in 25 s. Sketches went from 0.09 B to 0.51, and announcements from 4.55 to 5.26. The replacements look like the cause, since each leaves a gap, and
-  are where I would begin.
+  are where I would begin. The simulator has the repair bring a tenth as much at that size, so the cause may be machines that are slow at times, which it lacks.
+- **76 nodes to a machine leave nothing for a heal**, even at 2,000 tx/s. That run says little about the protocol.
 
 ## Every run
 
