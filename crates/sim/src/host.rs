@@ -14,6 +14,7 @@ use crate::agenda::Agenda;
 use crate::linking::LinkCounts;
 use crate::network::{News, Stack};
 use crate::pool::LeanPool;
+use crate::processor::Processor;
 use crate::protocol::{Action, Boot, Protocol, Tally};
 use crate::world::{World, address_of, key_of, scenario_time};
 
@@ -37,6 +38,7 @@ pub(crate) struct Host<'w, P: Protocol> {
     /// The clock is wrong by both: what the machines have drawn, and what the plan says.
     clock_error_ms: i64,
     planned_error_ms: i64,
+    processor: Processor,
     pub stack: Stack<'w, P::Message>,
     events: Agenda<Instant, Event>,
     process: Option<Process<P>>,
@@ -91,6 +93,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             random: world.random(node),
             clock_error_ms: 0,
             planned_error_ms: world.plan.topology.clock_error_ms(node),
+            processor: Processor::new(world, node),
             stack: Stack::new(world, node),
             events: Agenda::new(),
             process: None,
@@ -257,6 +260,9 @@ impl<'w, P: Protocol> Host<'w, P> {
     }
 
     fn run_process(&mut self) {
+        if let Some(free_at) = self.processor.take_turn(self.now) {
+            return self.process.iter_mut().for_each(|process| process.tick_at = free_at);
+        }
         self.read_network();
         if let Some(process) = self.process.as_mut().filter(|process| process.tick_at <= self.now) {
             process.ticked_at = self.now;

@@ -24,6 +24,7 @@ mod hostile;
 mod linking;
 mod network;
 mod pool;
+mod processor;
 mod protocol;
 mod run;
 pub mod search;
@@ -41,6 +42,8 @@ pub use baseline::{Baseline, Erlay};
 pub struct Machines {
     /// How long a disk takes to sync.
     pub sync_delay: Duration,
+    /// How long a process that has had its turn waits for the next, on average. Some machines are busier than others.
+    pub processor_wait: Duration,
     /// How wrong a node's wall clock may be, either way.
     pub clock_error: Duration,
     /// About how often each clock jumps to another error, if ever.
@@ -63,6 +66,7 @@ impl Default for Machines {
     fn default() -> Self {
         Self {
             sync_delay: Duration::from_millis(2),
+            processor_wait: Duration::ZERO,
             clock_error: Duration::ZERO,
             clock_jumps: None,
             slow_disks: Vec::new(),

@@ -27,6 +27,9 @@ pub struct Flags {
     /// How long a node's disk takes to sync
     #[arg(long, value_name = "TIME", default_value = "2ms")]
     sync_delay: humantime::Duration,
+    /// How long a node waits for a processor between its turns, on average
+    #[arg(long, value_name = "TIME", default_value = "0s")]
+    processor_wait: humantime::Duration,
     /// How wrong a node's clock may be, either way
     #[arg(long, value_name = "TIME", default_value = "0s")]
     node_clock_error: humantime::Duration,
@@ -54,6 +57,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     }
     let machines = Machines {
         sync_delay: flags.sync_delay.into(),
+        processor_wait: flags.processor_wait.into(),
         clock_error: flags.node_clock_error.into(),
         clock_jumps: flags.node_clock_jumps.map(Into::into),
         slow_disks: Vec::new(),

@@ -170,6 +170,7 @@ impl Dice {
             SlowDisk { node: self.0.random_range(0..network.nodes), from, until, room }
         });
         Machines {
+            processor_wait: Duration::ZERO,
             slow_disks: slow_disks.collect(),
             sync_delay: self.seconds(0.001..0.5),
             clock_error: self.maybe(3, |it| it.seconds(0.05..clock_error_max)).unwrap_or_default(),
