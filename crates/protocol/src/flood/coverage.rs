@@ -31,7 +31,7 @@ impl Coverage {
     /// A trade with this peer has brought so many fresh transactions.
     pub fn missed(&mut self, link: LinkId, count: usize) {
         self.missed += count as u64;
-        self.informant = Some(link);
+        self.informant = (count > 0).then_some(link).or(self.informant);
     }
 
     /// Returns an informant, if the flood keeps missing things.

@@ -50,11 +50,9 @@ impl<P: Pool> Relay<P> {
             self.request_lost_parents();
         }
         if let Purpose::Trade(exchange) = purpose {
-            // They are all from one stretch, so the first speaks for the rest.
             let now_ms = self.node.clock.unix_ms();
-            if new > 0 && transactions[0].id().created_ms.abs_diff(now_ms) < FRESH_FOR_MS {
-                self.feeds.missed(link, new);
-            }
+            let missed = transactions.iter().filter(|transaction| was_due_by_flood(transaction, now_ms)).count();
+            self.feeds.missed(link, missed.min(new));
             self.seeker.fetched(&mut self.node, link, exchange, new, ends_request);
         }
         Ok(())
@@ -106,4 +104,12 @@ impl<P: Pool> Relay<P> {
         let is_late = node.downloads.is_late(&node.links, link, lane, now);
         node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
     }
+}
+
+/// Whether the flood should have brought a transaction that a trade found. A child of a recent parent may have waited
+/// for it at the node that took it in, and be flooding still.
+fn was_due_by_flood(transaction: &Transaction, now_ms: u64) -> bool {
+    let created_ms = transaction.id().created_ms;
+    created_ms.abs_diff(now_ms) < FRESH_FOR_MS
+        && transaction.parents().all(|parent| created_ms.abs_diff(parent.created_ms) >= FRESH_FOR_MS)
 }
