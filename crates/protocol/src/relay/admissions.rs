@@ -79,7 +79,9 @@ impl<P: Pool> Relay<P> {
         let is_misdated = source.is_flooding() && age_ms.is_none_or(|age| age <= error_max_ms.max(FRESH_FOR_MS));
         self.seeker.admitted(self.node.context.now, is_misdated);
         // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
-        if !is_fresh(age_ms) {
+        if is_fresh(age_ms) {
+            self.seeker.straggler_came(self.node.context.now, entry.id.slice());
+        } else {
             self.node.holdings.hold_back(entry, flood_ends_at);
         }
     }

@@ -21,6 +21,7 @@ mod readiness;
 mod responder;
 mod searched;
 mod seeker;
+mod stragglers;
 mod window;
 
 pub(crate) use probes::{Bounds, Probes};

@@ -18,6 +18,7 @@ use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads, Place};
 use super::searched::Searched;
+use super::stragglers::Stragglers;
 use super::window::Window;
 use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX};
 use crate::context::Violation;
@@ -53,6 +54,7 @@ pub(crate) struct Seeker {
     budget: Budget,
     window: Window,
     searched: Searched,
+    stragglers: Stragglers,
     /// Until when each peer that has refused an exchange is left alone.
     resting: BTreeMap<LinkId, Instant>,
     /// Something has happened that may let another exchange start.
@@ -64,7 +66,7 @@ pub(crate) struct Seeker {
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
-        let (leads, exchanges, searched, resting) = Default::default();
+        let (leads, exchanges, searched, stragglers, resting) = Default::default();
         Self {
             leads,
             exchanges,
@@ -72,6 +74,7 @@ impl Seeker {
             budget,
             window: Window::new(now),
             searched,
+            stragglers,
             resting,
             has_news: false,
             rested_at: now,
@@ -127,6 +130,11 @@ impl Seeker {
         self.budget.admitted(now, is_latecomer);
     }
 
+    /// The flood has brought a fresh transaction of a slice that has settled.
+    pub fn straggler_came(&mut self, now: Instant, slice: Slice) {
+        self.stragglers.landed(slice, now);
+    }
+
     /// A feed's parcel has come, so much later than a round trip after it was requested.
     pub fn flood_came(&mut self, now: Instant, lateness: Duration) {
         self.window.flood_came(now, lateness);
@@ -173,6 +181,7 @@ impl Seeker {
         }
         self.exchanges.values_mut().for_each(|exchange| exchange.rank = node.links.rank(exchange.lead.link, now));
         self.leads.tick(now);
+        self.stragglers.tick(now);
         self.has_news = true;
     }
 
@@ -294,7 +303,7 @@ impl Seeker {
         // The node may have gained since the lead was found. If that has changed what it calls for, it queues again.
         let Some(fresh) = self.appraise(node, lead.link, lead.place, lead.stretch, lead.claim) else { return };
         let fresh = Lead { found_at: lead.found_at, ..fresh };
-        if fresh.is_sure != lead.is_sure {
+        if fresh.is_sure != lead.is_sure || self.stragglers.explain(&fresh) {
             return;
         }
         if fresh.calls_for_trade() != lead.calls_for_trade() {
@@ -342,6 +351,7 @@ impl Seeker {
 
     fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
         node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
+        self.stragglers.traded(&lead);
         self.searched.traded(lead.stretch, node.context.now);
         // The gap left out the children that may be forgeries, but a peer that counted them was right to offer nothing.
         let parked = node.holdings.parked.children().ids_in(lead.stretch).count() as u64;
@@ -379,7 +389,7 @@ impl Seeker {
     }
 
     fn add(&mut self, lead: Option<Lead>) {
-        if let Some(lead) = lead {
+        if let Some(lead) = lead.filter(|lead| !self.stragglers.explain(lead)) {
             self.has_news = true;
             self.leads.add(lead);
         }
