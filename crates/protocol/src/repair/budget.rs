@@ -82,7 +82,7 @@ impl Budget {
             self.alert_until = now + ALERT_FOR;
         }
         let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
-        let reward = if gained > 0 && !lead.is_sure { DOUBTFUL_PER_FIND } else { 0.0 };
+        let reward = if gained > 0 && !lead.is_sure && !lead.has_stragglers { DOUBTFUL_PER_FIND } else { 0.0 };
         self.purse(lead).earn(gained as f64 * REFUND_PER_GAIN + reward - bytes as f64 - TRANSPORT_BYTES - hashing);
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Lead {
     pub is_sure: bool,
     /// All of the stretch lies in the time that this node takes transactions from.
     pub is_in_span: bool,
+    /// The flood is still bringing some of the stretch. See [`Stragglers`](super::stragglers::Stragglers).
+    pub has_stragglers: bool,
     pub found_at: Instant,
 }
 
@@ -69,7 +71,9 @@ impl Lead {
         let is_sweep = self.place.zone != Zone::Newest && self.stretch.width() <= BEAT;
         let per_latecomer = if is_sweep { DOUBTFUL_TRADE_PER_WRONG_CLOCK } else { DOUBTFUL_TRADE_PER_LATECOMER };
         let doubtful_max = DOUBTFUL_TRADE_MAX + per_latecomer * self.gap.held_back;
-        let size_max = if self.is_sure { u64::MAX } else { doubtful_max }.min(SHORT_IDS_MAX as u64);
+        let size_max =
+            if self.is_sure || self.has_stragglers && !self.place.is_whole { u64::MAX } else { doubtful_max }
+                .min(SHORT_IDS_MAX as u64);
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
     }
 

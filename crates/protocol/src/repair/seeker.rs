@@ -303,7 +303,7 @@ impl Seeker {
         // The node may have gained since the lead was found. If that has changed what it calls for, it queues again.
         let Some(fresh) = self.appraise(node, lead.link, lead.place, lead.stretch, lead.claim) else { return };
         let fresh = Lead { found_at: lead.found_at, ..fresh };
-        if fresh.is_sure != lead.is_sure || self.stragglers.explain(&fresh) {
+        if fresh.is_sure != lead.is_sure || self.stragglers.explain(&fresh, node.context.now) {
             return;
         }
         if fresh.calls_for_trade() != lead.calls_for_trade() {
@@ -315,6 +315,7 @@ impl Seeker {
                 break ExchangeId(self.last_id);
             }
         };
+        self.stragglers.followed(&fresh, node.context.now);
         self.exchanges.insert(id, Exchange::start(node, id, fresh));
     }
 
@@ -351,7 +352,6 @@ impl Seeker {
 
     fn traded(&mut self, node: &mut Node<impl Pool>, lead: Lead, claim: Claim, coming: u64, gained: u64) {
         node.context.counters.count(Event::TradeFruitless, usize::from(gained == 0));
-        self.stragglers.traded(&lead);
         self.searched.traded(lead.stretch, node.context.now);
         // The gap left out the children that may be forgeries, but a peer that counted them was right to offer nothing.
         let parked = node.holdings.parked.children().ids_in(lead.stretch).count() as u64;
@@ -385,11 +385,24 @@ impl Seeker {
         let is_in_span = span.start <= stretch.start && stretch.end <= span.end;
         // A whole zone is worth one survey even if part of it has expired here, or a wrong clock would slow all catching up.
         let is_sure = gap.lacking() > 0 && (is_in_span || place.is_whole) && rank != Rank::Doubted;
-        Some(Lead { link, rank, clean_since, stretch, claim, gap, place, is_sure, is_in_span, found_at: now })
+        let has_stragglers = place.zone == Zone::Newest && self.stragglers.are_in(stretch);
+        Some(Lead {
+            link,
+            rank,
+            clean_since,
+            stretch,
+            claim,
+            gap,
+            place,
+            is_sure,
+            is_in_span,
+            has_stragglers,
+            found_at: now,
+        })
     }
 
     fn add(&mut self, lead: Option<Lead>) {
-        if let Some(lead) = lead.filter(|lead| !self.stragglers.explain(lead)) {
+        if let Some(lead) = lead.filter(|lead| !self.stragglers.explain(lead, lead.found_at)) {
             self.has_news = true;
             self.leads.add(lead);
         }

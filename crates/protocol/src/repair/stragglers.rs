@@ -1,31 +1,32 @@
 //! Small differences that the flood is about to mend by itself.
 //!
 //! A child waits for its parent at the node that takes it in, so it sets out a flood's time after its stamp, and its own
-//! child twice that. The larger the network, the more of them are still spreading when their slices have settled. Every
-//! peer that is a moment ahead then holds a few more, and trading with each would cost a listener a tenth of its overhead.
-//! So a stretch in which such **stragglers** are landing is traded once, which finds any miss, and then left until they stop.
+//! child twice that. The larger the network, the more of these **stragglers** are still spreading when their slices have
+//! settled. Every peer then differs a little, and following each would be a sixth of a listener's overhead. One trade with
+//! any peer finds a miss among them just as well. So where they are landing, the node follows a lead only now and then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::SMALL_REPAIR_MAX;
 use super::leads::Lead;
-use crate::Instant;
-use crate::stretch::BEAT;
-use crate::wire::Zone;
+use crate::standing::Rank;
+use crate::{Instant, Stretch};
 
 /// A peer may be about this far ahead in the flood.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
-/// How much has to have settled since the last trade for the newest zone to be worth another survey.
-const NEWS_MIN: u64 = BEAT / 2;
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// A stretch is traded again, since the first peer may have had the same miss.
+const TRADE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Stragglers {
     /// When one last landed in each slice. They are fresh, so the slices are few.
     landed_at: BTreeMap<Slice, Instant>,
-    /// How far into the newest zone the node has traded.
-    traded_until: u64,
+    surveyed_at: Instant,
+    /// The stretches with stragglers that have lately been traded, and when.
+    traded: VecDeque<(Stretch, Instant)>,
 }
 
 impl Stragglers {
@@ -33,22 +34,39 @@ impl Stragglers {
         self.landed_at.insert(slice, now);
     }
 
-    pub fn traded(&mut self, lead: &Lead) {
-        if lead.place.zone == Zone::Newest && lead.is_credible() {
-            self.traded_until = self.traded_until.max(lead.stretch.end.0);
+    pub fn are_in(&self, stretch: Stretch) -> bool {
+        self.landed_at.range(stretch.start..stretch.end).next().is_some()
+    }
+
+    /// A lead is being followed. A stranger's does not count, or strangers could take every turn and offer nothing.
+    pub fn followed(&mut self, lead: &Lead, now: Instant) {
+        if !lead.has_stragglers || lead.rank <= Rank::Stranger {
+            return;
+        }
+        if lead.place.is_whole {
+            self.surveyed_at = now;
+        } else if lead.calls_for_trade() && !self.has_traded(lead.stretch) {
+            self.traded.push_back((lead.stretch, now));
         }
     }
 
-    /// Whether they account for a lead, so that it need not be followed.
-    pub fn explain(&self, lead: &Lead) -> bool {
-        let news = lead.stretch.end.0.saturating_sub(self.traded_until);
-        lead.place.zone == Zone::Newest
+    /// Whether they account for a lead, and it is too soon to look among them again.
+    pub fn explain(&self, lead: &Lead, now: Instant) -> bool {
+        lead.has_stragglers
             && lead.gap.lacking() <= SMALL_REPAIR_MAX as u64
-            && (news == 0 || lead.place.is_whole && news < NEWS_MIN)
-            && self.landed_at.range(lead.stretch.start..lead.stretch.end).next().is_some()
+            && if lead.place.is_whole {
+                now - self.surveyed_at < SURVEY_INTERVAL
+            } else {
+                self.has_traded(lead.stretch)
+            }
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.landed_at.retain(|_, at| now - *at < REMEMBERED_FOR);
+        while self.traded.pop_front_if(|(_, at)| now - *at >= TRADE_INTERVAL).is_some() {}
+    }
+
+    fn has_traded(&self, stretch: Stretch) -> bool {
+        self.traded.iter().any(|(traded, _)| traded.start <= stretch.start && stretch.end <= traded.end)
     }
 }
