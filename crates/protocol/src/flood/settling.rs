@@ -11,11 +11,8 @@ use crate::Instant;
 const DELAY_MIN: Duration = Duration::from_millis(1000);
 const DELAY_AT_FIRST: Duration = Duration::from_millis(2000);
 const DELAY_MAX: Duration = Duration::from_millis(5000);
-/// Added to the age by which transactions have come, since peers may be further from their source.
+/// Added to the age by which nine transactions in ten have come, since peers may be further from their source.
 const MARGIN: Duration = Duration::from_millis(700);
-/// How much longer the tail is waited for: mostly children that waited for a parent. While one of those is on its way
-/// probes differ for nothing. But any trouble lengthens the tail too, just when the repair is needed.
-const TAIL_WAIT_MAX: Duration = Duration::from_millis(1000);
 const BUCKET: Duration = Duration::from_millis(100);
 const BUCKETS: usize = (DELAY_MAX.as_millis() / BUCKET.as_millis()) as usize;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,8 +66,7 @@ impl Settling {
         self.rate = (std::mem::take(&mut self.admitted) as f32 / elapsed.as_secs_f32()).max(self.rate * MEMORY);
         let total: f32 = self.ages.iter().sum();
         if total >= EVIDENCE_MIN {
-            let (most, nearly_all) = (self.age_exceeded_by(total / 10.0), self.age_exceeded_by(total / 1000.0));
-            self.delay = (nearly_all.min(most + TAIL_WAIT_MAX) + MARGIN).clamp(DELAY_MIN, DELAY_MAX);
+            self.delay = (self.age_exceeded_by(total / 10.0) + MARGIN).clamp(DELAY_MIN, DELAY_MAX);
             self.ages.iter_mut().for_each(|weight| *weight *= MEMORY);
         }
     }
@@ -98,11 +94,11 @@ mod tests {
     }
 
     #[test]
-    fn a_few_wrong_clocks_stretch_the_delay_by_a_second_and_many_only_to_its_ceiling() {
+    fn a_few_wrong_clocks_do_not_stretch_the_delay_and_many_only_to_its_ceiling() {
         let wrong = || (0..90_000).step_by(90);
         let punctual = || (0..20_000).map(|n| n % 1200);
-        assert_eq!(delay_after(punctual()), Duration::from_millis(1900));
-        assert_eq!(delay_after(punctual().chain(wrong())), Duration::from_millis(2800));
+        assert_eq!(delay_after(punctual()), Duration::from_millis(1800));
+        assert_eq!(delay_after(punctual().chain(wrong())), Duration::from_millis(1800));
         assert_eq!(delay_after(wrong()), DELAY_MAX);
     }
 }

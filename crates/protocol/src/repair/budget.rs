@@ -27,7 +27,8 @@ const DOUBTFUL_PER_LATECOMER: f64 = 12.0;
 /// Catching up leaves a few misses that are too small to show in a count. For a while, they are searched for harder.
 const ALERT_FOR: Duration = Duration::from_secs(25);
 const ALERT_FACTOR: f64 = 6.0;
-/// Where one miss was hidden there are usually more, so a find pays for the next dozen tries.
+/// Where one miss was hidden there are usually more, so a find pays for the next dozen tries. A straggler
+/// was not hidden, and paying for those would keep the search going for ever.
 const DOUBTFUL_PER_FIND: f64 = 4000.0;
 
 /// What each transaction that a trade brings pays back: for the trade, and for the surveys that find the next.

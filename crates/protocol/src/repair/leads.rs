@@ -71,6 +71,7 @@ impl Lead {
         let is_sweep = self.place.zone != Zone::Newest && self.stretch.width() <= BEAT;
         let per_latecomer = if is_sweep { DOUBTFUL_TRADE_PER_WRONG_CLOCK } else { DOUBTFUL_TRADE_PER_LATECOMER };
         let doubtful_max = DOUBTFUL_TRADE_MAX + per_latecomer * self.gap.held_back;
+        // Among stragglers every slice differs, so surveying a beat would rule nothing out.
         let size_max =
             if self.is_sure || self.has_stragglers && !self.place.is_whole { u64::MAX } else { doubtful_max }
                 .min(SHORT_IDS_MAX as u64);

@@ -25,7 +25,7 @@ pub(super) struct Stragglers {
     /// When one last landed in each slice. They are fresh, so the slices are few.
     landed_at: BTreeMap<Slice, Instant>,
     surveyed_at: Instant,
-    /// The stretches with stragglers that have lately been traded, and when.
+    /// The stretches with stragglers that have lately been traded, and when. The budget for trades bounds it.
     traded: VecDeque<(Stretch, Instant)>,
 }
 
