@@ -207,7 +207,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             let mut entries: Vec<_> = pool.all().collect();
             entries.sort_unstable_by_key(|entry| entry.position);
             let now = scenario_time(self.now);
-            checker.restarted(now..now, self.node, fault, entries.iter().map(|entry| entry.id));
+            checker.restarted(now, self.node, fault, entries.iter().map(|entry| entry.id));
         }
         let (config, key, now) = (self.config(), key_of(self.node), self.read_clocks());
         let seeds = plan.scenario.network.seeds.unwrap_or(SEEDS_MIN.max(4 * config.outbound));

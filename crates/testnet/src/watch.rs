@@ -1,6 +1,6 @@
 //! Watching one node through a run: what it admits, the faults that strike it, and what it holds in the end.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Error, Readiness};
@@ -134,9 +134,6 @@ impl Watch {
         self.run.wan.set_unplugged(self.node.index, false);
         self.cursor = cursor;
         let (checker, index, listing) = (self.run.checker.clone(), self.node.index, asked_at..self.run.now());
-        // What expires during a listing is excused, so one as long as a lifetime would excuse everything.
-        let took = listing.end - listing.start;
-        ensure!(took < self.run.plan.scenario.node.ttl, "its listing took {took:.1?}, which is no less than `ttl`");
-        Ok(spawn_blocking(move || checker.restarted(listing, index, kind, ids)).await?)
+        Ok(spawn_blocking(move || checker.restarted_and_listed(listing, index, kind, ids)).await?)
     }
 }

@@ -22,16 +22,25 @@ impl Checker {
     /// A node that was started again at `now` holds these transactions, in this order, before it has met any peer.
     ///
     /// Unless its folder was wiped, they must include all that it had said OK to.
+    pub fn restarted(&self, now: Duration, node: usize, kind: FaultKind, ids: impl IntoIterator<Item = TransactionId>) {
+        self.restarted_and_listed(now..now, node, kind, ids);
+    }
+
+    /// The same as [`Self::restarted`], where the `listing` has taken time.
     ///
-    /// The `listing` takes time, and on a starved machine more than the slack for clocks covers. What expires before it
-    /// ends may rightly be missing from it.
-    pub fn restarted(
+    /// On a starved machine that is more than the slack for clocks covers, and what expires before it ends may rightly be
+    /// missing from it. So one that lasts a whole `ttl` shows nothing, and fails the run.
+    pub fn restarted_and_listed(
         &self,
         listing: Range<Duration>,
         node: usize,
         kind: FaultKind,
         ids: impl IntoIterator<Item = TransactionId>,
     ) {
+        let took = listing.end - listing.start;
+        if took >= self.plan.scenario.node.ttl {
+            self.failed(listing.end, node, format!("took {took:.1?} to list its pool, which is no less than `ttl`"));
+        }
         let now = listing.start.max(listing.end.saturating_sub(Duration::from_millis(CLOCK_SLACK_MS)));
         let record = &mut *self.nodes[node].lock();
         // What has expired need not be listed again, and keeps the standing that it had.

@@ -63,7 +63,7 @@ impl Checker {
 
     /// Judges the list of all that a node holds, in the order admitted, and returns the rest of the load.
     pub fn lacking(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) -> BTreeSet<usize> {
-        self.restarted(now..now, node, FaultKind::Kill, ids);
+        self.restarted(now, node, FaultKind::Kill, ids);
         let record = self.nodes[node].lock();
         (0..self.entries.count()).filter(|&serial| !record.held.contains(serial)).collect()
     }

@@ -170,12 +170,7 @@ fn an_ok_before_the_sync_is_caught_though_peers_would_mend_it() {
         let run = Run::new("load.families = 0");
         run.relay_soundly();
         let last = run.accepted.last().unwrap();
-        run.checker.restarted(
-            40 * SECOND..40 * SECOND,
-            last.node,
-            kind,
-            run.ids().filter(|id| id != last.transaction.id()),
-        );
+        run.checker.restarted(40 * SECOND, last.node, kind, run.ids().filter(|id| id != last.transaction.id()));
         run.checker.admitted(41 * SECOND, last.node, [*last.transaction.id()]);
         assert_eq!(run.broken(), broken);
     }
@@ -277,12 +272,7 @@ fn what_is_about_to_expire_may_be_fetched_again_only_once_and_only_if_a_restart_
         let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
         run.relay_soundly();
         let first = run.ids().next().unwrap();
-        run.checker.restarted(
-            104 * SECOND..104 * SECOND,
-            0,
-            FaultKind::Kill,
-            run.ids().filter(|&id| is_listed || id != first),
-        );
+        run.checker.restarted(104 * SECOND, 0, FaultKind::Kill, run.ids().filter(|&id| is_listed || id != first));
         run.checker.admitted(104 * SECOND, 0, vec![first; admissions]);
         assert_eq!(run.broken(), broken);
     }
@@ -293,8 +283,23 @@ fn a_slow_listing_excuses_only_what_expires_before_it_ends() {
     for (ends_at, is_lost) in [(104 * SECOND, true), (106 * SECOND, false)] {
         let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
         run.relay_soundly();
-        run.checker.restarted(60 * SECOND..ends_at, run.accepted[0].node, FaultKind::Kill, run.ids().skip(1));
+        run.checker.restarted_and_listed(
+            60 * SECOND..ends_at,
+            run.accepted[0].node,
+            FaultKind::Kill,
+            run.ids().skip(1),
+        );
         assert_eq!(run.broken().contains(&"durable".into()), is_lost);
+    }
+}
+
+#[test]
+fn a_listing_that_would_excuse_a_whole_lifetime_fails_the_run() {
+    for (ends_at, broken) in [(139 * SECOND, &[][..]), (140 * SECOND, &["alive"])] {
+        let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
+        run.relay_soundly();
+        run.checker.restarted_and_listed(40 * SECOND..ends_at, 0, FaultKind::Kill, run.ids());
+        assert_eq!(run.broken(), broken);
     }
 }
 
@@ -320,7 +325,7 @@ fn one_fault_that_is_still_healing_does_not_excuse_the_victim_of_another() {
 fn a_restart_does_not_excuse_bringing_back_what_has_long_expired() {
     let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
     run.relay_soundly();
-    run.checker.restarted(104 * SECOND..104 * SECOND, 0, FaultKind::Kill, run.ids().skip(1));
+    run.checker.restarted(104 * SECOND, 0, FaultKind::Kill, run.ids().skip(1));
     run.checker.admitted(115 * SECOND, 0, run.ids().take(1));
     assert_eq!(run.broken(), ["order"]);
 }

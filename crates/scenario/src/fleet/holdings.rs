@@ -39,23 +39,20 @@ impl Holdings {
 
     /// Adds nodes that hold so many transactions. What they lack is kept if there is room.
     pub fn add(&mut self, nodes: Vec<usize>, count: u64, lacking: Option<BTreeSet<usize>>) {
-        let gaps = lacking.map(|lacking| {
-            let (last, mut previous) = (self.iter().filter_map(|it| it.lacking).last().unwrap_or_default(), 0);
-            let gap = |&place: &usize| place - std::mem::replace(&mut previous, place);
-            lacking.symmetric_difference(&last).map(gap).collect::<Vec<_>>()
+        let gaps = lacking.map(|mut difference| {
+            // Each is its difference from the one before, so all of them together are the last.
+            self.0.iter().for_each(|packed| packed.toggle(&mut difference));
+            let mut previous = 0;
+            difference.into_iter().map(|place| place - std::mem::replace(&mut previous, place)).collect::<Vec<_>>()
         });
         self.0.push(Packed { nodes, count, gaps: gaps.filter(|gaps| gaps.len() <= self.room()) });
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = Holding<'_>> {
         let mut last = BTreeSet::new();
-        self.0.iter().map(move |Packed { nodes, count, gaps }| {
-            let mut place = 0_usize;
-            for &gap in gaps.iter().flatten() {
-                place = place.saturating_add(gap);
-                _ = last.remove(&place) || last.insert(place);
-            }
-            Holding { nodes, count: *count, lacking: gaps.is_some().then(|| last.clone()) }
+        self.0.iter().map(move |packed| {
+            packed.toggle(&mut last);
+            Holding { nodes: &packed.nodes, count: packed.count, lacking: packed.gaps.is_some().then(|| last.clone()) }
         })
     }
 
@@ -66,6 +63,17 @@ impl Holdings {
 
     fn room(&self) -> usize {
         NAMED_MAX.saturating_sub(self.0.iter().flat_map(|packed| &packed.gaps).map(Vec::len).sum())
+    }
+}
+
+impl Packed {
+    /// Of the places at which it differs, takes out those that are in the set and puts in the rest.
+    fn toggle(&self, places: &mut BTreeSet<usize>) {
+        let mut place = 0_usize;
+        for &gap in self.gaps.iter().flatten() {
+            place = place.saturating_add(gap);
+            _ = places.remove(&place) || places.insert(place);
+        }
     }
 }
 

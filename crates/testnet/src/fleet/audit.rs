@@ -115,12 +115,12 @@ async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
     }
     for restart in restarts {
         let kept = log.iter().take_while(|(_, at)| *at < restart.until).map(|(id, _)| *id);
-        run.checker.restarted(restart.until..restart.until, node.index, restart.kind, kept);
+        run.checker.restarted(restart.until, node.index, restart.kind, kept);
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::node::Addresses;
     use serde_json::json;
@@ -133,9 +133,12 @@ mod tests {
         stamps.iter().map(|&created_ms| TransactionId { created_ms, hash: [0; 32] }).collect()
     }
 
-    /// A node whose log has these stamps, and whose digest is that of those.
-    async fn pretend(log: &[u64], digested: &[u64]) -> Node {
-        let line = |id: TransactionId| json!({"cursor": "", "id": id.to_string(), "admitted_at_ms": 0}).to_string();
+    /// A node whose log has these stamps, and whose digest is that of those. A stamp is also its line's cursor and time.
+    pub async fn pretend(log: &[u64], digested: &[u64]) -> Node {
+        let line = |id: TransactionId| {
+            json!({"cursor": id.created_ms.to_string(), "id": id.to_string(), "admitted_at_ms": id.created_ms})
+                .to_string()
+        };
         let log: String = ids(log).into_iter().map(|id| line(id) + "\n").collect();
         let Digest { count, sha256 } = digest_of(&ids(digested));
         let digest = json!({"count": count, "sha256": sha256}).to_string();

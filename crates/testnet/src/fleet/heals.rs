@@ -19,21 +19,26 @@ pub(super) async fn note_ends(member: Arc<Member>, node: Arc<Node>) {
     let heals = member.fleet.heals().into_iter().enumerate();
     for (heal, time) in heals.filter(|(_, time)| time.end > member.present_since) {
         member.run.sleep_until(time.end).await;
-        let mut cursor = member.seen_of(node.index).cursor.clone();
-        let query = AdmissionsQuery { after: cursor.clone(), ..AdmissionsQuery::default() };
-        // The listing takes time, and what the node admits meanwhile is late.
-        let end_ms = member.fleet.epoch_ms + time.end.as_millis() as u64;
-        let listing = node.list_while(&query, |admission| {
-            let is_in_time = admission.admitted_at_ms <= end_ms;
-            if is_in_time {
-                cursor = Some(admission.cursor.into());
-            }
-            is_in_time
-        });
-        if listing.await.is_ok() {
+        let after = member.seen_of(node.index).cursor.clone();
+        if let Ok(cursor) = end_at(&node, after, member.fleet.epoch_ms + time.end.as_millis() as u64).await {
             member.journal.note(Note::EndAtHeal { heal, node: node.index, cursor });
         }
     }
+}
+
+/// Where a node's log ended at a time, which is not before the cursor. The listing takes time, and what the node admits
+/// meanwhile is late.
+async fn end_at(node: &Node, mut cursor: Option<String>, time_ms: u64) -> Result<Option<String>> {
+    let query = AdmissionsQuery { after: cursor.clone(), ..AdmissionsQuery::default() };
+    let listing = node.list_while(&query, |admission| {
+        let is_in_time = admission.admitted_at_ms <= time_ms;
+        if is_in_time {
+            cursor = Some(admission.cursor.into());
+        }
+        is_in_time
+    });
+    listing.await?;
+    Ok(cursor)
 }
 
 /// For each heal, the nodes that are not known to have had all of its backlog in time.
@@ -63,4 +68,18 @@ async fn was_late(member: &Member, node: &Node, heal: usize, time: Range<Duratio
     });
     listing.await?;
     Ok(was_late)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::audit::tests::pretend;
+
+    #[tokio::test]
+    async fn what_a_node_admits_after_the_time_for_a_heal_is_beyond_its_end() {
+        let node = pretend(&[10, 20, 30], &[]).await;
+        for (time_ms, end) in [(9, "start"), (20, "20"), (29, "20"), (30, "30")] {
+            assert_eq!(end_at(&node, Some("start".into()), time_ms).await.unwrap().unwrap(), end);
+        }
+    }
 }

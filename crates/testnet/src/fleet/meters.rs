@@ -60,14 +60,19 @@ pub(super) async fn read_until_deadline(member: &Member, host: SocketAddr, wires
     run.note_failed_dials(&mut measurements);
     if let Some(share) = caps.await? {
         measurements.driver.insert("a listener's cap used, %".into(), 100.0 * share);
-        // Behind a gate the counters include what is still in buffers.
         let is_gated = run.nodes.iter().any(|node| run.wan.behind_gate(node.index).is_some());
-        if share > if is_gated { 1.05 } else { 1.0 } {
+        if breaks_cap(share, is_gated) {
             measurements.overloads.push(format!("a listener moved {share:.2} times what its cap allows"));
         }
     }
     networks.refresh(true);
     Ok(Ending { measurements, header_share: header_share(&networks, host), ..Ending::default() })
+}
+
+/// Whether a listener that moved this share of its cap has had more than the scenario gives it.
+/// Behind a gate the counters include what is still in buffers.
+fn breaks_cap(share: f64, is_gated: bool) -> bool {
+    share > if is_gated { 1.05 } else { 1.0 }
 }
 
 fn traffic(run: &Run) -> Vec<Traffic> {
@@ -121,4 +126,15 @@ fn header_share(networks: &Networks, host: SocketAddr) -> Option<f64> {
     let headers = HEADER_SIZE * network.packets_received();
     let carried = network.received().checked_sub(headers).filter(|&bytes| bytes > 0)?;
     Some(headers as f64 / carried as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gate_excuses_what_buffers_hold_but_not_a_leak() {
+        assert_eq!([1.0, 1.014, 1.06].map(|share| breaks_cap(share, false)), [false, true, true]);
+        assert_eq!([1.0, 1.014, 1.06].map(|share| breaks_cap(share, true)), [false, false, true]);
+    }
 }
