@@ -41,6 +41,10 @@ impl Parked {
         &self.children
     }
 
+    pub fn share(&self, link: LinkId) -> Share {
+        self.shares.get(&link).copied().unwrap_or_default()
+    }
+
     pub fn shares(&self) -> impl Iterator<Item = (LinkId, Share)> {
         self.shares.iter().map(|(&link, &share)| (link, share))
     }

@@ -300,3 +300,28 @@ fn proceed<P: Pool>(
         .map(|(first, last)| Stretch { start: first.slice, end: last.slice.next() });
     (Answer::Offer { claim: snapshot.claim, short_ids }, cover.map(|cover| Trade::Offered(cover, offered)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each trade is with a link and about so many tenths of the room, the oldest first. Returns those that are kept.
+    fn kept(trades: &[(u64, usize)]) -> Vec<u16> {
+        let mut responder = Responder::default();
+        for (&(link, tenths), number) in trades.iter().zip(0..) {
+            let trade = Trade::Offered(Stretch::of_slice(Slice(0)), vec![0; HELD_MAX / 10 * tenths]);
+            let since = Instant::from_start(Duration::from_millis(number.into()));
+            responder.trades.insert((LinkId(link), ExchangeId(number)), (since, trade));
+        }
+        responder.make_room();
+        responder.trades.keys().map(|(_, exchange)| exchange.0).collect()
+    }
+
+    #[test]
+    fn when_room_runs_out_the_peer_that_holds_most_loses_its_oldest_trade() {
+        assert_eq!(kept(&[(1, 4), (2, 3), (2, 3)]), [0, 1, 2]);
+        assert_eq!(kept(&[(1, 4), (2, 3), (2, 3), (3, 1)]), [0, 2, 3]);
+        assert_eq!(kept(&[(1, 20)]), [0], "a stuffed slice");
+        assert_eq!(kept(&[(1, 1), (2, 20)]), [0]);
+    }
+}
