@@ -6,6 +6,7 @@
 //! same link that does both: when only some are cut, those back up while the others answer.
 //!
 //! When a cut ends, a link answers and is backed up too. But its answers come ever sooner, and on a thin uplink ever later.
+//! That takes a few round trips to show, since TCP begins again with a small window.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,8 +14,9 @@ use std::time::Duration;
 use crate::flood::Passage;
 use crate::{Instant, LinkId};
 
-/// How long links that have begun to answer get to work off what a cut held up.
+/// How long links that have begun to answer get to work off what a cut held up, beside the round trips.
 const GRACE: Duration = Duration::from_millis(600);
+const GRACE_ROUND_TRIPS: u32 = 2;
 /// Prompt answers differ by less than this among themselves.
 const GAIN_MIN: Duration = Duration::from_millis(300);
 /// An older answer no longer shows that the node is not cut off.
@@ -40,13 +42,14 @@ struct Answer {
     at: Instant,
     /// How long after its announcement it came.
     age: Duration,
+    round_trip: Duration,
 }
 
 impl Clog {
     /// A peer has answered an announcement of submissions, however late.
-    pub fn answered(&mut self, link: LinkId, age: Duration, now: Instant) {
+    pub fn answered(&mut self, link: LinkId, age: Duration, round_trip: Duration, now: Instant) {
         if let Some(spell) = &mut self.spell {
-            let answer = Answer { at: now, age };
+            let answer = Answer { at: now, age, round_trip };
             spell.answers.entry(link).or_insert((answer, answer)).1 = answer;
         }
     }
@@ -69,7 +72,8 @@ impl Clog {
         spell.answers.retain(|_, &mut (_, last)| now - last.at < ANSWER_REMEMBERED_FOR);
         let is_slow = |&(first, last): &(Answer, Answer)| {
             let is_gaining = last.age + GAIN_MIN < first.age && !was_clogged;
-            now - first.at >= GRACE && now - last.at < PROOF_LASTS && !is_gaining
+            let grace = GRACE + GRACE_ROUND_TRIPS * first.round_trip;
+            now - first.at >= grace && now - last.at < PROOF_LASTS && !is_gaining
         };
         spell.answers.iter().any(|(&link, answers)| is_slow(answers) && is_backed_up(link))
     }
@@ -83,12 +87,16 @@ mod tests {
     /// `o` free and an answer from another link, which never backs up. A digit is like `!`, with an answer so many
     /// seconds late.
     fn is_ever_clogged(ticks: &str) -> bool {
+        is_ever_clogged_at(Duration::ZERO, ticks)
+    }
+
+    fn is_ever_clogged_at(round_trip: Duration, ticks: &str) -> bool {
         let mut clog = Clog::default();
         ticks.chars().zip(0..).any(|(tick, number)| {
             let now = Instant::from_start(Duration::from_millis(100 * number));
             if tick != '#' {
                 let age = Duration::from_secs(tick.to_digit(10).unwrap_or(0).into());
-                clog.answered(LinkId((tick == 'o').into()), age, now);
+                clog.answered(LinkId((tick == 'o').into()), age, round_trip, now);
             }
             let passage = match tick {
                 '.' | 'o' => Passage::Free,
@@ -110,5 +118,12 @@ mod tests {
         assert!(is_ever_clogged("...##########!##########"), "a trickle");
         assert!(!is_ever_clogged("...##########4443333222211c..."), "the slow end of a cut");
         assert!(is_ever_clogged("...##########1112222"), "a queue that grows");
+    }
+
+    #[test]
+    fn a_distant_peer_gets_the_time_that_tcp_needs_to_open_its_window_again() {
+        let round_trip = Duration::from_millis(200);
+        assert!(!is_ever_clogged_at(round_trip, "...##########3####4##211c..."), "the end of a cut");
+        assert!(is_ever_clogged_at(round_trip, "...##########3####4####4#"), "a trickle");
     }
 }

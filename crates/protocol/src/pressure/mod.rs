@@ -80,8 +80,8 @@ impl Pressure {
     }
 
     /// A peer that is told of submissions unasked has answered an announcement of this age.
-    pub fn launch_answered(&mut self, link: LinkId, age: Duration, now: Instant) {
-        self.clog.answered(link, age, now);
+    pub fn launch_answered(&mut self, links: &Links, link: LinkId, age: Duration, now: Instant) {
+        self.clog.answered(link, age, links.round_trip(link), now);
     }
 
     /// A parcel of the flood has come with so many transactions.

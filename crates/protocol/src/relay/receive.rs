@@ -87,7 +87,7 @@ impl<P: Pool> Relay<P> {
             self.pressure.sent(&node.links, link, age, now);
         }
         if self.announcer.answered(link, age, now) {
-            self.pressure.launch_answered(link, age, now);
+            self.pressure.launch_answered(&node.links, link, age, now);
         }
         let requested = self.announcer.requested(link, skipped, selection)?;
         if *selection == Selection::nothing() {
