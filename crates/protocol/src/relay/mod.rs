@@ -17,8 +17,8 @@ use crate::repair::{Bounds, Probes, Readiness, Responder, Seeker};
 use crate::standing::{Rank, Records};
 use crate::wire::{Audience, Probe};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
-    Status, parents,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, Message, NodeKey, Now, Output, PeerStatus, Pool,
+    Remembered, Status, parents,
 };
 
 /// How often timers are looked at. Only announcements keep finer time.
@@ -250,7 +250,9 @@ impl<P: Pool> Relay<P> {
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
         }
-        self.readiness.review(self.settling.rate());
+        for link in self.readiness.review(self.settling.rate()) {
+            self.node.context.send(link, Message::RollCall);
+        }
         self.seeker.tick(&mut self.node);
         self.responder.tick(now);
     }

@@ -122,10 +122,14 @@ impl<P: Pool> Relay<P> {
         self.readiness.heard(link, &probe);
         if !self.probes.keeps_pace(link, self.node.context.now) {
             self.node.context.counters.count(Event::WorkRefused, 1);
-        } else if self.node.charge(link, probe.zones.len() * price::STRETCH)
-            && let Some(probe) = self.probes.received(link, probe, self.bounds())
-        {
-            self.compare(link, &probe);
+        } else if self.node.charge(link, probe.zones.len() * price::STRETCH) {
+            // A probe that is held until its zones have settled here is old news by then, which readiness cannot go by.
+            self.readiness.listen(link, |age| self.seeker.shows_a_miss(&mut self.node, link, &probe, age));
+            if self.readiness.is_taking_last_look() {
+                self.compare(link, &probe);
+            } else if let Some(probe) = self.probes.received(link, probe, self.bounds()) {
+                self.compare(link, &probe);
+            }
         }
     }
 }

@@ -20,6 +20,8 @@ const EAGER_FOR: Duration = Duration::from_secs(3);
 const NEW_LINK_EAGER_FOR: Duration = Duration::from_secs(6);
 /// No honest peer keeps up a faster pace. A probe is small, but comparing it has the leads of all peers weighed anew.
 const INTERVAL_MIN: Duration = Duration::from_millis(500);
+/// With the probes that it would get anyway, a peer that keeps calling the roll is answered at no more than that pace.
+const ROLL_CALL_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// More than can have piled up on a link that has not been given up as silent.
 const BURST_MAX: u32 = 16;
 /// The newest zone is about as wide as one survey can resolve into beats.
@@ -76,6 +78,8 @@ struct Probing {
     send_at: Instant,
     /// Until when the peer is waiting for news.
     eager_until: Instant,
+    /// Before then a roll call brings no probe of its own.
+    answers_from: Instant,
     /// When its probes so far would have been over, had they come at the fastest pace that is allowed.
     paced_until: Instant,
     /// Probes that cover slices which have not settled here yet.
@@ -96,8 +100,8 @@ impl Probes {
     /// A peer wants to know whether this node is there, and what it may be missing.
     pub fn called(&mut self, link: LinkId, now: Instant) {
         let Some(probing) = self.links.get_mut(&link) else { return };
-        if probing.eager_until <= now {
-            probing.send_at = Instant::default();
+        if probing.answers_from <= now {
+            (probing.send_at, probing.answers_from) = (Instant::default(), now + ROLL_CALL_INTERVAL_MIN);
         }
         probing.eager_until = probing.eager_until.max(now + EAGER_FOR);
     }

@@ -7,6 +7,10 @@
 //! What it missed may be new to the witnesses too, if another fault had kept it at its origin. So while any of that is
 //! still coming in, their earlier word does not count, and nothing will do but digests that agree.
 //!
+//! Such a transaction reaches most nodes within half a second of leaving its origin, and the usual probes are older than
+//! that. So the node takes a *last look*: it calls the roll, and goes by the answers. And one witness that holds more is
+//! enough to void what the rest have said, since it may only be the first.
+//!
 //! The time here is the driver's, which goes on through a pause.
 
 use std::collections::BTreeMap;
@@ -30,8 +34,10 @@ const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
 const WARY_FOR: Duration = Duration::from_secs(13);
 /// As long as a latecomer can be held back, and so hide the lack of others that are spreading with it.
 const WARY_AFTER_GAIN_FOR: Duration = Duration::from_secs(6);
-/// Anyone can make up old transactions, so they keep a node waiting for no longer than a heal may take.
-const GAINS_HEEDED_FOR: Duration = Duration::from_secs(30);
+/// Anyone can make up old transactions, and a witness can lie, so they keep a node waiting no longer than a heal may take.
+const PATIENT_FOR: Duration = Duration::from_secs(30);
+/// If most witnesses have not agreed this soon after the roll was called, the first answers are too old to go by.
+const LAST_LOOK_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Readiness {
     now: Instant,
@@ -42,6 +48,10 @@ pub(crate) struct Readiness {
     far_behind_at: Instant,
     /// When it last gained something from before its return.
     gained_at: Instant,
+    /// When it last had a sign of lacking something, be it such a gain or the word of one witness.
+    alerted_at: Instant,
+    /// When it last called the roll.
+    called_at: Instant,
     /// How many transactions catching up has ever brought.
     fetched: u64,
 }
@@ -69,8 +79,9 @@ struct Finding {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
+        let [away_at, far_behind_at, gained_at, alerted_at, called_at] = [now; 5];
         let peers = BTreeMap::new();
-        Self { now, peers, is_caught_up: false, away_at: now, far_behind_at: now, gained_at: now, fetched: 0 }
+        Self { now, peers, is_caught_up: false, away_at, far_behind_at, gained_at, alerted_at, called_at, fetched: 0 }
     }
 
     /// The node runs.
@@ -94,8 +105,17 @@ impl Readiness {
 
     /// A transaction of this age has come, which the flood had not brought.
     pub fn gained(&mut self, age: Duration) {
-        if age > self.now - self.away_at && self.now < self.far_behind_at + GAINS_HEEDED_FOR {
-            self.gained_at = self.now;
+        if age > self.now - self.away_at && self.is_patient() {
+            (self.gained_at, self.alerted_at) = (self.now, self.now);
+        }
+    }
+
+    /// A peer's probe has just come. If that would matter, `shows_a_miss` is asked whether the peer holds something that
+    /// the node lacks, and that may be older than a given age.
+    pub fn listen(&mut self, link: LinkId, shows_a_miss: impl FnOnce(Duration) -> bool) {
+        let is_heeded = !self.is_caught_up && self.is_patient() && self.witnesses().any(|(it, _)| it == link);
+        if is_heeded && shows_a_miss(self.now - self.away_at) {
+            self.alerted_at = self.now;
         }
     }
 
@@ -120,24 +140,29 @@ impl Readiness {
         peer.finding = Some(Finding { at: self.now, backlog, fetched_before: self.fetched, covers_return });
     }
 
-    /// Decides anew, at this many transactions a second.
-    pub fn review(&mut self, rate: f32) {
+    /// Decides anew, at this many transactions a second. Returns the peers that are to be asked for a probe at once.
+    pub fn review(&mut self, rate: f32) -> Vec<LinkId> {
         if self.peers.is_empty() {
-            return self.note_absence();
+            self.note_absence();
+        } else if self.median(|it| Some(it?.backlog)) > Some(STRAGGLERS_MAX + (rate as u64).min(10_000)) {
+            (self.is_caught_up, self.far_behind_at) = (false, self.now);
+        } else if !self.is_caught_up && self.seems_caught_up() {
+            if self.is_patient() && !self.is_taking_last_look() {
+                self.called_at = self.now;
+                return self.witnesses().map(|(link, _)| link).collect();
+            }
+            self.is_caught_up = true;
         }
-        let is_far_behind = self.median(|it| Some(it?.backlog)) > Some(STRAGGLERS_MAX + (rate as u64).min(10_000));
-        if is_far_behind {
-            self.far_behind_at = self.now;
-        }
-        let is_clear = |it: Finding| it.covers_return && it.backlog == 0 && it.at > self.gained_at;
-        // A witness that has said nothing yet may be the one that knows.
-        let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(is_clear)));
-        let has_arrived = || self.now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.median(doubt) == Some(0);
-        self.is_caught_up = !is_far_behind && (self.is_caught_up || has_arrived());
+        Vec::new()
     }
 
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up
+    }
+
+    /// Whether it has just called the roll, and nothing has voided the answers since.
+    pub fn is_taking_last_look(&self) -> bool {
+        !self.is_caught_up && self.called_at > self.alerted_at && self.now - self.called_at <= LAST_LOOK_LASTS
     }
 
     /// The backlog, less what has come since the probes that showed it. Readiness waits for a probe to confirm that.
@@ -150,6 +175,23 @@ impl Readiness {
         !self.is_caught_up && self.now < (self.far_behind_at + WARY_FOR).max(self.gained_at + WARY_AFTER_GAIN_FOR)
     }
 
+    /// Whether most witnesses have shown it to lack nothing, since it last had cause to ask them again.
+    fn seems_caught_up(&self) -> bool {
+        let is_clear = |it: Finding| it.covers_return && it.backlog == 0 && it.at > self.alerted_at.max(self.called_at);
+        // A witness that has said nothing yet may be the one that knows.
+        let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(is_clear)));
+        self.now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.median(doubt) == Some(0)
+    }
+
+    fn is_patient(&self) -> bool {
+        self.now < self.far_behind_at + PATIENT_FOR
+    }
+
+    fn witnesses(&self) -> impl Iterator<Item = (LinkId, &Witness)> {
+        let has_outbound = self.peers.values().any(|peer| peer.is_outbound);
+        self.peers.iter().filter(move |(_, peer)| peer.is_outbound == has_outbound).map(|(&link, peer)| (link, peer))
+    }
+
     fn note_absence(&mut self) {
         (self.is_caught_up, self.away_at, self.far_behind_at) = (false, self.now, self.now);
         self.peers.values_mut().for_each(|peer| peer.finding = None);
@@ -157,9 +199,7 @@ impl Readiness {
 
     /// Over the witnesses, so that neither a liar nor a laggard decides it.
     fn median(&self, figure: impl Fn(Option<Finding>) -> Option<u64>) -> Option<u64> {
-        let has_outbound = self.peers.values().any(|peer| peer.is_outbound);
-        let witnesses = self.peers.values().filter(|peer| peer.is_outbound == has_outbound);
-        let mut figures: Vec<_> = witnesses.filter_map(|peer| figure(peer.finding)).collect();
+        let mut figures: Vec<_> = self.witnesses().filter_map(|(_, peer)| figure(peer.finding)).collect();
         let middle = figures.len() / 2;
         (!figures.is_empty()).then(|| *figures.select_nth_unstable(middle).1)
     }

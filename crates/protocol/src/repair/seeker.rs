@@ -24,6 +24,7 @@ use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX};
 use crate::context::Violation;
 use crate::node::Node;
 use crate::standing::Rank;
+use crate::stretch::BEAT;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
 use crate::{Event, Instant, LinkId, Pool, Stretch};
 
@@ -106,6 +107,22 @@ impl Seeker {
             self.add(lead);
         }
         backlog
+    }
+
+    /// Whether a peer that is believed has shown something that this node lacks, in a zone that reaches back to this age:
+    /// its digest differs, though it counts no fewer.
+    pub fn shows_a_miss(&self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, age: Duration) -> bool {
+        let now_ms = node.clock.unix_ms();
+        let (present, then) =
+            (Slice::containing(now_ms), Slice::containing(now_ms.saturating_sub(age.as_millis() as u64)));
+        // The flood is still bringing the last beat, which the zones of a clock that is ahead take in.
+        let is_telling = |stretch: Stretch| stretch.start <= then && stretch.end.0 + BEAT <= present.0;
+        let zones = Zone::ALL.into_iter().zip(probe.zones).filter(|&(_, (stretch, _))| is_telling(stretch));
+        zones
+            .filter_map(|(zone, (stretch, claim))| {
+                self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim)
+            })
+            .any(|lead| lead.is_in_span && lead.rank != Rank::Doubted && lead.gap.theirs >= lead.gap.ours)
     }
 
     pub fn answered(

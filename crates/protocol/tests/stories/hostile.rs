@@ -1,10 +1,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
-use tidewire_protocol::wire::{Audience, Claim, Description, ExchangeId, Lane, Probe, Question, TALLIES};
-use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, Stretch, Traffic};
+use tidewire_protocol::wire::{
+    Audience, Claim, Description, ExchangeId, Lane, Probe, Question, SHORT_IDS_MAX, TALLIES,
+};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, ShortId, Stretch, Traffic};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::network::{Network, never_announce};
+use crate::network::{Network, ONE_WAY, never_announce};
 use crate::*;
 
 #[test]
@@ -95,6 +97,41 @@ fn a_flood_of_probes_is_ignored_and_a_burst_after_a_stall_is_not() {
     };
     assert_eq!(ignored_after(12), 0);
     assert!(ignored_after(1000) >= 980);
+}
+
+#[test]
+fn a_flood_of_roll_calls_brings_two_probes_a_second_at_most() {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
+    let probes = Rc::new(RefCell::new(0));
+    let count = probes.clone();
+    network.meddle(BOB, move |_, message| {
+        *count.borrow_mut() += usize::from(matches!(message, Message::Probe(_)));
+        Some(message)
+    });
+    for _ in 0..200 {
+        network.forge(MALLORY, BOB, Message::RollCall);
+        network.run_for(milliseconds(50));
+    }
+    assert!((10..=20).contains(&probes.take()));
+}
+
+#[test]
+fn strangers_share_the_room_for_deferred_announcements_and_the_largest_goes_first() {
+    let mut seeds = [&[ALICE][..]; 6];
+    seeds[ALICE] = &[];
+    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    let slice = Slice::containing(network.now_ms());
+    let mut skipped_after = |stranger, count: usize| {
+        network.forge(
+            stranger,
+            ALICE,
+            Message::Announce((0..count as u32).map(|tag| ShortId { slice, tag }).collect()),
+        );
+        network.run_for(ONE_WAY);
+        network.events(ALICE, Event::AnnouncementSkipped) as usize
+    };
+    assert_eq!([1, 2, 3, 4].map(|stranger| skipped_after(stranger, SHORT_IDS_MAX)), [0; 4]);
+    assert_eq!(skipped_after(5, 1000), SHORT_IDS_MAX);
 }
 
 /// Opens a trade about everything up to now, as if the asker had none of it.

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+use std::rc::Rc;
 use tidewire_protocol::{Config, Message};
 use tidewire_transaction::Transaction;
 
@@ -135,4 +137,71 @@ fn a_peer_that_spoke_before_the_last_straggler_came_must_speak_again() {
     assert!(network.holds(newcomer, &stragglers[1]));
     network.meddle(ALICE, never_announce);
     await_ready(&mut network, newcomer, &stragglers);
+}
+
+#[test]
+fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_straggler() {
+    for wait_ms in (2000..6000).step_by(100) {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        network.meddle(ALICE, never_announce);
+        let straggler = network.transaction();
+        let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+        network.run_for(milliseconds(wait_ms));
+        network.accept(ALICE, &straggler);
+        // An answer that is on its way by now cannot tell of it.
+        network.run_for(milliseconds(300));
+        if !network.status(newcomer).caught_up {
+            await_ready(&mut network, newcomer, &[straggler]);
+        }
+    }
+}
+
+#[test]
+fn one_peer_that_holds_more_at_the_last_look_outweighs_the_rest() {
+    let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
+    let straggler = network.transaction();
+    network.accept(ALICE, &straggler);
+    network.run_for(seconds(5));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    let was_called = Rc::new(Cell::new(false));
+    let calls = was_called.clone();
+    network.meddle(newcomer, move |_, message| {
+        calls.set(calls.get() || message == Message::RollCall);
+        Some(message)
+    });
+    network.meddle(ALICE, move |_, message| {
+        (was_called.get() || !matches!(message, Message::Probe(_))).then_some(message)
+    });
+    await_ready(&mut network, newcomer, &[straggler]);
+}
+
+/// For how many seconds a newcomer is not ready, under load, if this is done to one of its three peers.
+fn wait_beside(odd_one: impl FnOnce(&mut Network)) -> usize {
+    let mut network = Network::mesh(3, |_, _| {});
+    odd_one(&mut network);
+    network.load(&[ALICE, BOB], 200, seconds(20));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    let is_ready_after = |_: &usize| {
+        network.load(&[ALICE, BOB], 200, seconds(1));
+        network.status(newcomer).caught_up
+    };
+    (1..60).find(is_ready_after).unwrap_or(60)
+}
+
+#[test]
+fn a_peer_whose_clock_is_ahead_does_not_pass_for_one_that_holds_more() {
+    let waited = wait_beside(|network| network.set_clock_error(CAROL, 60_000));
+    assert!(waited <= wait_beside(|_| {}) + 2, "{waited} s");
+}
+
+#[test]
+fn a_peer_that_lies_about_its_digest_only_delays_readiness() {
+    let lie = |_, mut message| {
+        if let Message::Probe(probe) = &mut message {
+            probe.zones[1].1.fingerprint = 1;
+        }
+        Some(message)
+    };
+    let waited = wait_beside(|network| network.meddle(CAROL, lie));
+    assert!(waited <= 35, "{waited} s");
 }
