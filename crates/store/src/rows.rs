@@ -88,6 +88,10 @@ impl SliceRows {
         let Self { list, table } = self;
         let id_at = |at: &u32| &list[*at as usize].0;
         let (is_same, rehash) = (|at: &u32| *id_at(at) == id, |at: &u32| hash(hasher, id_at(at)));
+        if table.len() == table.capacity() {
+            // Growing reads every row again, so it is done in few steps.
+            table.reserve(3 * table.len(), rehash);
+        }
         let at = *table.entry(hash(hasher, &id), is_same, rehash).or_insert(list.len() as u32).get();
         if let Some(row) = list.get_mut(at as usize) {
             row.1 = place;
