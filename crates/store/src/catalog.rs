@@ -206,10 +206,10 @@ impl Catalog {
         (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
     }
 
-    /// The segments before `end` that may hold a transaction, newest first, since that is where a parent most likely is.
-    pub fn candidates(&self, id: &TransactionId, end: u64) -> SmallVec<[Arc<Segment>; 4]> {
+    /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
+    pub fn candidates(&self, id: &TransactionId) -> SmallVec<[Arc<Segment>; 4]> {
         let shares = self.visible(id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
-        let holders = shares.filter(|(number, _)| *number < end).map(|(number, _)| &self.segments[number]);
+        let holders = shares.map(|(number, _)| &self.segments[number]);
         let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));
         candidates.map(|filed| filed.segment.clone()).collect()
     }

@@ -54,11 +54,7 @@ impl Shared {
     }
 
     pub fn find(&self, id: &TransactionId) -> Option<(Arc<Segment>, Place)> {
-        self.find_before(id, u64::MAX)
-    }
-
-    pub fn find_before(&self, id: &TransactionId, segment: u64) -> Option<(Arc<Segment>, Place)> {
-        let candidates = self.catalog().candidates(id, segment);
+        let candidates = self.catalog().candidates(id);
         candidates.into_iter().find_map(|segment| {
             let found = segment.find(id);
             self.check_index(&segment);

@@ -28,9 +28,6 @@ pub struct Store {
     active: Arc<Segment>,
     active_since: Slice,
     packer: Packer,
-    floor: Slice,
-    active_end: u32,
-    has_room: std::cell::Cell<u8>,
 }
 
 impl Store {
@@ -55,17 +52,7 @@ impl Store {
         let writer = Writer::new(shared.clone(), folder, active.clone());
 
         let (threads, packer) = Default::default();
-        let mut store = Self {
-            shared,
-            janitor: janitor.clone(),
-            threads,
-            active,
-            active_since: floor,
-            packer,
-            floor,
-            active_end: 0,
-            has_room: 0.into(),
-        };
+        let mut store = Self { shared, janitor: janitor.clone(), threads, active, active_since: floor, packer };
         store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
         store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
         Ok(store)
@@ -78,15 +65,13 @@ impl Store {
 
     /// Whether the transaction is held.
     pub fn contains(&self, id: &TransactionId) -> bool {
-        id.slice() >= self.floor
-            && (self.active.find(id).is_some() || self.shared.find_before(id, self.active.number()).is_some())
+        self.shared.find(id).is_some()
     }
 
     /// Admits a transaction that is not yet held. Call it only while [`Store::room`] is not [`Room::Full`].
     pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         let (id, size) = (*transaction.id(), transaction.size() as u32);
-        let origin = self.active_end;
-        self.active_end = Place { origin, offset: origin, size }.end();
+        let origin = self.active.records_end();
         let position = Position::new(self.active.number(), origin);
         // In this order, so that a reader who finds it in the index also finds its body.
         self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
@@ -122,7 +107,6 @@ impl Store {
 
     /// Leaves everything stamped before this slice out of every answer, until a later call gives an earlier slice.
     pub fn hide_before(&mut self, slice: Slice) {
-        self.floor = slice;
         self.shared.catalog().hide_before(slice);
     }
 
@@ -135,7 +119,6 @@ impl Store {
         catalog.expire_before(if needs_room { floor } else { slice });
         let damaged = catalog.is_damaged(self.active.number());
         drop(catalog);
-        self.floor = floor;
         // The janitor leaves the active segment alone, so one that needs it must end.
         let aged = floor.0.abs_diff(self.active_since.0) >= self.shared.config.segment_slices();
         if self.active.records_end() == 0 {
@@ -147,18 +130,6 @@ impl Store {
 
     /// Whom the store can take more from, and why not from everyone.
     pub fn room(&self) -> Room {
-        if self.has_room.get() > 0 {
-            self.has_room.set(self.has_room.get() - 1);
-            return Room::Plenty;
-        }
-        let room = self.room_now();
-        if room == Room::Plenty {
-            self.has_room.set(100);
-        }
-        room
-    }
-
-    fn room_now(&self) -> Room {
         let unwritten = match &*self.shared.tail() {
             tail if tail.trouble().is_some() => return Room::Full(Shortage::DiskUnwritable),
             tail => tail.unwritten_bytes(),
@@ -203,8 +174,7 @@ impl Store {
 
     fn begin_segment(&mut self) {
         self.active = self.shared.begin_segment(self.active.number() + 1);
-        self.active_since = self.floor;
-        self.active_end = 0;
+        self.active_since = self.shared.catalog().floor();
     }
 }
 

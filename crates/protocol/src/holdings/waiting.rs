@@ -17,9 +17,6 @@ pub(crate) struct Waiting<T> {
     children: BTreeMap<TransactionId, Child<T>>,
     /// Pairs of a parent and a child.
     awaited: BTreeSet<(TransactionId, TransactionId)>,
-    /// How many children are filed under parents of each stamp. Every admission asks for its children, and nearly
-    /// always this is enough to say that there are none.
-    awaited_stamps: BTreeMap<u64, usize>,
     size: usize,
 }
 
@@ -40,7 +37,7 @@ impl<T> Child<T> {
 
 impl<T> Default for Waiting<T> {
     fn default() -> Self {
-        Self { children: BTreeMap::new(), awaited: BTreeSet::new(), awaited_stamps: BTreeMap::new(), size: 0 }
+        Self { children: BTreeMap::new(), awaited: BTreeSet::new(), size: 0 }
     }
 }
 
@@ -56,7 +53,6 @@ impl<T> Waiting<T> {
         let size = child.size();
         self.size += size;
         self.awaited.insert((awaited, *transaction.id()));
-        *self.awaited_stamps.entry(awaited.created_ms).or_default() += 1;
         self.children.insert(*transaction.id(), child);
         size
     }
@@ -64,20 +60,12 @@ impl<T> Waiting<T> {
     pub fn remove(&mut self, id: &TransactionId) -> Option<Child<T>> {
         let child = self.children.remove(id)?;
         self.awaited.remove(&(child.awaited, *id));
-        let count = self.awaited_stamps.get_mut(&child.awaited.created_ms).expect("every child is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.awaited_stamps.remove(&child.awaited.created_ms);
-        }
         self.size -= child.size();
         Some(child)
     }
 
     /// Takes out the children that are filed under this parent.
     pub fn remove_children_of(&mut self, parent: &TransactionId) -> Vec<Child<T>> {
-        if !self.awaited_stamps.contains_key(&parent.created_ms) {
-            return Vec::new();
-        }
         let first = (*parent, TransactionId { created_ms: 0, hash: [0; 32] });
         let next = || {
             let &(_, child) = self.awaited.range(first..).next().filter(|(awaited, _)| awaited == parent)?;
