@@ -258,7 +258,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn compare(&mut self, link: LinkId, probe: &Probe) {
-        let backlog = self.seeker.probed(&mut self.node, link, probe, self.readiness.is_wary());
+        let backlog = self.seeker.probed(&mut self.node, link, probe, self.readiness.scrutiny(link, probe));
         self.readiness.compared(link, probe, backlog);
     }
 

@@ -124,7 +124,10 @@ impl<P: Pool> Relay<P> {
             self.node.context.counters.count(Event::WorkRefused, 1);
         } else if self.node.charge(link, probe.zones.len() * price::STRETCH) {
             // A probe that is held until its zones have settled here is old news by then, which readiness cannot go by.
-            self.readiness.listen(link, |age| self.seeker.shows_a_miss(&mut self.node, link, &probe, age));
+            let scrutiny = self.readiness.scrutiny(link, &probe);
+            if self.readiness.heeds(link) && self.seeker.shows_a_miss(&mut self.node, link, &probe, scrutiny) {
+                self.readiness.alert();
+            }
             if self.readiness.is_taking_last_look() {
                 self.compare(link, &probe);
             } else if let Some(probe) = self.probes.received(link, probe, self.bounds()) {

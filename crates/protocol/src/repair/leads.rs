@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::BACKLOG_MIN;
+use super::{BACKLOG_MIN, SMALL_REPAIR_MAX};
 use crate::context::Context;
 use crate::holdings::Gap;
 use crate::standing::Rank;
@@ -86,6 +86,11 @@ impl Lead {
     /// Whether it is sure, and on more than a stranger's word.
     pub fn is_credible(&self) -> bool {
         self.is_sure && self.rank > Rank::Stranger
+    }
+
+    /// Whether a few stragglers would account for it, be they still on their way to the peer or to this node.
+    pub fn may_be_stragglers(&self) -> bool {
+        self.gap.lacking() <= if self.has_stragglers { SMALL_REPAIR_MAX as u64 } else { 0 }
     }
 
     pub fn is_backlog(&self) -> bool {

@@ -11,6 +11,9 @@
 //! that. So the node takes a *last look*: it calls the roll, and goes by the answers. And one witness that holds more is
 //! enough to void what the rest have said, since it may only be the first.
 //!
+//! Under a heavy load [stragglers](super::stragglers) keep the newest zone from ever agreeing. The node then waits until
+//! the zone before it covers the return, some 18 s, and goes by that.
+//!
 //! The time here is the driver's, which goes on through a pause.
 
 use std::collections::BTreeMap;
@@ -20,7 +23,7 @@ use tidewire_transaction::Slice;
 use super::Bounds;
 use crate::stretch::BEAT;
 use crate::wire::Probe;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, Stretch};
 
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
 const STRAGGLERS_MAX: u64 = 500;
@@ -54,6 +57,15 @@ pub(crate) struct Readiness {
     called_at: Instant,
     /// How many transactions catching up has ever brought.
     fetched: u64,
+}
+
+/// Which differences from a peer may be something that the node missed while it was away.
+#[derive(Clone, Copy)]
+pub(crate) struct Scrutiny {
+    /// It was so lately behind that latecomers excuse none.
+    pub is_wary: bool,
+    /// The newest zone may reach back to its return.
+    pub needs_newest: bool,
 }
 
 #[derive(Default)]
@@ -110,13 +122,21 @@ impl Readiness {
         }
     }
 
-    /// A peer's probe has just come. If that would matter, `shows_a_miss` is asked whether the peer holds something that
-    /// the node lacks, and that may be older than a given age.
-    pub fn listen(&mut self, link: LinkId, shows_a_miss: impl FnOnce(Duration) -> bool) {
-        let is_heeded = !self.is_caught_up && self.is_patient() && self.witnesses().any(|(it, _)| it == link);
-        if is_heeded && shows_a_miss(self.now - self.away_at) {
-            self.alerted_at = self.now;
-        }
+    /// Whether the word of this one peer, that it holds something which the node lacks, is reason to wait.
+    pub fn heeds(&self, link: LinkId) -> bool {
+        !self.is_caught_up && self.is_patient() && self.witnesses().any(|(it, _)| it == link)
+    }
+
+    /// A peer that it [heeds](Self::heeds) has said so.
+    pub fn alert(&mut self) {
+        self.alerted_at = self.now;
+    }
+
+    /// How closely a peer's probe is to be looked at.
+    pub fn scrutiny(&self, link: LinkId, probe: &Probe) -> Scrutiny {
+        let is_wary =
+            !self.is_caught_up && self.now < (self.far_behind_at + WARY_FOR).max(self.gained_at + WARY_AFTER_GAIN_FOR);
+        Scrutiny { is_wary, needs_newest: !self.covers_return(link, probe.zones[0].0) }
     }
 
     /// Reads a peer's clock from a probe that has just come.
@@ -133,10 +153,8 @@ impl Readiness {
 
     /// A probe has shown the node to lack about so many transactions.
     pub fn compared(&mut self, link: LinkId, probe: &Probe, backlog: u64) {
+        let covers_return = self.covers_return(link, probe.zones[1].0);
         let Some(peer) = self.peers.get_mut(&link) else { return };
-        // A probe gives its sender's clock away only to within a beat.
-        let covered_ms = i128::from(probe.zones[1].0.end.start_ms()) - i128::from(Slice(BEAT).start_ms());
-        let covers_return = peer.ahead_ms.is_some_and(|ahead_ms| milliseconds(self.away_at) + ahead_ms <= covered_ms);
         peer.finding = Some(Finding { at: self.now, backlog, fetched_before: self.fetched, covers_return });
     }
 
@@ -170,9 +188,12 @@ impl Readiness {
         self.median(|finding| finding.map(|it| it.backlog.saturating_sub(self.fetched - it.fetched_before)))
     }
 
-    /// Whether the node was so lately behind that any difference may be a miss of its own.
-    pub fn is_wary(&self) -> bool {
-        !self.is_caught_up && self.now < (self.far_behind_at + WARY_FOR).max(self.gained_at + WARY_AFTER_GAIN_FOR)
+    /// Whether a zone of a peer's probe ends after the node's return, by that peer's clock.
+    fn covers_return(&self, link: LinkId, zone: Stretch) -> bool {
+        // A probe gives its sender's clock away only to within a beat.
+        let covered_ms = i128::from(zone.end.start_ms()) - i128::from(Slice(BEAT).start_ms());
+        let ahead_ms = self.peers.get(&link).and_then(|peer| peer.ahead_ms);
+        ahead_ms.is_some_and(|ahead_ms| milliseconds(self.away_at) + ahead_ms <= covered_ms)
     }
 
     /// Whether most witnesses have shown it to lack nothing, since it last had cause to ask them again.

@@ -17,6 +17,7 @@ use tidewire_transaction::Slice;
 use super::budget::Budget;
 use super::exchange::{Ending, Exchange};
 use super::leads::{Lead, Leads, Place};
+use super::readiness::Scrutiny;
 use super::searched::Searched;
 use super::stragglers::Stragglers;
 use super::window::Window;
@@ -84,11 +85,13 @@ impl Seeker {
     }
 
     /// Compares a probe with what the node has. Returns about how many transactions the node lacks.
-    pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, is_wary: bool) -> u64 {
+    pub fn probed(&mut self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, scrutiny: Scrutiny) -> u64 {
+        let Scrutiny { is_wary, needs_newest } = scrutiny;
         let mut backlog = 0;
         for (zone, (stretch, claim)) in Zone::ALL.into_iter().zip(probe.zones) {
             let lead = self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim);
             backlog += match lead {
+                Some(lead) if zone == Zone::Newest && !needs_newest && lead.may_be_stragglers() => 0,
                 // The counts may agree because each end has something of its own. Assume so, unless there are
                 // latecomers to blame and no reason to be wary.
                 Some(lead) if lead.is_in_span && (is_wary || lead.gap.held_back == 0) && zone != Zone::Future => {
@@ -109,20 +112,17 @@ impl Seeker {
         backlog
     }
 
-    /// Whether a peer that is believed has shown something that this node lacks, in a zone that reaches back to this age:
-    /// its digest differs, though it counts no fewer.
-    pub fn shows_a_miss(&self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, age: Duration) -> bool {
-        let now_ms = node.clock.unix_ms();
-        let (present, then) =
-            (Slice::containing(now_ms), Slice::containing(now_ms.saturating_sub(age.as_millis() as u64)));
-        // The flood is still bringing the last beat, which the zones of a clock that is ahead take in.
-        let is_telling = |stretch: Stretch| stretch.start <= then && stretch.end.0 + BEAT <= present.0;
-        let zones = Zone::ALL.into_iter().zip(probe.zones).filter(|&(_, (stretch, _))| is_telling(stretch));
-        zones
-            .filter_map(|(zone, (stretch, claim))| {
-                self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim)
-            })
-            .any(|lead| lead.is_in_span && lead.rank != Rank::Doubted && lead.gap.theirs >= lead.gap.ours)
+    /// Whether a peer that is believed has shown something that this node lacks: its digest differs, though it counts no
+    /// fewer.
+    pub fn shows_a_miss(&self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, scrutiny: Scrutiny) -> bool {
+        let present = Slice::containing(node.clock.unix_ms());
+        Zone::ALL.into_iter().zip(probe.zones).any(|(zone, (stretch, claim))| {
+            let is_miss =
+                |lead: Lead| lead.is_in_span && lead.rank != Rank::Doubted && lead.gap.theirs >= lead.gap.ours;
+            // The flood is still bringing the last beat, which the zones of a clock that is ahead take in.
+            let is_telling = stretch.end.0 + BEAT <= present.0 && (zone != Zone::Newest || scrutiny.needs_newest);
+            is_telling && self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim).is_some_and(is_miss)
+        })
     }
 
     pub fn answered(

@@ -205,3 +205,21 @@ fn a_peer_that_lies_about_its_digest_only_delays_readiness() {
     let waited = wait_beside(|network| network.meddle(CAROL, lie));
     assert!(waited <= 35, "{waited} s");
 }
+
+#[test]
+fn a_node_becomes_ready_though_the_newest_zone_never_agrees() {
+    let mut network = Network::line(2);
+    // One in twenty sets out so late that its slice has settled, as a grandchild does in a large network.
+    let load = |network: &mut Network, duration| {
+        let mut count = 0;
+        network.load_with(&[ALICE], 1000, duration, |network| {
+            count += 1;
+            network.stamped(network.now_ms() - if count % 20 == 0 { 6000 } else { 0 }, &[])
+        })
+    };
+    let missed = load(&mut network, seconds(5));
+    let newcomer = network.join(Config::default(), &[BOB]);
+    load(&mut network, seconds(22));
+    assert!(network.status(newcomer).caught_up);
+    assert!(missed.iter().all(|transaction| network.holds(newcomer, transaction)));
+}
