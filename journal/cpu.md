@@ -2,7 +2,7 @@
 
 A node cost 15 to 22 µs per transaction in the test network, too much for 100 of them to heal a long partition on one
 machine of 32 cores. The aim was 7 µs. A first round of changes took off 12 to 16%, and [a second](#the-second-round) went
-after what that left. The figures that stand are in [results](../docs/results.md#cpu-and-memory).
+after what that left. [A third](#the-third-round) found more in the compiler than in the code. The figures that stand are in [results](../docs/results.md#cpu-and-memory).
 
 ## Measuring
 
@@ -121,5 +121,91 @@ index's cache misses would halve them (the time only moved to the warming loop).
 
 It ended at 7.4 to 8.4 µs, where the first commit takes 12.5 to 14 on the same machines. **The aim of 7 is missed.** Making clients wait for
 the beat and announcing every 80 ms would each take off about 5%, and together should about reach it. They were left out since users
-would notice the delay, and nobody would notice half a percent of a core. What would cost nothing is a store that takes a whole
-parcel under one lock: its index is a sixth of the `relay` thread.
+would notice the delay, and nobody would notice half a percent of a core. I thought that a store that takes a whole
+parcel under one lock would cost nothing and gain much, since its index is a sixth of the `relay` thread.
+
+## The third round
+
+A run of 10,000 nodes puts some 50 on each machine of 8 cores, and a heal fills those. So I went looking again.
+
+In a large network a node has hardly any clients, so these runs give clients to a tenth of the nodes. That puts them all on one side
+of the partition, and the backlog flows one way. Two to four networks ran at the same time on the same 8 cores, from the same
+seed, with 10 to 28 nodes each. Several such runs were judged overloaded. Figures are the report's µs per transaction; compare only within a row.
+
+```sh
+tidewire testnet scenarios/peak.toml --nodes 18 --outbound 12 --warm-up 5s --duration 14s --seed 1 \
+    --set network.listening=0.9 --set load.submitters=0.1 --data-dir /dev/shm
+tidewire testnet scenarios/partition-even.toml --nodes 12 --outbound 8 --warm-up 2s --duration 34s --seed 1 \
+    --set 'fault.0.at="1s"' --set 'fault.0.lasting="24s"' \
+    --set network.listening=0.8 --set load.submitters=0.1 --data-dir /dev/shm
+```
+
+### The 9% that I could not find
+
+Runs of 120 nodes, made in turn, had put `cb70f8b` 9% above `68662cc`. The suspect was the single heap (`M_ARENA_MAX`), which
+I switched off by preloading an empty `mallopt`. Here every node has clients.
+
+| | `68662cc` | `cb70f8b` | without the single heap |
+|---|---|---|---|
+| 16 nodes, 10 links | 15.03 | 14.72 | 14.66 |
+| the same, another seed | 14.98 | 14.70 | 14.74 |
+| 36 nodes, 32 links | 10.79 | 10.92 | |
+| 80 nodes, half listening, 32 links, 1,500 tx/s | 15.88 | 16.15 | |
+| the same, another seed | 13.73 | 13.92 | |
+
+The heap costs nothing, and stays. With 32 links the later code costs 1 to 2% more. The rest either takes 120 nodes at the full rate to
+show, which did not fit these cores twice, or came from making the runs in turn.
+
+### The code
+
+In a heal after 70 s, the `relay` thread of 30 nodes spent 19% in the store, 10% on SHA-256, 6% on the record of downloads, 6% answering
+trades, 6% in the allocator, 4% asking for parked children, and 9% in `send` and `recv`. Of the time in finding a row, three quarters is
+three cache misses in a chain. The instructions that lock and unlock are about 3% of the thread.
+
+| Tried | Without | With | Kept |
+|---|---|---|---|
+| A slice's table grows fourfold, not twofold (`67bb154`) | 9.83, 10.09 | 9.71, 9.93 | Yes: within the noise, but adding a row fell from 2.1% of `relay` to 1.4% |
+| And a parcel's IDs and parents are looked up under one lock, in passes, so that the misses overlap | 9.71, 9.93 | 9.74, 9.90 | No: finding rows fell from 4.5% to 2.9%, which no pair could see |
+| Four things together, at the peak (`4a5c974`, and see below) | 8.46, 8.95 | 8.03, 8.80 | No |
+| the same in a heal | 11.50, 10.61 | 11.25, 10.34 | No |
+| mimalloc without huge pages | 9.71, 9.93 | 9.66, 9.99 | No: and 46 MB, not 39 |
+
+The four were the faster growth; asking the open segment before the catalog; checking the room only every hundredth time; and a count of
+parked children by their parents' stamps. They are about all that a store with one lock for each parcel could save, so I did not build that store.
+They gain 2 to 5%, for three copies of state that must be kept in step and a limit that is no longer exact.
+
+glibc without its fast bins, or with a larger cache for each thread, was 3% worse in one run each. The relay allocates about once for two transactions, in some
+thirty places, none of which has more than a tenth of the time.
+
+### The compiler, and huge pages
+
+A flat profile of code that always starts cold is what profile-guided optimisation is for. The first build was trained by hand, and the
+second by [`deploy/build-profiled`](../deploy/build-profiled). That cannot record values, such as the sizes of copies, since the test network kills its nodes.
+
+| | `cb70f8b` | Profiled | And huge pages |
+|---|---|---|---|
+| First build, peak | 7.72, 7.76 | 7.06, 7.16 | 6.98, 6.78 |
+| First build, heal | 9.04, 10.53 | 8.30, 9.96 | 7.83, 9.57 |
+| Second build, peak | 5.71, 7.21 | 5.29, 6.72 | 5.36, 6.64 |
+| Second build, heal | 9.25 | 8.63 | 8.22 |
+
+**That is 5 to 9% for no line of code**, and more than all the changes above. It is not the default, because it needs a tool that Rust does not install
+and two slow builds. The profiled builds also have the faster growth of tables.
+
+Huge pages are `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`; with the first build, the thresholds for `mmap` and trimming were raised too. Tried apart in two heals, huge
+pages took 10.10 and 10.07 to 9.70 and 9.11, and the thresholds to 10.14 and 9.61. At the peak they gain little, and they cost up to 4 MB.
+**They are not in the systemd unit**, because they have not been cleared under attack. The one run of `siege.toml` with them overloaded the 8 cores and
+broke six promises, memory among them (86 MB), and cannot say whether they had a part in that.
+
+Three of these small heals broke a promise. Two were among four networks on the 8 cores, without a profiled build, and I did not keep their
+reports. The third broke `storm` (3.8) with no duplicates, probably at a node on the clients' side, which has next to nothing to gain.
+
+### The writer, and packets
+
+Appending 400 kB at a time to ext4 and syncing every 4 MiB cost 0.47 to 0.64 ns of CPU for a byte, in a small program of its own. Reserving the file first made
+that 0.42 to 0.47, aligned writes of 512 KiB 0.41 to 0.52, and both 0.33 to 0.39. The writer is a tenth of a node, so that is 1 to 2%, and reserving
+would upset the accounts of the disk. `O_DIRECT` cost 0.17, but a heal would then read its backlog from the disk. None was built.
+Writes of 2 MiB cost 3.7 ns. My guess is that those take pages which the VM's host has yet to supply, and that a fresh VM pays this for all of its page cache.
+
+With 32 links a node sends about 440 segments with data and 170 bare acknowledgements a second. A third of them are on links that carry no flood.
+Fewer would take a change to the protocol.
