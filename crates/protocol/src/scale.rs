@@ -36,6 +36,11 @@ impl Scale {
         self.highest_rate = self.rate.max(self.highest_rate * kept(MEMORY_SECONDS));
     }
 
+    /// The most transactions a second that the flood has lately brought.
+    pub fn flood_rate(&self) -> f64 {
+        self.highest_rate
+    }
+
     /// What a limit that is given for the peak comes to here.
     pub fn apply(&self, limit: usize) -> usize {
         (limit as f64 * self.factor()) as usize

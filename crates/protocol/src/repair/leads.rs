@@ -97,6 +97,10 @@ impl Lead {
         self.sure_gain() > BACKLOG_MIN as u64
     }
 
+    pub fn is_backlog_sized(&self) -> bool {
+        self.sure_gain() > super::SMALL_REPAIR_MAX as u64
+    }
+
     pub fn is_large_trade(&self) -> bool {
         self.sure_gain() >= GAIN_LARGE
     }

@@ -74,7 +74,7 @@ impl Seeker {
             exchanges,
             last_id: 0,
             budget,
-            window: Window::new(now),
+            window: Window::default(),
             searched,
             stragglers,
             resting,
@@ -309,6 +309,7 @@ impl Seeker {
     fn fits_window(&self, lead: &Lead, window: u64, can_park: bool, now: Instant) -> bool {
         let mut large = self.ahead_of(lead, now).map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
         match (lead.is_large_trade(), can_park) {
+            _ if lead.is_backlog_sized() && self.window.is_resting(now) => false,
             (false, _) => true,
             (true, true) => large.map(Lead::sure_gain).sum::<u64>() < window,
             (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
@@ -333,6 +334,9 @@ impl Seeker {
             }
         };
         self.stragglers.followed(&fresh, node.context.now);
+        if fresh.is_backlog_sized() {
+            self.window.used(node.context.now, fresh.sure_gain(), node.scale.flood_rate());
+        }
         self.exchanges.insert(id, Exchange::start(node, id, fresh));
     }
 
