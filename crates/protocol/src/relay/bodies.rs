@@ -67,7 +67,7 @@ impl<P: Pool> Relay<P> {
                     let (now, links) = (self.node.context.now, &self.node.links);
                     let delay = self.node.downloads.live_delay(link, now);
                     self.pressure.fed(links, link, delay, now);
-                    self.seeker.flood_came(now, delay.saturating_sub(links.round_trip(link)));
+                    self.seeker.flood_came(&self.node, delay.saturating_sub(links.round_trip(link)));
                 }
             }
             Source::CatchUp(_) => self.pressure.caught_up_on(count),

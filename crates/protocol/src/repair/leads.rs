@@ -97,8 +97,9 @@ impl Lead {
         self.sure_gain() > BACKLOG_MIN as u64
     }
 
-    pub fn is_backlog_sized(&self) -> bool {
-        self.sure_gain() > super::SMALL_REPAIR_MAX as u64
+    /// Whether it is too much for the live lane.
+    pub fn is_bulk(&self) -> bool {
+        self.sure_gain() > SMALL_REPAIR_MAX as u64
     }
 
     pub fn is_large_trade(&self) -> bool {

@@ -153,8 +153,8 @@ impl Seeker {
     }
 
     /// A feed's parcel has come, so much later than a round trip after it was requested.
-    pub fn flood_came(&mut self, now: Instant, lateness: Duration) {
-        self.window.flood_came(now, lateness);
+    pub fn flood_came(&mut self, node: &Node<impl Pool>, lateness: Duration) {
+        self.window.flood_came(node.context.now, lateness, node.scale.flood_rate());
     }
 
     /// A trade has brought new transactions, and perhaps its last.
@@ -309,7 +309,6 @@ impl Seeker {
     fn fits_window(&self, lead: &Lead, window: u64, can_park: bool, now: Instant) -> bool {
         let mut large = self.ahead_of(lead, now).map(|exchange| &exchange.lead).filter(|it| it.is_large_trade());
         match (lead.is_large_trade(), can_park) {
-            _ if lead.is_backlog_sized() && self.window.is_resting(now) => false,
             (false, _) => true,
             (true, true) => large.map(Lead::sure_gain).sum::<u64>() < window,
             (true, false) => large.all(|running| running.stretch.start > lead.stretch.start),
@@ -334,8 +333,8 @@ impl Seeker {
             }
         };
         self.stragglers.followed(&fresh, node.context.now);
-        if fresh.is_backlog_sized() {
-            self.window.used(node.context.now, fresh.sure_gain(), node.scale.flood_rate());
+        if fresh.is_bulk() {
+            self.window.used(node.context.now);
         }
         self.exchanges.insert(id, Exchange::start(node, id, fresh));
     }

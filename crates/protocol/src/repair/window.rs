@@ -1,36 +1,29 @@
-//! How much catching up may be on its way at once, and how soon the next of it may be asked for.
+//! How much catching up may be on its way at once.
 //!
 //! The lanes put live traffic first on one link, but a catch-up also competes with the flood for the node's downlink, for
 //! its processor and for those of its peers. Each shows as feeds that take longer than their round trip. So the window
-//! works as TCP's does: it starts small and doubles, shrinks when the feeds are late, and then grows back slowly.
-//!
-//! It cannot shrink below one trade, and trades back to back may still be too much. So while the feeds are late, they
-//! are also spaced out.
+//! works much as TCP's does: it starts small and doubles, shrinks when the feeds are late, and then grows more slowly.
 
 use std::time::Duration;
 
 use crate::Instant;
 
-/// In transactions: from a single trade to seven seconds of the peak. The seeker [scales](crate::scale) the result.
-const SIZE_MIN: f64 = 2000.0;
+/// In transactions: seven seconds of the peak. The seeker [scales](crate::scale) the result.
 const SIZE_MAX: f64 = 50_000.0;
-/// A little more than lateness takes to show.
-const DOUBLING_TIME: Duration = Duration::from_millis(600);
-const GROWTH_PER_SECOND: f64 = 5000.0;
+const SIZE_AT_FIRST: f64 = 2000.0;
+/// The least is this much of the flood, within these bounds, so that late feeds cannot put a heal off for long.
+const FLOOD_SECONDS_MIN: f64 = 0.75;
+const SIZE_MIN: std::ops::RangeInclusive<f64> = 500.0..=4000.0;
+/// At first, a little more than lateness takes to show.
+const DOUBLING_AT_FIRST: Duration = Duration::from_millis(600);
+const DOUBLING_LATER: Duration = Duration::from_secs(2);
 /// Well below the lateness that counts as overload, so that catching up gives way before clients are turned away.
-const LATENESS_MAX: Duration = Duration::from_millis(200);
+const LATENESS_MAX: Duration = Duration::from_millis(150);
 const SHRINKS_TO: f64 = 0.6;
 /// About how long a smaller window takes to show.
 const SHRINK_INTERVAL: Duration = Duration::from_millis(400);
 /// A catch-up that has asked for nothing for this long is over, and the next starts small again.
 const IDLE_MAX: Duration = Duration::from_secs(5);
-/// Trades are spaced out for this long after the window could shrink no further.
-const SPACED_FOR: Duration = Duration::from_secs(1);
-/// They then bring this many for each that the flood does, so that late feeds cannot put a heal off: one of two halves
-/// still takes a quarter of the time that they were apart.
-const PACE_PER_FLOODED: f64 = 2.0;
-/// And at least this many a second.
-const PACE_MIN: f64 = 2000.0;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -39,42 +32,61 @@ pub(super) struct Window {
     used_at: Instant,
     /// When it last shrank, and to what.
     shrunk: Option<(Instant, f64)>,
-    /// When the last trade would be over at the pace that late feeds allow.
-    paced_until: Instant,
 }
 
 impl Window {
     pub fn size(&self, now: Instant) -> usize {
+        let grown = |size: f64, since: Instant, doubling| size * (now - since).div_duration_f64(doubling).exp2();
         let size = match self.shrunk {
-            _ if self.is_idle(now) => SIZE_MIN,
-            Some((at, size)) => size + GROWTH_PER_SECOND * (now - at).as_secs_f64(),
-            None => SIZE_MIN * (now - self.begun_at).div_duration_f64(DOUBLING_TIME).exp2(),
+            _ if self.is_idle(now) => SIZE_AT_FIRST,
+            Some((at, size)) => grown(size, at, DOUBLING_LATER),
+            None => grown(SIZE_AT_FIRST, self.begun_at, DOUBLING_AT_FIRST),
         };
         size.min(SIZE_MAX) as usize
     }
 
-    /// Whether it is too soon for another large trade.
-    pub fn is_resting(&self, now: Instant) -> bool {
-        now < self.paced_until && self.shrunk.is_some_and(|(at, size)| size <= SIZE_MIN && now - at < SPACED_FOR)
-    }
-
-    /// A large trade has begun, while the flood brings so many transactions a second.
-    pub fn used(&mut self, now: Instant, gain: u64, flood_rate: f64) {
+    /// A trade for part of a backlog has begun.
+    pub fn used(&mut self, now: Instant) {
         if self.is_idle(now) {
             (self.begun_at, self.shrunk) = (now, None);
         }
         self.used_at = now;
-        self.paced_until = now + Duration::from_secs_f64(gain as f64 / PACE_MIN.max(PACE_PER_FLOODED * flood_rate));
     }
 
     /// A parcel of the flood has come, so much later than a round trip after it was requested.
-    pub fn flood_came(&mut self, now: Instant, lateness: Duration) {
+    pub fn flood_came(&mut self, now: Instant, lateness: Duration, flood_rate: f64) {
         if lateness > LATENESS_MAX && self.shrunk.is_none_or(|(at, _)| now - at >= SHRINK_INTERVAL) {
-            self.shrunk = Some((now, SIZE_MIN.max(self.size(now) as f64 * SHRINKS_TO)));
+            let size_min = (flood_rate * FLOOD_SECONDS_MIN).clamp(*SIZE_MIN.start(), *SIZE_MIN.end());
+            self.shrunk = Some((now, size_min.max(self.size(now) as f64 * SHRINKS_TO)));
         }
     }
 
     fn is_idle(&self, now: Instant) -> bool {
         now - self.used_at >= IDLE_MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Catches up for some seconds, beside a flood of 2,000 a second that is so late, and returns the size then.
+    fn catch_up(window: &mut Window, seconds: std::ops::Range<u64>, lateness: Duration) -> usize {
+        let at = |tenths: u64| Instant::from_start(IDLE_MAX + Duration::from_millis(100 * tenths));
+        for tenths in 10 * seconds.start..10 * seconds.end {
+            window.used(at(tenths));
+            window.flood_came(at(tenths), lateness, 2000.0);
+        }
+        window.size(at(10 * seconds.end))
+    }
+
+    #[test]
+    fn it_opens_within_seconds_closes_all_the_way_while_the_flood_is_late_and_starts_small_each_time() {
+        let (mut window, late) = (Window::default(), 2 * LATENESS_MAX);
+        assert!(catch_up(&mut window, 0..1, Duration::ZERO) < 8000);
+        assert_eq!(catch_up(&mut window, 1..3, Duration::ZERO), 50_000);
+        assert!((1500..1750).contains(&catch_up(&mut window, 3..9, late)));
+        assert_eq!(catch_up(&mut window, 9..20, Duration::ZERO), 50_000);
+        assert!(catch_up(&mut window, 30..31, Duration::ZERO) < 8000);
     }
 }
