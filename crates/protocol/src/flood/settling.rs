@@ -11,8 +11,11 @@ use crate::Instant;
 const DELAY_MIN: Duration = Duration::from_millis(1000);
 const DELAY_AT_FIRST: Duration = Duration::from_millis(2000);
 const DELAY_MAX: Duration = Duration::from_millis(5000);
-/// Added to the age by which nine transactions in ten have come, since peers may be further from their source.
+/// Added to the age by which transactions have come, since peers may be further from their source.
 const MARGIN: Duration = Duration::from_millis(700);
+/// The last few, mostly children that waited for a parent, are waited for up to this age. In a small network that is all
+/// of them, and its probes agree. In a large one they are stragglers, and waiting would not help.
+const TAIL_AGE_MAX: Duration = Duration::from_millis(2000);
 const BUCKET: Duration = Duration::from_millis(100);
 const BUCKETS: usize = (DELAY_MAX.as_millis() / BUCKET.as_millis()) as usize;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,7 +69,8 @@ impl Settling {
         self.rate = (std::mem::take(&mut self.admitted) as f32 / elapsed.as_secs_f32()).max(self.rate * MEMORY);
         let total: f32 = self.ages.iter().sum();
         if total >= EVIDENCE_MIN {
-            self.delay = (self.age_exceeded_by(total / 10.0) + MARGIN).clamp(DELAY_MIN, DELAY_MAX);
+            let (most, nearly_all) = (self.age_exceeded_by(total / 10.0), self.age_exceeded_by(total / 1000.0));
+            self.delay = (most.max(nearly_all.min(TAIL_AGE_MAX)) + MARGIN).clamp(DELAY_MIN, DELAY_MAX);
             self.ages.iter_mut().for_each(|weight| *weight *= MEMORY);
         }
     }
@@ -94,11 +98,11 @@ mod tests {
     }
 
     #[test]
-    fn a_few_wrong_clocks_do_not_stretch_the_delay_and_many_only_to_its_ceiling() {
+    fn a_few_wrong_clocks_stretch_the_delay_a_little_and_many_only_to_its_ceiling() {
         let wrong = || (0..90_000).step_by(90);
         let punctual = || (0..20_000).map(|n| n % 1200);
-        assert_eq!(delay_after(punctual()), Duration::from_millis(1800));
-        assert_eq!(delay_after(punctual().chain(wrong())), Duration::from_millis(1800));
+        assert_eq!(delay_after(punctual()), Duration::from_millis(1900));
+        assert_eq!(delay_after(punctual().chain(wrong())), TAIL_AGE_MAX + MARGIN);
         assert_eq!(delay_after(wrong()), DELAY_MAX);
     }
 }
