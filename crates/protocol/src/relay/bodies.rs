@@ -113,3 +113,17 @@ fn was_due_by_flood(transaction: &Transaction, now_ms: u64) -> bool {
     created_ms.abs_diff(now_ms) < FRESH_FOR_MS
         && transaction.parents().all(|parent| created_ms.abs_diff(parent.created_ms) >= FRESH_FOR_MS)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flood_is_to_blame_for_what_is_fresh_unless_it_may_have_waited_for_a_parent() {
+        let stamped = |created_ms, parents: &[_]| Transaction::new(created_ms, parents, b"").unwrap();
+        let (old, recent, now_ms) = (stamped(1000, &[]), stamped(59_000, &[]), 64_000);
+        assert!(was_due_by_flood(&recent, now_ms) && !was_due_by_flood(&old, now_ms));
+        assert!(was_due_by_flood(&stamped(60_000, &[*old.id()]), now_ms));
+        assert!(!was_due_by_flood(&stamped(60_000, &[*old.id(), *recent.id()]), now_ms));
+    }
+}
