@@ -141,13 +141,17 @@ fn a_peer_that_spoke_before_the_last_straggler_came_must_speak_again() {
 
 #[test]
 fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_straggler() {
-    for wait_ms in (2000..6000).step_by(100) {
+    let cases = [ALICE, BOB].into_iter().flat_map(|holder| [250, 500, 750].map(|gap_ms| (holder, gap_ms)));
+    for ((holder, gap_ms), wait_ms) in cases.flat_map(|case| (1000..6000).step_by(100).map(move |wait| (case, wait))) {
         let mut network = Network::new(&[&[], &[]], |_, _| {});
-        network.meddle(ALICE, never_announce);
+        network.meddle(holder, never_announce);
         let straggler = network.transaction();
-        let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+        let newcomer = network.join(Config::default(), &[ALICE]);
+        // So that their probes do not come together.
+        network.run_for(milliseconds(gap_ms));
+        network.introduce(newcomer, BOB);
         network.run_for(milliseconds(wait_ms));
-        network.accept(ALICE, &straggler);
+        network.accept(holder, &straggler);
         // An answer that is on its way by now cannot tell of it.
         network.run_for(milliseconds(300));
         if !network.status(newcomer).caught_up {
@@ -175,34 +179,37 @@ fn one_peer_that_holds_more_at_the_last_look_outweighs_the_rest() {
     await_ready(&mut network, newcomer, &[straggler]);
 }
 
-/// For how many seconds a newcomer is not ready, under load, if this is done to one of its three peers.
-fn wait_beside(odd_one: impl FnOnce(&mut Network)) -> usize {
-    let mut network = Network::mesh(3, |_, _| {});
-    odd_one(&mut network);
-    network.load(&[ALICE, BOB], 200, seconds(20));
-    let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+/// For how many seconds a newcomer is not ready, under load, if this is done to three of its seven peers.
+fn wait_beside(make_odd: impl Fn(&mut Network, usize)) -> usize {
+    let mut network = Network::mesh(7, |_, _| {});
+    (0..3).for_each(|node| make_odd(&mut network, node));
+    network.load(&[ALICE], 200, seconds(20));
+    let newcomer = network.join(Config::default(), &[0, 1, 2, 3, 4, 5, 6]);
     let is_ready_after = |_: &usize| {
-        network.load(&[ALICE, BOB], 200, seconds(1));
+        network.load(&[ALICE], 200, seconds(1));
         network.status(newcomer).caught_up
     };
     (1..60).find(is_ready_after).unwrap_or(60)
 }
 
 #[test]
-fn a_peer_whose_clock_is_ahead_does_not_pass_for_one_that_holds_more() {
-    let waited = wait_beside(|network| network.set_clock_error(CAROL, 60_000));
-    assert!(waited <= wait_beside(|_| {}) + 2, "{waited} s");
+fn peers_whose_clocks_are_ahead_do_not_seem_to_hold_more() {
+    let waited = wait_beside(|network, node| {
+        network.set_clock_error(node, 8000);
+        network.restart(node);
+    });
+    assert!(waited <= wait_beside(|_, _| {}) + 2, "{waited} s");
 }
 
 #[test]
-fn a_peer_that_lies_about_its_digest_only_delays_readiness() {
+fn peers_that_lie_about_their_digests_only_delay_readiness() {
     let lie = |_, mut message| {
         if let Message::Probe(probe) = &mut message {
-            probe.zones[1].1.fingerprint = 1;
+            probe.zones[0].1.fingerprint = 1;
         }
         Some(message)
     };
-    let waited = wait_beside(|network| network.meddle(CAROL, lie));
+    let waited = wait_beside(|network, node| network.meddle(node, lie));
     assert!(waited <= 35, "{waited} s");
 }
 
