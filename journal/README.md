@@ -19,7 +19,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [healing](healing.md) | Noticing a partition, and meeting again after it |
 | [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
 | [hostile-peers](hostile-peers.md) | Seventeen attackers, what they broke, one rule against most of them, and making the limits hold |
-| [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, and how they are dated |
+| [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, how they are dated, and the last look |
 | [overload](overload.md) | When to say `busy`: a vote, a door that reopens by degrees, and telling a thin uplink from a cut |
 | [pinsketch](pinsketch.md) | Sketches twenty times as fast to build |
 

@@ -179,3 +179,5 @@ The changes to tests and judges from `607f10f` to `3be815a` were read, not run. 
 reports a breach only if the first transaction lacking has a known acceptance. That is always so, since `missed` yields no others, so only
 its message has changed. Every test and scenario that the list of promises names exists. The three rules of the test network that were
 tightened above still have no test of their own, and nothing checks that a node which has lost its good feeds still notices a thin uplink.
+
+Those three rules have since been given tests (`b9b5f74`). The one about a slow listing moved into the checker for that.

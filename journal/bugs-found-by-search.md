@@ -47,6 +47,19 @@ busy stretches. Ten seeds of a 12 s partition of three nodes, at 3,800 tx/s with
 
 The sweep stays for the tail, on thin evidence: without it, seed 5455 took 31.5 s, and with it 19.7 s.
 
+### `busy` after a short cut
+
+Seeds 580, 717 and 1417 at `7b1c108`. A link that a cut has stalled answers in a burst, as much as TCP's window lets through. The next burst
+comes round trips later, and its first answer is older still. That is what a thin uplink looks like, and the 600 ms of grace ran out 0.1 to 0.3 s
+before the answers began to gain. The grace now has two round trips on top (`5edf61c`), and the three pass, as do seeds 0 to 399 at `f50217b`.
+
+A thin uplink is noticed that much later. `tidewire sim scenarios/thin-uplink.toml` with seeds 1 to 4 had a p99 of 14.7, 7.6, 10.3 and
+10.0 s before, and 7.4, 14.0, 14.6 and 10.0 s after. One passes each time, and four seeds cannot show a small cost.
+
+**Still open:** a build in between failed seed 51 for another reason. One link answered steadily 400 to 480 ms late, beside the round trip,
+which is how long a peer defers announcements that are beyond their sender's credit. But a link that is backed up clears only below 350 ms, so it
+never did. The seed passes now only because its run has changed. Raising that limit is the likely cure, and was not tried.
+
 ## In the checker
 
 The first two were in the first 300 seeds, and the test network would have met them too.

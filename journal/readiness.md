@@ -87,3 +87,58 @@ In seed 109 the pause lasted 0.7 s, and the node, which was ready before it, did
 With the repair, `churn.toml` at 32 links broke `ready` three times in four runs of about 210 returns each, and at 8 links not at all in one. The verdict now names the
 origin of what was lacking, which has been seen once: a single transaction, whose accepting node had come back from a fault of its own 5.6 s earlier, on an
 overloaded machine. That fits the second case above, but one trace does not prove it, and the checker's excuse of 3 s was left as it is.
+
+## The last look
+
+I traced each witness's last probe at the moment of readiness, and when each node admitted what was lacking. `tidewire sim
+scenarios/churn.toml --nodes 40 --outbound 12 --rate 1000` at `7b1c108` broke `ready` once in 581 returns, with seeds 1 to 3:
+
+| Seconds | |
+|---|---|
+| 222.70 | Node 11 accepts a transaction, and is paused 80 ms later |
+| 244.31 | It goes on. It has to link again and catch up before its counts show that it holds more |
+| 247.80 | The transaction reaches a second node. The checker's excuse of 3 s has run out |
+| 248.15 | It reaches the 25th of 40. Node 1 says that it is ready. In that zone it had agreed with 8 of its 12 witnesses, in probes that came 27 to 919 ms before |
+
+That bears out the guess. The other traces showed the same race: most nodes get such a transaction within 0.3 to 1 s, and the node went
+by older probes. In six of the ten in the table's first row, some witness had already shown that it held more, and was outvoted.
+On real processes I caught none, in 246 returns among 50 nodes.
+
+That is too rare to compare designs by. So in a patched build, which is not kept, each node forgot that it had caught up as soon as it
+had. There were 32 nodes with 20 links at 640 tx/s, with a node cut off every 5 s and one paused every 10 s, each for 15 s, for
+ten minutes. I counted each time that a node was ready without something that most held, **without** the excuse of 3 s.
+
+| | Ready too soon | Ready after: median | p90 |
+|---|---|---|---|
+| As at `7b1c108` | 10 of 2,419 | 10.6 s | 21.5 s |
+| A mention counts as a gain, before its body comes | 8 of 2,409 | 10.6 s | 21.5 s |
+| A roll call just before, whose answers decide | 15 of 5,576 | 11.4 s | 21.8 s |
+| One witness that holds more voids what the rest have said | 6 of 5,875 | 10.2 s | 22.0 s |
+| Those two | 2 of 5,027 | 12.7 s | 24.5 s |
+| And the answers are compared at once, not held until they settle here (`a5031df`) | 0 of 10,061 | 8.9 s | 22.0 s |
+| **And with the next section's repair** (`f50217b`) | 3 of 10,374 | 9.9 s | 19.6 s |
+
+The last two rows also have the shorter settling delay of `95d0255`, so they are not quite comparable with the rest. The
+checker would have excused the three misses in the last. On real processes, one run of `churn.toml` at 32 links with
+the protocol of `f50217b` kept every verdict in 196 returns, on an overloaded machine. At the old rate of breaks, about every second run would have too.
+
+I had expected fresher probes to be enough. They are not, since the median of even fresh answers is a hop behind the network. The
+veto that was turned down above is now bounded: a doubted peer has none, and no peer has one after 30 s. Its first form kept a node waiting for
+transactions from after its return, which an old story caught.
+
+Only reasoned about: a node that has come back could mention what it had accepted and nobody had answered for. That would shorten the 3.5 s, but
+a node that was killed does not know which those are.
+
+**What is left cannot be closed.** An answer says what a peer held when it sent it. A transaction that leaves its origin after that looks, to
+the node, exactly like none at all, and a node that never left lacks it for as long. It has only to reach most nodes before
+this one. And once the node goes by counts, latecomers can hide one: that was one of the two misses in the fifth row. So the verdict can still
+fail, and it has been left as it is.
+
+## Never ready among stragglers
+
+At `95d0255` probes did not wait for the flood's tail, so at the peak the newest zone nearly always differed by a transaction or two.
+With that and the last look, all twelve nodes of `tidewire sim scenarios/coming-back.toml` became ready only when the load had stopped.
+The run passed, since the verdict asks only that they be ready in the end. With the last look alone they had taken 4 to 19 s.
+
+A small difference in the newest zone is now ignored once the zone before it covers the return, and that one must agree as ever. They take 5 to 19 s,
+mostly 18. Excusing stragglers as latecomers are excused would take 13 s, but would go by counts alone, and was only reasoned about.
