@@ -56,9 +56,9 @@ before the answers began to gain. The grace now has two round trips on top (`5ed
 A thin uplink is noticed that much later. `tidewire sim scenarios/thin-uplink.toml` with seeds 1 to 4 had a p99 of 14.7, 7.6, 10.3 and
 10.0 s before, and 7.4, 14.0, 14.6 and 10.0 s after. One passes each time, and four seeds cannot show a small cost.
 
-**Still open:** a build in between failed seed 51 for another reason. One link answered steadily 400 to 480 ms late, beside the round trip,
+**Still open:** seed 51, which passed at `7b1c108` and `f50217b`, fails at `e98a9a2`. In the trace of an earlier build that failed it by the same 0.79%, one link answered steadily 400 to 480 ms late, beside the round trip,
 which is how long a peer defers announcements that are beyond their sender's credit. But a link that is backed up clears only below 350 ms, so it
-never did. The seed passes now only because its run has changed. Raising that limit is the likely cure, and was not tried.
+never did. With that limit at 550 ms, seeds 0 to 299 pass. That change is not made, since what it costs a thin uplink has not been measured.
 
 ## In the checker
 
