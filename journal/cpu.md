@@ -192,6 +192,20 @@ second by [`deploy/build-profiled`](../deploy/build-profiled). That cannot recor
 **That is 5 to 9% for no line of code**, and more than all the changes above. It is not the default, because it needs a tool that Rust does not install
 and two slow builds. The profiled builds also have the faster growth of tables.
 
+**Runs of 120 nodes did not confirm it.** On a machine of 32 cores with nothing else to do, I alternated a plain build of `7b1c108` with a profiled one of `033d43b`:
+
+```sh
+tidewire testnet scenarios/peak.toml --warm-up 6s --duration 20s --data-dir /dev/shm
+```
+
+| | CPU, µs: the warm-up | three runs | median | Last node, p99, s |
+|---|---|---|---|---|
+| `7b1c108` | 11.99 | 10.05, 9.68, 8.93 | 9.68 | 1.52, 1.41, 1.40 |
+| `033d43b`, profiled | 8.70 | 9.98, 9.18, 9.55 | 9.55 | 1.46, 1.77, 2.01 |
+
+That is 1% less, where one build's runs differ by 12%. The later commit also has changes to the flood and the repair, so this does not isolate the build.
+The gain is shown only in small networks that ran side by side.
+
 Huge pages are `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`; with the first build, the thresholds for `mmap` and trimming were raised too. Tried apart in two heals, huge
 pages took 10.10 and 10.07 to 9.70 and 9.11, and the thresholds to 10.14 and 9.61. At the peak they gain little, and they cost up to 4 MB.
 **They are not in the systemd unit**, because they have not been cleared under attack. The one run of `siege.toml` with them overloaded the 8 cores and
