@@ -28,6 +28,8 @@ const DELAY_BEFORE_SKIPPING: Duration = Duration::from_millis(400);
 /// only have been no news to the peer.
 const UNANSWERED_MIN: usize = 50;
 const DELAY_MAX: Duration = Duration::from_millis(700);
+/// More than a peer takes that defers announcements, or a link to one would never clear.
+const DELAY_TO_CLEAR: Duration = Duration::from_millis(550);
 /// By then the link has carried them, or is dead.
 const UNANSWERED_FOR: Duration = Duration::from_secs(10);
 /// A thin uplink backs up all links within this time of each other. If only some are, it is the peers' doing.
@@ -112,7 +114,7 @@ impl Launch {
             while told.pop_front_if(|(at, _)| now - *at > UNANSWERED_FOR).is_some() {}
             let Some(peer) = links.get_mut(link) else { return false };
             // One that hovers about the limit has not cleared.
-            let delay_max = DELAY_MAX / if peer.is_backed_up { 2 } else { 1 } + peer.link.round_trip;
+            let delay_max = if peer.is_backed_up { DELAY_TO_CLEAR } else { DELAY_MAX } + peer.link.round_trip;
             let is_overdue = told.front().is_some_and(|&(at, _)| now - at > delay_max);
             let count: usize = told.iter().map(|&(_, count)| count).sum();
             let is_backed_up = is_overdue && count >= UNANSWERED_MIN || uploads.delay(link, now) > delay_max;
