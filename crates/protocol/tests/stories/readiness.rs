@@ -230,3 +230,37 @@ fn a_node_becomes_ready_though_the_newest_zone_never_agrees() {
     assert!(network.status(newcomer).caught_up);
     assert!(missed.iter().all(|transaction| network.holds(newcomer, transaction)));
 }
+
+#[test]
+fn a_node_that_comes_back_is_ready_while_families_are_still_straggling_in() {
+    // One in twenty is a child with its parent's stamp, which sets out when their slice has long settled.
+    let load = |network: &mut Network, sent: &mut Vec<Transaction>, duration| {
+        network.load_with(&[ALICE], 1000, duration, |network| {
+            let parent = sent.len().checked_sub(6001).filter(|_| sent.len().is_multiple_of(20)).map(|at| &sent[at]);
+            let transaction = match parent {
+                Some(parent) => network.stamped(parent.id().created_ms, &[parent]),
+                None => network.transaction(),
+            };
+            sent.push(transaction.clone());
+            transaction
+        })
+    };
+    for is_restarted in [false, true] {
+        let (mut network, mut sent) = (Network::line(3), Vec::new());
+        network.pause(CAROL);
+        let missed = load(&mut network, &mut sent, seconds(10));
+        network.resume_slowly(CAROL);
+        if is_restarted {
+            network.restart(CAROL);
+        }
+        // She hears nothing new for as long as she was paused, so only then is she back.
+        load(&mut network, &mut sent, seconds(10));
+        assert!(!network.status(CAROL).caught_up);
+        let is_ready_after = |_| {
+            load(&mut network, &mut sent, seconds(1));
+            network.status(CAROL).caught_up
+        };
+        assert!((0..25).any(is_ready_after), "it is not ready in 25 s");
+        assert!(missed.iter().all(|transaction| network.holds(CAROL, transaction)), "it is ready too soon");
+    }
+}
