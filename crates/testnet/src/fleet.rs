@@ -19,15 +19,17 @@ use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tidewire_node::NetworkName;
 use tidewire_scenario::fleet::{Ending, Fleet, Note, Record};
 use tidewire_scenario::{Checker, Clients, Plan};
 use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
+use crate::node::Site;
 use crate::ports::Ports;
 use crate::run::{self, Run};
 use crate::{Options, load, machine, progress};
@@ -78,7 +80,8 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
     }
     let (journal, earlier) = Journal::open(&notes, Record::new(part.fleet.clone(), part.machine), began_at.elapsed())?;
 
-    let setting = Setting { part, hosts, binary: &options.binary, folder: &folder, began_at };
+    let site = Site { binary: &options.binary, folder: &folder, network: Some(network_name(&part.fleet)) };
+    let setting = Setting { part, hosts, site, began_at };
     let outcome =
         crate::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));
     _ = fs::remove_file(notes);
@@ -86,6 +89,12 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
         _ = fs::remove_dir_all(folder);
     }
     Ok(outcome?.map(|()| result))
+}
+
+/// A slow machine may still be in the last run, at the same ports, and its nodes would pour that run's transactions into
+/// this one. So each run is a network of its own, named by what a machine that restarts is told again.
+fn network_name(fleet: &Fleet) -> NetworkName {
+    format!("fleet-{}", fleet.epoch_ms / 1000).parse().expect("any number of seconds fits in a name")
 }
 
 /// Each host's address, at the first port.
@@ -103,8 +112,7 @@ fn resolve(part: &Part) -> Result<Vec<SocketAddr>> {
 struct Setting<'a> {
     part: &'a Part,
     hosts: Vec<SocketAddr>,
-    binary: &'a Path,
-    folder: &'a Path,
+    site: Site<'a>,
     began_at: Instant,
 }
 
@@ -130,12 +138,12 @@ impl Setting<'_> {
 
         let mut ports = Ports::default();
         let listeners = self.listeners(&plan);
-        let wan = run::wire(&plan, &listeners, self.folder)?;
+        let wan = run::wire(&plan, &listeners, self.site.folder)?;
         for (&node, &address) in listeners.iter().filter(|(node, _)| has_gates && nodes.contains(node)) {
             let gate = wan.open_gate(node, bindable(address), ports.take()?, wires);
             gate.with_context(|| format!("cannot listen at {address}"))?;
         }
-        let own = run::lay_out(&wan, nodes.clone(), &listeners, self.binary, self.folder, &mut ports, wires)?;
+        let own = run::lay_out(&wan, nodes.clone(), &listeners, self.site, &mut ports, wires)?;
         let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
         let run = Arc::new(Run::new(plan, checker, wan, own, self.began_at));
         let seen = nodes.clone().map(|_| Mutex::default()).collect();

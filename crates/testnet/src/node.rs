@@ -12,7 +12,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Client};
 use tidewire_hostile::Role;
-use tidewire_node::POOL_FOLDER;
+use tidewire_node::{NetworkName, POOL_FOLDER};
 use tidewire_scenario::{Conditions, NodeSettings, Plan};
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +25,16 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a listing may stall before the node counts as not serving it.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_LINES_SHOWN: usize = 5;
+
+/// What all the nodes on a machine have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Site<'a> {
+    pub binary: &'a Path,
+    /// Where they find their seeds, and keep their files.
+    pub folder: &'a Path,
+    /// The name of their network, if not the usual one.
+    pub network: Option<NetworkName>,
+}
 
 /// The addresses of one node.
 pub(crate) struct Addresses {
@@ -52,15 +62,9 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// Prepares a node that finds its seeds, and keeps its files, in `folder`.
-    pub fn new(
-        index: usize,
-        binary: &Path,
-        folder: &Path,
-        addresses: &Addresses,
-        plan: &Plan,
-        role: Option<Role>,
-    ) -> Result<Self> {
+    /// Prepares a node, without starting it.
+    pub fn new(index: usize, site: Site, addresses: &Addresses, plan: &Plan, role: Option<Role>) -> Result<Self> {
+        let Site { binary, folder, network } = site;
         let settings = &plan.scenario.node;
         let (subcommand, orders) = match role {
             Some(_) => ("hostile-node", Stdio::piped()),
@@ -70,7 +74,7 @@ impl Node {
         let data_dir = folder.join(format!("node-{index}"));
         let mut command = Command::new(binary);
         command.arg(subcommand).arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
-        command.args(flags(addresses, settings)).args(&settings.extra_flags);
+        command.args(flags(network, addresses, settings)).args(&settings.extra_flags);
         // Settings meant for a real node on this machine would give these its seeds, and its network our load.
         command
             .env_clear()
@@ -249,12 +253,13 @@ pub(crate) fn seeds_file(folder: &Path) -> PathBuf {
     folder.join("seeds.txt")
 }
 
-fn flags(addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item = String> {
+fn flags(network: Option<NetworkName>, addresses: &Addresses, settings: &NodeSettings) -> impl Iterator<Item = String> {
     fn text(value: impl ToString) -> String {
         value.to_string()
     }
     let time = |time: Duration| format!("{}us", time.as_micros());
     let flags = [
+        ("network", network.map(text)),
         ("api", Some(text(addresses.api))),
         ("listen", addresses.listen.map(text)),
         ("advertise", addresses.advertise.map(text)),

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::counters::Sums;
 use crate::fleet::bindable;
 use crate::machine::Gauges;
-use crate::node::{self, Addresses, Node};
+use crate::node::{self, Addresses, Node, Site};
 use crate::ports::Ports;
 use crate::wan::Wan;
 use crate::watch::Watch;
@@ -47,7 +47,8 @@ pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &H
     let mut ports = Ports::default();
     let listeners = plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<_>>()?;
     let wan = wire(&plan, &listeners, folder)?;
-    let mut nodes = lay_out(&wan, 0..plan.topology.machines(), &listeners, binary, folder, &mut ports, wires)?;
+    let site = Site { binary, folder, network: None };
+    let mut nodes = lay_out(&wan, 0..plan.topology.machines(), &listeners, site, &mut ports, wires)?;
     start(&wan, &nodes).await?;
     let attackers = nodes.split_off(plan.topology.nodes());
     await_links(&wan, plan.links_possible()).await;
@@ -83,8 +84,7 @@ pub(crate) fn lay_out(
     wan: &Arc<Wan>,
     nodes: Range<usize>,
     listeners: &HashMap<usize, SocketAddr>,
-    binary: &Path,
-    folder: &Path,
+    site: Site,
     ports: &mut Ports,
     wires: &Handle,
 ) -> Result<Vec<Arc<Node>>> {
@@ -95,7 +95,7 @@ pub(crate) fn lay_out(
         let advertise = dialled.filter(|_| dialled != listen);
         let addresses = Addresses { api: ports.take()?, listen, advertise, proxy };
         let role = Role::of(&wan.plan, index, |node| listeners[&node].to_string());
-        Node::new(index, binary, folder, &addresses, &wan.plan, role).map(Arc::new)
+        Node::new(index, site, &addresses, &wan.plan, role).map(Arc::new)
     };
     nodes.map(node).collect()
 }

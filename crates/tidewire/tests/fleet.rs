@@ -42,7 +42,12 @@ impl Fleet {
     }
 
     fn launch(&self, index: usize) -> Child {
-        let flags = [format!("--index={index}"), format!("--start={}", self.start)];
+        self.launch_for(self.start, index)
+    }
+
+    /// Launches a machine for the run that starts at this time.
+    fn launch_for(&self, start: u64, index: usize) -> Child {
+        let flags = [format!("--index={index}"), format!("--start={start}")];
         // Each way of dialling a listener is tried.
         let flags = flags.into_iter().chain((index == 1).then(|| "--gates".into()));
         self.command().args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=."]).args(flags).spawn().unwrap()
@@ -130,6 +135,15 @@ fn a_node_that_forgets_its_oks_in_a_crash_is_caught_though_its_peers_give_them_b
     let merged = fleet.merge(&[fleet.launch(1), first, third].map(finish));
     merged.expect(false, &["durable"]);
     assert_eq!(merged.status, Some(1));
+}
+
+#[test]
+fn a_machine_that_is_still_in_an_earlier_run_does_not_mix_with_this_one() {
+    let fleet = Fleet::new("[]");
+    let machines = [fleet.launch_for(fleet.start - 1, 2), fleet.launch(0), fleet.launch(1)];
+    let [earlier, first, second] = machines.map(finish);
+    fleet.merge(&[first, second]).expect(true, &["complete", "order", "bodies", "alive"]);
+    fleet.merge(&[earlier]).expect(true, &["order", "bodies", "alive"]);
 }
 
 #[test]

@@ -122,7 +122,7 @@ async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::node::Addresses;
+    use crate::node::{Addresses, Site};
     use serde_json::json;
     use std::path::Path;
     use tidewire_scenario::{Plan, Scenario};
@@ -154,7 +154,8 @@ pub(super) mod tests {
         });
         let (addresses, plan) =
             (Addresses { api, listen: None, advertise: None, proxy: api }, Plan::new(Scenario::default(), 1));
-        Node::new(0, Path::new(""), Path::new(""), &addresses, &plan, None).unwrap()
+        let site = Site { binary: Path::new(""), folder: Path::new(""), network: None };
+        Node::new(0, site, &addresses, &plan, None).unwrap()
     }
 
     #[tokio::test]
