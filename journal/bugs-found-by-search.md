@@ -56,9 +56,21 @@ before the answers began to gain. The grace now has two round trips on top (`5ed
 A thin uplink is noticed that much later. `tidewire sim scenarios/thin-uplink.toml` with seeds 1 to 4 had a p99 of 14.7, 7.6, 10.3 and
 10.0 s before, and 7.4, 14.0, 14.6 and 10.0 s after. One passes each time, and four seeds cannot show a small cost.
 
-**Still open:** seed 51, which passed at `7b1c108` and `f50217b`, fails at `e98a9a2`. In the trace of an earlier build that failed it by the same 0.79%, one link answered steadily 400 to 480 ms late, beside the round trip,
+### `busy` beside a peer that defers
+
+Seed 51, which passed at `7b1c108` and `f50217b`, fails at `e98a9a2`. In the trace of an earlier build that failed it by the same 0.79%, one link answered steadily 400 to 480 ms late, beside the round trip,
 which is how long a peer defers announcements that are beyond their sender's credit. But a link that is backed up clears only below 350 ms, so it
-never did. With that limit at 550 ms, seeds 0 to 299 pass. That change is not made, since what it costs a thin uplink has not been measured.
+never did. That limit is now 550 ms (`884f270`), and seeds 0 to 299 pass.
+
+The risk was that a link behind a really thin uplink would clear too soon. This is the p99 of delivery, in seconds, from
+`tidewire sim scenarios/thin-uplink.toml --seed N`:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |
+|---|---|---|---|---|---|---|---|---|---|
+| 350 ms, at `3749111` | 8.3 | 15.8 | 14.8 | 10.1 | 15.1 | 14.9 | 13.0 | 12.5 | 13.1 |
+| 550 ms, at `884f270` | 8.3 | 14.8 | 14.8 | 10.1 | 15.1 | 16.0 | 13.0 | 13.2 | 13.2 |
+
+So no cost shows. **Still open:** either way, only one seed of the eight keeps that scenario's limit of 10 s.
 
 ## In the checker
 

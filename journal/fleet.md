@@ -101,6 +101,13 @@ and both [missed the aims](../docs/results.md#on-several-machines) that 640 node
   are where I would begin. The simulator has the repair bring a tenth as much at that size, so the cause may be machines that are slow at times, which it lacks.
 - **76 nodes to a machine leave nothing for a heal**, even at 2,000 tx/s. That run says little about the protocol.
 
+## Two runs that mixed
+
+Two runs were made in a row, on the same hosts and ports. Three slow machines were still finishing the first when the others began the second.
+Their old nodes linked to the new ones and poured the first run's transactions into the second, which voided it. Every run had used the usual
+network name, so no node could know better. Each run now has its own, made from the start time, which all machines share and a restarted one is
+given again. A test leaves one machine of three in an earlier run: without the name, `bodies` was broken 460 times.
+
 ## Every run
 
 The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared
