@@ -182,6 +182,7 @@ impl Feeds {
         self.shunned.remove(&link);
         self.failures.remove(&link);
         self.trusted.remove(&link);
+        self.coverage.link_down(link);
         if let Some(slot) = self.slot_of(link).map(|slot| &mut self.slots[slot]) {
             let gone = slot.feed.take();
             slot.missed = slot.missed.or(gone.filter(|feed| feed.has_announced).map(|feed| feed.key));
