@@ -283,7 +283,9 @@ impl Feeds {
             self.trusted.extend((has_evidence && feed.poor_reviews == 0).then_some(feed.link));
         }
         self.has_ever_trusted |= !self.trusted.is_empty();
-        if let Some(informant) = self.coverage.review().filter(|&link| self.may_inform(links, link, now)) {
+        // The nearest, since a network whose near feeds have all made way for far ones floods much more slowly.
+        let informants = self.coverage.review().into_iter().filter(|&link| self.may_inform(links, link, now));
+        if let Some(informant) = informants.min_by_key(|&link| links.round_trip(link)) {
             context.counters.count(Event::FeedReplaced, 1);
             return self.appoint(context, links, 0, informant);
         }
