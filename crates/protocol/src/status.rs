@@ -115,6 +115,7 @@ pub enum Event {
     DownloadStalled,
     AnnouncementSkipped,
     FeedReplaced,
+    InformantTaken,
     Letdown,
     WorkRefused,
     Survey,
@@ -129,7 +130,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -138,6 +139,7 @@ impl Event {
         Self::DownloadStalled,
         Self::AnnouncementSkipped,
         Self::FeedReplaced,
+        Self::InformantTaken,
         Self::Letdown,
         Self::WorkRefused,
         Self::Survey,
@@ -161,6 +163,7 @@ impl Event {
             Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
             Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
             Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
+            Self::InformantTaken => ("informants", "Near feeds given up for a peer that has what the flood misses"),
             Self::Letdown => ("letdowns", "Times a peer lost its standing by failing to send what it said it had"),
             Self::WorkRefused => ("refused_work", "Messages ignored or refused because a peer had asked for too much"),
             Self::Survey => ("surveys", "Surveys started, to find where a peer's pool differs"),

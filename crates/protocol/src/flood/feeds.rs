@@ -286,7 +286,7 @@ impl Feeds {
         // The nearest, since a network whose near feeds have all made way for far ones floods much more slowly.
         let informants = self.coverage.review().into_iter().filter(|&link| self.may_inform(links, link, now));
         if let Some(informant) = informants.min_by_key(|&link| links.round_trip(link)) {
-            context.counters.count(Event::FeedReplaced, 1);
+            context.counters.count(Event::InformantTaken, 1);
             return self.appoint(context, links, 0, informant);
         }
         // A change of feed leaves a small gap, which the other feeds cover. So they are changed one at a time, the worst
