@@ -98,7 +98,7 @@ and both [missed the aims](../docs/results.md#on-several-machines) that 640 node
   node, so the more nodes there are, the more transactions are missed by some one of them and wait for the repair. That is my reading of the shape, and was not traced.
 - **The repair and the feeds are less at rest.** From 640 nodes to 5,280, the share that the repair brought went from 0.10% to 0.34%, and feeds replaced from 0.4 for each
   node to 5, in 25 s. Sketches went from 0.09 B to 0.51, and announcements from 4.55 to 5.26. The replacements look like the cause, since each leaves a gap, and
-  are where I would begin. The simulator has the repair bring a tenth as much at that size, so the cause may be machines that are slow at times, which it lacks.
+  are where I would begin. The simulator has the repair bring a tenth as much at that size, so the cause may be machines that are slow at times, which it lacks. [It was](stragglers.md).
 - **76 nodes to a machine leave nothing for a heal**, even at 2,000 tx/s. That run says little about the protocol.
 
 ## Two runs that mixed
@@ -107,6 +107,18 @@ Two runs were made in a row, on the same hosts and ports. Three slow machines we
 Their old nodes linked to the new ones and poured the first run's transactions into the second, which voided it. Every run had used the usual
 network name, so no node could know better. Each run now has its own, made from the start time, which all machines share and a restarted one is
 given again. A test leaves one machine of three in an earlier run: without the name, `bodies` was broken 460 times.
+
+## What 218 machines taught
+
+The rehearsal on 16 passed the peak with its busiest machine at 85%. The full run, packed the same, [failed](../docs/results.md#ten-thousand-nodes).
+
+- **Pack for the slowest machine in two hundred, not in sixteen.** The median machine was 77% busy. Three could not carry their 46 nodes: the same three in each run, whose nodes
+  took a fifth to two fifths more CPU and fell up to 17 s behind at 8 links. The time is that of the last node, so they set every percentile. I had chosen 46 to fit the run into the time that could be had.
+- **A starved node digs itself in.** It reads late, takes its feeds for stalled, and asks others for the same: 36 to 51 B of duplicates for each transaction. What it then has no room to
+  request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. That is not done.
+- **At 32 links the healthy machines slowed down too**, from 2.3 s to 5.4 at the median over the 25 s, with a dozen machines in trouble. At 8 links they held at 2.9. I do not know why. Informants
+  [explain a part](stragglers.md#informants-again) at most, and the counters could not tell those from other changes of feed. Now they can. Starving 11 of 220 nodes on one machine slowed the rest by two fifths.
+- **I ran the three scenarios back to back, on the same ports.** The slow machines were still listing their nodes when the partition's run began, and poured the last run's transactions into it. That voided it.
 
 ## Every run
 

@@ -109,3 +109,34 @@ What is left is flat indeed: about 11 µs for each transaction on these cores, o
   memory that an attacker can fill. And serving fewer peers while the node's own flood is late.
 - **Scattered misses spread slowly, and now a little more so.** When ten single nodes return with 18 s of their own transactions each, no
   slice differs by much, and each hop takes a probe, a survey and a trade. Simulated at 8 links, that took 13.2 s before and 14.8 after (one seed).
+
+## A window that never closed
+
+384 nodes at six to a core healed 90 s of 2,500 tx/s in 22 s, but fresh transactions took 11.4 s at p99 and the worst node received 1.12 bytes for each gained. One machine can do the same:
+
+```sh
+taskset -c 0-7 tidewire testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
+    --set 'fault.0.lasting="60s"' --set 'drain="8s"' --data-dir /dev/shm
+```
+
+I took the window to be at its least and still too large, and added pauses between trades for the second time (`8bbcd37`). It did next to nothing, for the second time. A trace then showed
+the window at 6,000 while the feeds were 300 ms late. It grew by 5,000 a second and shrank by two fifths every 0.4 s, and those balance between 3,000 and 5,000. **It had never reached the one
+trade that the table above credits it with.** It also began every catch-up at 50,000, having grown while idle.
+
+Now it starts at 2,000 and doubles, and after a shrinking it grows in proportion. Its least is three quarters of a second of the flood. Each pair of rows ran at the same time; the
+machine's speed changed a great deal from one pair to the next.
+
+| | tx/s | Healed in | Fresh, p99 | Bytes for each gained | Duplicates |
+|---|---|---|---|---|---|
+| Before | 1,800 | 18.6 s | 11.4 s | 1.174 | 4.9 B |
+| A slow start and pauses | | 18.7 s | 10.2 s | 1.125 | 5.2 B |
+| In proportion, shrinking at 200 ms | 2,200 | 13.6 s | 3.7 s | 1.044 | 0.15 B |
+| The same at 100 ms, growing slower and closing further | | 15.6 s | 2.9 s | 1.045 | 0.15 B |
+| Before | 2,200 | never | never | 1.230 | 16 B |
+| **In proportion, at 150 ms** | | never | never | 1.286 | 16 B |
+
+In the last pair each transaction took 40% more CPU than in the one before, the test network ran 200 ms late, and neither healed before the run ended. So these pairs do not establish the gain by themselves, and no
+window helps where the flood alone fills the cores. Separate machines showed it better: 736 nodes, nearly as densely packed as the 384, healed the same partition in 21 s with fresh transactions at 5.0 s and 1.06 bytes
+for each gained. That build was also guided by a profile.
+
+The price is paid where there is room: simulated at full size, `partition-even-capped` at 32 links went from 14.0 s to 16.8, and `partition-uneven-capped` at 8 from 17.1 to 18.6.
