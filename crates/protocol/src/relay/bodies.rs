@@ -67,7 +67,8 @@ impl<P: Pool> Relay<P> {
                     let (now, links) = (self.node.context.now, &self.node.links);
                     let delay = self.node.downloads.live_delay(link, now);
                     self.pressure.fed(links, link, delay, now);
-                    self.seeker.flood_came(&self.node, delay.saturating_sub(links.round_trip(link)));
+                    // A parcel that is larger than TCP's window takes a second round trip, however idle the line.
+                    self.seeker.flood_came(&self.node, delay.saturating_sub(2 * links.round_trip(link)));
                 }
             }
             Source::CatchUp(_) => self.pressure.caught_up_on(count),

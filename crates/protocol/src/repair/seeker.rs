@@ -152,7 +152,7 @@ impl Seeker {
         self.stragglers.landed(slice, now);
     }
 
-    /// A feed's parcel has come, so much later than a round trip after it was requested.
+    /// A feed's parcel has come, so much later than it was to be expected.
     pub fn flood_came(&mut self, node: &Node<impl Pool>, lateness: Duration) {
         self.window.flood_came(node.context.now, lateness, node.scale.flood_rate());
     }

@@ -1,7 +1,7 @@
 //! How much catching up may be on its way at once.
 //!
 //! The lanes put live traffic first on one link, but a catch-up also competes with the flood for the node's downlink, for
-//! its processor and for those of its peers. Each shows as feeds that take longer than their round trip. So the window
+//! its processor and for those of its peers. Each shows as feeds that take longer than they should. So the window
 //! works much as TCP's does: it starts small and doubles, shrinks when the feeds are late, and then grows more slowly.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ const SIZE_MAX: f64 = 50_000.0;
 const SIZE_AT_FIRST: f64 = 2000.0;
 /// The least is this much of the flood, within these bounds, so that late feeds cannot put a heal off for long.
 const FLOOD_SECONDS_MIN: f64 = 0.75;
-const SIZE_MIN: std::ops::RangeInclusive<f64> = 500.0..=4000.0;
+const SIZE_MIN: std::ops::RangeInclusive<f64> = 500.0..=8000.0;
 /// At first, a little more than lateness takes to show.
 const DOUBLING_AT_FIRST: Duration = Duration::from_millis(600);
 const DOUBLING_LATER: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ impl Window {
         self.used_at = now;
     }
 
-    /// A parcel of the flood has come, so much later than a round trip after it was requested.
+    /// A parcel of the flood has come, so much later than it was to be expected.
     pub fn flood_came(&mut self, now: Instant, lateness: Duration, flood_rate: f64) {
         if lateness > LATENESS_MAX && self.shrunk.is_none_or(|(at, _)| now - at >= SHRINK_INTERVAL) {
             let size_min = (flood_rate * FLOOD_SECONDS_MIN).clamp(*SIZE_MIN.start(), *SIZE_MIN.end());
