@@ -7,6 +7,7 @@
 //! | `run`      | the harness: it carries the clients' submissions, samples, and reports    |
 //! | `engine`   | time: it runs all hosts side by side, one short window after another      |
 //! | `host`     | a machine, whose process can be paused, killed and started again          |
+//! | `processor`| the other work on a machine, for which its process has to wait            |
 //! | `network`  | TCP, the encrypted transport, and the machine's connection to the world   |
 //! | `pool`     | the store, at four bytes a transaction over one `catalog` for all nodes   |
 //! | `protocol` | nothing: it is what a host runs, Tidewire, `hostile` or a `baseline`      |

@@ -78,7 +78,7 @@ impl<P: Pool> Relay<P> {
         let error_max_ms = self.node.context.config.lifetime.max_clock_error_ms.saturating_mul(2);
         let is_misdated = source.is_flooding() && age_ms.is_none_or(|age| age <= error_max_ms.max(FRESH_FOR_MS));
         self.seeker.admitted(self.node.context.now, is_misdated);
-        // One that is fresh is not from a wrong clock but from a flood that limps, and the repair must not wait for that.
+        // One that is fresh is not from a wrong clock. It set out late or the flood limps, and the repair must not wait for that.
         if is_fresh(age_ms) {
             self.seeker.straggler_came(self.node.context.now, entry.id.slice());
         } else {

@@ -72,9 +72,8 @@ impl Lead {
         let per_latecomer = if is_sweep { DOUBTFUL_TRADE_PER_WRONG_CLOCK } else { DOUBTFUL_TRADE_PER_LATECOMER };
         let doubtful_max = DOUBTFUL_TRADE_MAX + per_latecomer * self.gap.held_back;
         // Among stragglers every slice differs, so surveying a beat would rule nothing out.
-        let size_max =
-            if self.is_sure || self.has_stragglers && !self.place.is_whole { u64::MAX } else { doubtful_max }
-                .min(SHORT_IDS_MAX as u64);
+        let is_worth_it_whole = self.is_sure || self.has_stragglers && !self.place.is_whole;
+        let size_max = if is_worth_it_whole { u64::MAX } else { doubtful_max }.min(SHORT_IDS_MAX as u64);
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
     }
 

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::SMALL_REPAIR_MAX;
 use super::leads::Lead;
 use crate::standing::Rank;
 use crate::{Instant, Stretch};
@@ -52,13 +51,9 @@ impl Stragglers {
 
     /// Whether they account for a lead, and it is too soon to look among them again.
     pub fn explain(&self, lead: &Lead, now: Instant) -> bool {
-        lead.has_stragglers
-            && lead.gap.lacking() <= SMALL_REPAIR_MAX as u64
-            && if lead.place.is_whole {
-                now - self.surveyed_at < SURVEY_INTERVAL
-            } else {
-                self.has_traded(lead.stretch)
-            }
+        let is_too_soon =
+            if lead.place.is_whole { now - self.surveyed_at < SURVEY_INTERVAL } else { self.has_traded(lead.stretch) };
+        lead.has_stragglers && lead.may_be_stragglers() && is_too_soon
     }
 
     pub fn tick(&mut self, now: Instant) {
