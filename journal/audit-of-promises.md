@@ -181,3 +181,25 @@ its message has changed. Every test and scenario that the list of promises names
 tightened above still have no test of their own, and nothing checks that a node which has lost its good feeds still notices a thin uplink.
 
 Those three rules have since been given tests (`b9b5f74`). The one about a slow listing moved into the checker for that.
+
+## The run on `200343f`
+
+By someone who had written none of the code. One run of `audit/run`, unchanged and with its default limits, on a machine that was otherwise idle:
+**no promise broken, status 0**, 196 kept. OKs: `storm` 121,684, `expiry` 41,828, `full` 5,335, `discovery` 36,106, `commands` 17,704 and
+9,030 by `submit`. Delivery took at most 0.4 s at p99, and 6.1 s after a fault. The same three exceptions showed, one in `storm` (54 of 207,742
+lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 8 in `expiry`, 6 in `commands`.
+The planted defects were not run again. No trial has more than 12 nodes, so this does not speak against [the failure among 10,028](../docs/results.md#ten-thousand-nodes).
+
+The changes to tests and judges from `7b1c108` to `200343f` were read. None is less strict.
+
+| Change | As strict? |
+|---|---|
+| The rule about a listing as long as `ttl` moved into the checker | Yes. The bound and the verdict are the same, and the listing is now judged too. The tests that changed with it keep their values |
+| `breaks_cap`, `end_at`, the packing of holdings, and three helpers of tests | Yes. They compute what they did. The old cases of a clogged uplink run with a round trip of zero, which gives the old grace |
+| The settling delay among a few wrong clocks is 2.7 s, where it was 2.8 | Yes. It is still an equality, and follows from the new rule |
+| `a_node_that_comes_back_is_ready_while_families_are_still_straggling_in`, whose draft failed with 33 s against a limit of 25, now counts from 10 s later | Yes, and the draft was wrong. `resume_slowly` lets nothing new reach the node for those 10 s, even after a restart. I ran the story with a prompt resumption instead, counting from that: 24 s, and 23 with a restart. So the draft's limit holds without the allowance, though narrowly |
+
+The list's new account of `ready` states conditions that the old one had, and the verdict is unchanged. But it had lost the admission that runs have broken it, which is back.
+Its 19 s now stand beside the 24 above, and it says that the promises of time and growth were not kept among 10,028 nodes. Every test that it names exists.
+
+For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../docs/results.md#ten-thousand-nodes) have what that showed.
