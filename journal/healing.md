@@ -140,3 +140,10 @@ window helps where the flood alone fills the cores. Separate machines showed it 
 for each gained. That build was also guided by a profile.
 
 The price is paid where there is room: simulated at full size, `partition-even-capped` at 32 links went from 14.0 s to 16.8, and `partition-uneven-capped` at 8 from 17.1 to 18.6.
+
+Real TCP then showed it to be too meek. On the acceptance rig, 100 nodes healed 90 s of the peak in 25.6 s at the median, with cores to spare, where they had taken 18. My reading is that a parcel of the flood often
+needs a second round trip there, which the test network's wires never do. With two allowed (`22115c0`), and the least raised from 4,000 to 5,250 at the peak, the median was 21.0 s with the cores full. In one more pair of the command above, at 2,200 tx/s
+on a slow machine, that version against the old window healed in 27.4 s for 30.4, with fresh transactions at 8.8 s for 19.6 and 1.124 bytes for each gained for 1.214. So the gain is kept, and `storm` still broken there.
+
+The same trace bears on why the rig's last node trails by 13 s. The backlog was in by 22 s. Its clients then resubmitted children with stamps a minute old until 29 s, and latecomers like those hide single misses. The last few were found at 34 s, when the last
+latecomer was no longer held back. Whether those few were of the backlog I did not establish: the rig dates an admission by the next one that it samples, or else by the end of the run.

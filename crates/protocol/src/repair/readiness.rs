@@ -26,7 +26,7 @@ use crate::wire::Probe;
 use crate::{Instant, LinkId, Stretch};
 
 /// A node that has caught up stays so until it lacks this many transactions, and a second's worth beside.
-const STRAGGLERS_MAX: u64 = 500;
+const LACKING_MAX: u64 = 500;
 /// A node that has not run for this long no longer knows whether it has caught up.
 const ABSENCE_MIN: Duration = Duration::from_secs(2);
 /// A node that had no peer judges its readiness only after this long. Its first may have been away with it, and what
@@ -162,7 +162,7 @@ impl Readiness {
     pub fn review(&mut self, rate: f32) -> Vec<LinkId> {
         if self.peers.is_empty() {
             self.note_absence();
-        } else if self.median(|it| Some(it?.backlog)) > Some(STRAGGLERS_MAX + (rate as u64).min(10_000)) {
+        } else if self.median(|it| Some(it?.backlog)) > Some(LACKING_MAX + (rate as u64).min(10_000)) {
             (self.is_caught_up, self.far_behind_at) = (false, self.now);
         } else if !self.is_caught_up && self.seems_caught_up() {
             if self.is_patient() && !self.is_taking_last_look() {
