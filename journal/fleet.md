@@ -122,6 +122,9 @@ The rehearsal on 16 passed the peak with its busiest machine at 85%. The full ru
   [explain a part](stragglers.md#informants-again) at most, and the counters could not tell those from other changes of feed. Now they can. Starving 11 of 220 nodes on one machine slowed the rest by two fifths.
 - **I ran the three scenarios back to back, on the same ports.** The slow machines were still listing their nodes when the partition's run began, and poured the last run's transactions into it. That voided it.
 
+What I would do next is run the 10,000 at about 2,500 tx/s, with a pause between scenarios, to see the protocol at that size with no machine behind. The full rate needs about 35 nodes to a machine of this kind, by the
+slowest one's pace, and so 290 machines; or a short trial on each, to leave out the slowest.
+
 ## Every run
 
 The runs on separate machines are in [the results](../docs/results.md#on-several-machines). Those below came first, on one shared
