@@ -114,6 +114,7 @@ pub enum Event {
     ParentRequested,
     DownloadStalled,
     AnnouncementSkipped,
+    Relaunched,
     FeedReplaced,
     InformantTaken,
     Letdown,
@@ -130,7 +131,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -138,6 +139,7 @@ impl Event {
         Self::ParentRequested,
         Self::DownloadStalled,
         Self::AnnouncementSkipped,
+        Self::Relaunched,
         Self::FeedReplaced,
         Self::InformantTaken,
         Self::Letdown,
@@ -162,6 +164,7 @@ impl Event {
             Self::ParentRequested => ("parent_requests", "Parents requested by their full ID"),
             Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
             Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
+            Self::Relaunched => ("relaunched_transactions", "Submissions named again, as no peer seemed to have them"),
             Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
             Self::InformantTaken => ("informants", "Near feeds given up for a peer that has what the flood misses"),
             Self::Letdown => ("letdowns", "Times a peer lost its standing by failing to send what it said it had"),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewire_transaction::Entry;
 
 use super::Feeds;
+use super::custody::Custody;
 use super::launch::{Launch, Passage};
 use super::recents::REMEMBERED_FOR;
 use crate::context::{Context, Violation};
@@ -14,7 +15,7 @@ use crate::links::Links;
 use crate::short_id::in_wire_order;
 use crate::uploads::Uploads;
 use crate::wire::{Audience, FULL_IDS_MAX, SHORT_IDS_MAX, Selection};
-use crate::{Instant, LinkId, Message};
+use crate::{Event, Instant, LinkId, Message};
 
 /// Beyond this many subscribers, only those with nowhere else to go are taken. Where 30% of the nodes listen the mean is
 /// 6.7, and no listener then uploads more than three times the mean.
@@ -30,6 +31,8 @@ const BATCH_WORTHWHILE: usize = 48;
 const BATCH_MAX: usize = 4096;
 /// How long an announcement can be answered. All links share its batch, so the memory is 2.5 MB at the peak.
 const ANSWERABLE_FOR: Duration = Duration::from_secs(5);
+/// A relaunch can be answered for longer, since a node that reads its links that late would otherwise get nothing out.
+const RELAUNCH_ANSWERABLE_FOR: Duration = Duration::from_secs(30);
 /// A new subscriber is told of this much of the past: as long as it takes to notice a dead feed and to replace it.
 const RECAP: Duration = Duration::from_secs(2);
 
@@ -45,6 +48,7 @@ pub(crate) struct Announcer {
     /// What clients submitted here, for the peers that `launch` picks.
     submissions: Batch,
     launch: Launch,
+    custody: Custody,
     told: BTreeMap<LinkId, Told>,
 }
 
@@ -56,7 +60,7 @@ struct Batch {
 
 struct Item {
     entry: Entry,
-    /// The peer that it came from, which need not be told.
+    /// The peer that it came from, which need not be told. None for a submission.
     sender: Option<LinkId>,
     /// Subscribers may have had it for so long that they have forgotten its short ID, so they get the full one.
     is_stale: bool,
@@ -81,6 +85,7 @@ struct Announcement {
     batch: Arc<[Item]>,
     /// For each name, its place in the batch.
     places: Vec<u16>,
+    is_relaunch: bool,
 }
 
 impl Announcer {
@@ -153,6 +158,9 @@ impl Announcer {
         }
         if source == Source::Client {
             self.submissions.items.push(Item { entry, sender: None, is_stale: false });
+            if context.config.first_announcements > 0 {
+                self.custody.accepted(entry, context.now);
+            }
         }
     }
 
@@ -177,6 +185,22 @@ impl Announcer {
         }
     }
 
+    /// Mentions the submissions that seem to have reached nobody.
+    pub fn relaunch(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) {
+        let Some((link, entries)) = self.custody.review(context.now, links, uploads, &self.subscribers) else { return };
+        let batch = entries.iter().map(|&entry| Item { entry, sender: None, is_stale: true }).collect();
+        let places = (0..entries.len() as u16).collect();
+        let announcement = Announcement { sent_at: context.now, batch, places, is_relaunch: true };
+        self.told.entry(link).or_default().remember(announcement);
+        context.counters.count(Event::Relaunched, entries.len());
+        context.send(link, Message::Mention(entries.iter().map(|entry| entry.id).collect()));
+    }
+
+    /// A peer has given up waiting for what it requested.
+    pub fn cancelled(&mut self, link: LinkId) {
+        self.custody.cancelled(link);
+    }
+
     /// How long ago the announcement that a request refers to was made.
     pub fn age_of(&self, link: LinkId, skipped: u64, now: Instant) -> Duration {
         let told = self.told.get(&link);
@@ -185,7 +209,13 @@ impl Announcer {
     }
 
     /// What a peer's bitmap asks for. Nothing, if it comes too late.
-    pub fn requested(&mut self, link: LinkId, skipped: u64, selection: &Selection) -> Result<Vec<Entry>, Violation> {
+    pub fn requested(
+        &mut self,
+        link: LinkId,
+        skipped: u64,
+        selection: &Selection,
+        now: Instant,
+    ) -> Result<Vec<Entry>, Violation> {
         let told = self.told.entry(link).or_default();
         let Some(at) = skipped.checked_sub(told.forgotten) else {
             told.forgotten -= skipped + 1;
@@ -193,8 +223,17 @@ impl Announcer {
         };
         let at = usize::try_from(at).ok().filter(|&at| at < told.recent.len());
         let at = at.ok_or(Violation("a request for an announcement that was never made"))?;
-        let Announcement { batch, places, .. } = &told.recent[at];
-        let entries: Vec<_> = selection.apply(places.iter()).map(|&place| batch[usize::from(place)].entry).collect();
+        let Announcement { batch, places, is_relaunch, .. } = &told.recent[at];
+        let mut entries = Vec::new();
+        for item in selection.apply(places.iter()).map(|&place| &batch[usize::from(place)]) {
+            entries.push(item.entry);
+            if item.sender.is_none() {
+                self.custody.requested(&item.entry, link, now);
+            }
+        }
+        if *is_relaunch {
+            self.custody.answered(batch.iter().map(|item| &item.entry).filter(|entry| !entries.contains(entry)));
+        }
         told.taken += entries.len();
         told.recent.drain(..=at);
         told.forgotten = 0;
@@ -209,8 +248,11 @@ impl Announcer {
     pub fn tick(&mut self, now: Instant, links: &mut Links, uploads: &Uploads) -> Passage {
         // On a clogged uplink the announcement itself may take that long to arrive.
         let answerable_for = ANSWERABLE_FOR * if links.is_clogged { 3 } else { 1 };
-        for told in self.told.values_mut() {
-            while told.recent.pop_front_if(|oldest| now - oldest.sent_at > answerable_for).is_some() {
+        for (link, told) in &mut self.told {
+            // Not a subscriber's, which would keep all the flood behind it in memory.
+            let is_kept = |it: &Announcement| it.is_relaunch && !self.subscribers.contains(link);
+            let life = |it: &Announcement| if is_kept(it) { RELAUNCH_ANSWERABLE_FOR } else { answerable_for };
+            while told.recent.pop_front_if(|oldest| now - oldest.sent_at > life(oldest)).is_some() {
                 told.forgotten += 1;
             }
         }
@@ -250,13 +292,13 @@ impl Told {
         };
         let stale: Vec<_> = news(true).map(|(place, entry)| (entry.id, place as u16)).collect();
         for (ids, places) in stale.chunks(FULL_IDS_MAX).map(|chunk| chunk.iter().copied().unzip()) {
-            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places });
+            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places, is_relaunch: false });
             context.send(link, Message::Mention(ids));
         }
         let named = news(false).map(|(place, entry)| (peer.hello.naming.short_id(&entry.id), place as u16));
         let (short_ids, places) = in_wire_order(named);
         if !short_ids.is_empty() {
-            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places });
+            self.remember(Announcement { sent_at: context.now, batch: items.clone(), places, is_relaunch: false });
             context.send(link, Message::Announce(short_ids));
         }
     }

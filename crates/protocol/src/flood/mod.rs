@@ -6,6 +6,7 @@
 
 mod announcer;
 mod coverage;
+mod custody;
 mod feeds;
 mod launch;
 mod recents;

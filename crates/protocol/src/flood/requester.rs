@@ -159,7 +159,9 @@ impl Requester {
             }
         };
         *known += if is_feed { 0 } else { names.len() };
-        if request.is_empty() && *known < KNOWN_MAX {
+        // A mention may be a relaunch, whose sender goes on until it is told that there is no need.
+        let is_mention = matches!(names, Names::Full(ids) if !ids.is_empty());
+        if request.is_empty() && *known < KNOWN_MAX && !is_mention {
             *skipped += 1;
             return;
         }

@@ -235,6 +235,7 @@ impl<P: Pool> Relay<P> {
             node.links.unanswered(link);
         }
         self.requester.tick(&mut self.node);
+        self.announcer.relaunch(&mut self.node.context, &self.node.links, &self.node.uploads);
     }
 
     /// What becomes of the children that wait for a parent.

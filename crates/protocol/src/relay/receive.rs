@@ -45,7 +45,12 @@ impl<P: Pool> Relay<P> {
                 let wanted = ids.into_iter().map(|id| (id.slice(), id)).collect();
                 self.responder.look_up(node, link, wanted, |entry| entry.id)?;
             }
-            Message::Cancel(lane) => node.uploads.cancel(link, lane),
+            Message::Cancel(lane) => {
+                node.uploads.cancel(link, lane);
+                if lane == Lane::Live {
+                    self.announcer.cancelled(link);
+                }
+            }
             Message::Bodies { lane, ends_request, transactions } => {
                 let bytes: usize = transactions.iter().map(Transaction::size).sum();
                 node.context.counters.receive(Traffic::Framing, size - bytes);
@@ -89,7 +94,7 @@ impl<P: Pool> Relay<P> {
         if self.announcer.answered(link, age, now) {
             self.pressure.launch_answered(&node.links, link, age, now);
         }
-        let requested = self.announcer.requested(link, skipped, selection)?;
+        let requested = self.announcer.requested(link, skipped, selection, now)?;
         if *selection == Selection::nothing() {
             return Ok(());
         }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod collisions;
+mod custody;
 mod discovery;
 mod flood;
 mod hostile;

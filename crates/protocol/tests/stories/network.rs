@@ -46,6 +46,8 @@ struct Node {
     unread: Option<Vec<(Instant, Input)>>,
     /// It reads nothing new before this.
     busy_until: Instant,
+    /// It reads all that comes so much later.
+    lag: Duration,
     meddler: Option<Meddler>,
     is_deaf: bool,
     close_reasons: Vec<CloseReason>,
@@ -94,6 +96,7 @@ impl Network {
             clock_error_ms: 0,
             unread: None,
             busy_until: self.now,
+            lag: Duration::ZERO,
             meddler,
             is_deaf: false,
             close_reasons,
@@ -173,6 +176,11 @@ impl Network {
         }
         on_its_way.into_iter().for_each(|(_, (_, input))| self.schedule(lag, node, input));
         self.handle(node, Input::Tick);
+    }
+
+    /// From now on a node reads its links this late, as if it were short of processor time.
+    pub fn starve(&mut self, node: usize, lag: Duration) {
+        self.nodes[node].lag = lag;
     }
 
     pub fn set_clock_error(&mut self, node: usize, error_ms: i64) {
@@ -407,7 +415,7 @@ impl Network {
         if self.is_cut(from, to) || self.stalled.contains(&link) {
             self.stalled.insert(link);
         } else {
-            self.schedule(self.held_until.max(self.now) - self.now + ONE_WAY, to, input);
+            self.schedule(self.held_until.max(self.now) - self.now + ONE_WAY + self.nodes[to].lag, to, input);
         }
     }
 
