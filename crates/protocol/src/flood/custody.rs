@@ -20,7 +20,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_WAIT: Duration = Duration::from_millis(1500);
 /// A peer that does not get what it requested has cancelled by then.
 const COMPLAINT_WAIT: Duration = Duration::from_secs(3);
-/// After a relaunch that has had no answer, the next waits this long.
+/// After a relaunch that has had no answer, or on a clogged uplink, the next waits this long.
 const PAUSE: Duration = Duration::from_secs(3);
 /// The most in one relaunch, and so in one review. A backlog is the repair's to carry, and must not be flooded.
 const RELAUNCH_MAX: usize = 256;
@@ -41,6 +41,8 @@ pub(super) struct Custody {
     complainers: BTreeSet<LinkId>,
     review_at: Instant,
     paused_until: Instant,
+    /// Whether a relaunch has been answered since the last was made.
+    is_answered: bool,
     /// The peers of the last relaunches, the latest first.
     tried: VecDeque<LinkId>,
 }
@@ -76,7 +78,7 @@ impl Custody {
 
     /// A peer has answered a relaunch, and has no need of these.
     pub fn answered<'a>(&mut self, known: impl Iterator<Item = &'a Entry>) {
-        self.paused_until = Instant::default();
+        self.is_answered = true;
         for entry in known {
             self.stage_of(entry).into_iter().for_each(|stage| *stage = Stage::Delivered);
         }
@@ -111,10 +113,10 @@ impl Custody {
         let link = self.best_peer(now, links, subscribers);
         // When the node has peers again, the repair gets the first turn at a backlog.
         if link.is_none() && stranded > RELAUNCH_MAX {
-            self.paused_until = now + PAUSE;
+            self.pause(now);
         }
-        let link = link.filter(|_| self.paused_until <= now)?;
-        self.paused_until = now + PAUSE;
+        let link = link.filter(|_| self.paused_until <= now || self.is_answered && !links.is_clogged)?;
+        self.pause(now);
         self.tried.truncate(TRIED_MAX - 1);
         self.tried.push_front(link);
         let stranded = self.charges.iter_mut().filter(|charge| charge.stage == Stage::Stranded);
@@ -123,6 +125,10 @@ impl Custody {
             charge.entry
         });
         Some((link, entries.collect()))
+    }
+
+    fn pause(&mut self, now: Instant) {
+        (self.paused_until, self.is_answered) = (now + PAUSE, false);
     }
 
     fn best_peer(&self, now: Instant, links: &Links, subscribers: &BTreeSet<LinkId>) -> Option<LinkId> {
