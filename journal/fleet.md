@@ -117,7 +117,7 @@ The rehearsal on 16 passed the peak with its busiest machine at 85%. The full ru
 - **A starved node digs itself in.** It reads late, takes its feeds for stalled, and asks others for the same: 36 to 51 B of duplicates for each transaction. What it then has no room to
   request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. That is not done.
 - **A starved node also sat on what it had accepted.** Node 3430 was back from a kill at 16 s, and said OK to a transaction with no parents that was made at 16.9 s. At 41 s no listed node had it. The node itself
-  was 11,000 behind and was not listed, so nothing shows that it still did. Why it did not get out has not been traced.
+  was 11,000 behind and was not listed, so nothing shows that it still did. Why it did not get out was not traced, but [four ways have since been found and closed](custody.md).
 - **At 32 links the healthy machines slowed down too**, from 2.3 s to 5.4 at the median over the 25 s, with a dozen machines in trouble. At 8 links they held at 2.9. I do not know why. Informants
   [explain a part](stragglers.md#informants-again) at most, and the counters could not tell those from other changes of feed. Now they can. Starving 11 of 220 nodes on one machine slowed the rest by two fifths.
 - **I ran the three scenarios back to back, on the same ports.** The slow machines were still listing their nodes when the partition's run began, and poured the last run's transactions into it. That voided it.
