@@ -261,23 +261,32 @@ impl<'w, P: Protocol> Host<'w, P> {
 
     fn run_process(&mut self) {
         if let Some(free_at) = self.processor.take_turn(self.now) {
-            return self.process.iter_mut().for_each(|process| process.tick_at = free_at);
+            return self.wake_at(free_at);
         }
-        self.read_network();
+        let mut worn_out_until = self.read_network();
         if let Some(process) = self.process.as_mut().filter(|process| process.tick_at <= self.now) {
             process.ticked_at = self.now;
             self.handle(Input::Tick);
             // What it sent may count as served already.
-            self.read_network();
+            worn_out_until = worn_out_until.or_else(|| self.read_network());
         }
+        worn_out_until.into_iter().for_each(|at| self.wake_at(at));
     }
 
-    fn read_network(&mut self) {
-        while let Some(news) = self.stack.read() {
-            match news {
+    fn wake_at(&mut self, at: Instant) {
+        self.process.iter_mut().for_each(|process| process.tick_at = at);
+    }
+
+    /// If the processor gives out before all is read, returns when it can go on.
+    fn read_network(&mut self) -> Option<Instant> {
+        loop {
+            match self.stack.read()? {
                 News::Input(input) => self.handle(input),
-                News::Frame(link, messages) => {
+                News::Frame(link, messages, size) => {
                     messages.into_iter().for_each(|it| self.step(|protocol, now| protocol.receive(now, link, it)));
+                    if let Some(free_at) = self.processor.read(size) {
+                        return Some(free_at);
+                    }
                 }
             }
         }

@@ -39,12 +39,14 @@ use tidewire_scenario::{Plan, Report};
 pub use baseline::{Baseline, Erlay};
 
 /// What a simulation can do to the nodes' machines, and a network of processes on one machine cannot.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Machines {
     /// How long a disk takes to sync.
     pub sync_delay: Duration,
     /// How long a process that has had its turn waits for the next, on average. Some machines are busier than others.
     pub processor_wait: Duration,
+    /// The share of the nodes whose processor can only just keep up with the load, or not quite.
+    pub starved: f64,
     /// How wrong a node's wall clock may be, either way.
     pub clock_error: Duration,
     /// About how often each clock jumps to another error, if ever.
@@ -68,6 +70,7 @@ impl Default for Machines {
         Self {
             sync_delay: Duration::from_millis(2),
             processor_wait: Duration::ZERO,
+            starved: 0.0,
             clock_error: Duration::ZERO,
             clock_jumps: None,
             slow_disks: Vec::new(),

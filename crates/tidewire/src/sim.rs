@@ -30,6 +30,9 @@ pub struct Flags {
     /// How long a node waits for a processor between its turns, on average
     #[arg(long, value_name = "TIME", default_value = "0s")]
     processor_wait: humantime::Duration,
+    /// The share of the nodes whose processor can only just keep up with the load, or not quite
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    starved: f64,
     /// How wrong a node's clock may be, either way
     #[arg(long, value_name = "TIME", default_value = "0s")]
     node_clock_error: humantime::Duration,
@@ -55,9 +58,11 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     if let Some(Command::Search(flags)) = flags.command {
         return Ok(search::run(flags));
     }
+    anyhow::ensure!((0.0..=1.0).contains(&flags.starved), "--starved must be from 0 to 1");
     let machines = Machines {
         sync_delay: flags.sync_delay.into(),
         processor_wait: flags.processor_wait.into(),
+        starved: flags.starved,
         clock_error: flags.node_clock_error.into(),
         clock_jumps: flags.node_clock_jumps.map(Into::into),
         slow_disks: Vec::new(),

@@ -85,7 +85,8 @@ enum Unread<M> {
 
 /// What a process reads.
 pub(crate) enum News<M> {
-    Frame(LinkId, Vec<M>),
+    /// With its size in bytes.
+    Frame(LinkId, Vec<M>, usize),
     Input(Input),
 }
 
@@ -163,7 +164,7 @@ impl<M> Stack<'_, M> {
                         Segment { released_at: segment.released_at, ..Segment::new(Content::Acknowledgement(size), 0) };
                     self.depart(Packet { from: self.node, to: peer, link: other_end(link), segment });
                 }
-                Some(News::Frame(link, messages))
+                Some(News::Frame(link, messages, segment.size))
             }
             // Each end is done once it has read its last step.
             Content::Handshake(step) if step + 2 >= HANDSHAKE.len() => {

@@ -49,7 +49,7 @@ impl<'w> Pair<'w> {
                 self.stacks[node].advance(now);
                 while let Some(news) = self.is_reading[node].then(|| self.stacks[node].read()).flatten() {
                     let what = match news {
-                        News::Frame(_, messages) => format!("{messages:?}"),
+                        News::Frame(_, messages, _) => format!("{messages:?}"),
                         News::Input(input) => format!("{input:?}").split('(').next().unwrap().into(),
                     };
                     self.log.push(((now - instant(Duration::ZERO)).as_millis() as u64, node, what));

@@ -171,6 +171,7 @@ impl Dice {
         });
         Machines {
             processor_wait: Duration::ZERO,
+            starved: 0.0,
             slow_disks: slow_disks.collect(),
             sync_delay: self.seconds(0.001..0.5),
             clock_error: self.maybe(3, |it| it.seconds(0.05..clock_error_max)).unwrap_or_default(),
