@@ -293,6 +293,7 @@ impl Downloads {
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
             let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
+                && !links.is_swamped
                 && queue.delay(lane, now) > links.round_trip(link) + outbid_after
                 && open().any(|request| request.is_contested(&self.claims, links, now));
             if is_late || is_outbid || is_stale && !links.is_congested {

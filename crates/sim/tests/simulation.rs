@@ -107,3 +107,13 @@ fn children_that_set_out_late_in_a_slow_network_cost_few_exchanges() {
     // Following every lead makes it about 17,000.
     assert!(report.counters["surveys"] + report.counters["trades"] < 8000, "{report}");
 }
+
+#[test]
+fn nodes_that_are_short_of_processor_time_do_not_fetch_things_twice() {
+    let plan = plan(&["load.rate=1000", "duration='20s'"]);
+    let report = tidewire_sim::run(plan, Machines { starved: 0.25, ..Machines::default() }, None, |_| ());
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    assert!(report.counters["download_stalls"] > 0, "no node fell behind\n{report}");
+    // If they go on blaming their peers it is 3.7 B, and p99 is 18 s.
+    assert!(report.costs.overhead_by_kind["duplicates"] < 1.0, "{report}");
+}

@@ -18,17 +18,20 @@ mod clog;
 mod door;
 mod lateness;
 mod load;
+mod swamp;
 
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::flood::{Feeds, Passage};
 use crate::links::Links;
+use crate::standing::PROMPT;
 use crate::{Busy, Instant, LinkId};
 use clog::Clog;
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
+use swamp::Swamp;
 
 const DELAY_MAX: Duration = Duration::from_millis(600);
 const MOST_ARE_LATE: Standard =
@@ -52,6 +55,7 @@ pub(crate) struct Pressure {
     incoming: Lateness,
     /// Of all that it sends.
     outgoing: Lateness,
+    swamp: Swamp,
     clog: Clog,
     clogged_at: Option<Instant>,
     load: Load,
@@ -95,6 +99,14 @@ impl Pressure {
             let standard = if self.load.is_surging() { IN_A_SURGE } else { MOST_ARE_LATE };
             self.incoming.witness(standard, links, link, delay, now);
         }
+        if delay > PROMPT + links.round_trip(link) {
+            self.swamp.still_late(now);
+        }
+    }
+
+    /// A peer that was asked in another's place was late too, and brought what the other had sent after all.
+    pub fn asked_again_in_vain(&mut self, now: Instant) {
+        self.swamp.proven(now);
     }
 
     /// A parcel of a backlog has come with so many transactions.
@@ -114,6 +126,7 @@ impl Pressure {
         let remember =
             |at: Option<Instant>, is_now: bool| is_now.then_some(now).or(at).filter(|&at| now - at < AFTERMATH);
         self.load.tick(elapsed, self.network_door.is_wide_open());
+        self.swamp.tick(now);
         let (is_surging, is_recovering) = (self.load.is_surging(), self.review_recovery(now));
 
         // Subscribers can be late on purpose, so they count only beside a surge, which they cannot fake.
@@ -156,7 +169,12 @@ impl Pressure {
 
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.incoming.is_recent(now) || self.is_overloaded()
+        self.incoming.is_recent(now) || self.is_overloaded() || self.is_swamped()
+    }
+
+    /// Whether the node has found that it is itself too slow for what it is sent.
+    pub fn is_swamped(&self) -> bool {
+        self.swamp.is_current()
     }
 
     /// Whether the network or its own uplink has lately been found overloaded.

@@ -38,7 +38,11 @@ impl<P: Pool> Relay<P> {
         };
         self.note_load(source, transactions.len());
         let Gain { new, orphans } = self.take_in(source, transactions, &short_ids)?;
-        self.judge_sender(link, lane, new - orphans);
+        let is_late = self.node.downloads.is_late(&self.node.links, link, lane, now);
+        self.judge_sender(link, new - orphans, is_late);
+        if purpose == Purpose::Fallback && is_late && 2 * new < transactions.len() {
+            self.pressure.asked_again_in_vain(now);
+        }
 
         let node = &mut self.node;
         let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
@@ -97,12 +101,11 @@ impl<P: Pool> Relay<P> {
         Ok(gain)
     }
 
-    fn judge_sender(&mut self, link: LinkId, lane: Lane, new: usize) {
+    fn judge_sender(&mut self, link: LinkId, new: usize, is_late: bool) {
         let (now, node) = (self.node.context.now, &mut self.node);
         if new > 0 {
             node.links.supplied(link, now);
         }
-        let is_late = node.downloads.is_late(&node.links, link, lane, now);
         node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
     }
 }
