@@ -51,9 +51,11 @@ impl Stragglers {
 
     /// Whether they account for a lead, and it is too soon to look among them again.
     pub fn explain(&self, lead: &Lead, now: Instant) -> bool {
-        let is_too_soon =
-            if lead.place.is_whole { now - self.surveyed_at < SURVEY_INTERVAL } else { self.has_traded(lead.stretch) };
-        lead.has_stragglers && lead.may_be_stragglers() && is_too_soon
+        let is_too_soon = || match lead.place.is_whole {
+            true => now - self.surveyed_at < SURVEY_INTERVAL,
+            false => self.has_traded(lead.stretch),
+        };
+        lead.has_stragglers && lead.may_be_stragglers() && is_too_soon()
     }
 
     pub fn tick(&mut self, now: Instant) {

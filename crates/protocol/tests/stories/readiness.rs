@@ -90,7 +90,7 @@ fn peers_that_dial_in_do_not_decide() {
 
 /// Bob joins Alice, who goes on finding old transactions at Carol and mentioning them to him.
 /// Returns for how many seconds of that, up to a minute, he is not ready.
-fn wait_among_stragglers(stamp: impl Fn(u64, u64) -> u64) -> usize {
+fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE]], |_, _| {});
     network.meddle(CAROL, never_announce);
     let joins_at_ms = network.now_ms() + 10_000;
@@ -107,55 +107,55 @@ fn wait_among_stragglers(stamp: impl Fn(u64, u64) -> u64) -> usize {
 
 #[test]
 fn a_node_waits_while_what_it_missed_is_still_spreading_but_not_for_ever() {
-    let waited = wait_among_stragglers(|joins_at_ms, _| joins_at_ms - 30_000);
+    let waited = wait_among_latecomers(|joins_at_ms, _| joins_at_ms - 30_000);
     assert!((30..45).contains(&waited), "{waited} s");
 }
 
 #[test]
-fn stragglers_from_after_its_return_do_not_keep_a_node_waiting() {
-    let waited = wait_among_stragglers(|_, now_ms| now_ms - 12_000);
+fn latecomers_from_after_its_return_do_not_keep_a_node_waiting() {
+    let waited = wait_among_latecomers(|_, now_ms| now_ms - 12_000);
     assert!(waited < 30, "{waited} s");
 }
 
 #[test]
-fn a_peer_that_spoke_before_the_last_straggler_came_must_speak_again() {
+fn a_peer_that_spoke_before_the_last_latecomer_came_must_speak_again() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
     let never_probe = |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Probe(_)));
-    let stragglers = [network.transaction(), network.transaction()];
+    let latecomers = [network.transaction(), network.transaction()];
     network.meddle(BOB, never_probe);
     let newcomer = network.join(Config::default(), &[ALICE, BOB]);
     network.run_for(seconds(5));
 
     network.meddle(ALICE, never_probe);
     network.meddle(BOB, never_announce);
-    network.accept(ALICE, &stragglers[0]);
-    network.accept(BOB, &stragglers[1]);
+    network.accept(ALICE, &latecomers[0]);
+    network.accept(BOB, &latecomers[1]);
     for _ in 0..6 {
         network.forge(newcomer, BOB, Message::RollCall);
         network.run_for(seconds(1));
     }
-    assert!(network.holds(newcomer, &stragglers[1]));
+    assert!(network.holds(newcomer, &latecomers[1]));
     network.meddle(ALICE, never_announce);
-    await_ready(&mut network, newcomer, &stragglers);
+    await_ready(&mut network, newcomer, &latecomers);
 }
 
 #[test]
-fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_straggler() {
+fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer() {
     let cases = [ALICE, BOB].into_iter().flat_map(|holder| [250, 500, 750].map(|gap_ms| (holder, gap_ms)));
     for ((holder, gap_ms), wait_ms) in cases.flat_map(|case| (1000..6000).step_by(100).map(move |wait| (case, wait))) {
         let mut network = Network::new(&[&[], &[]], |_, _| {});
         network.meddle(holder, never_announce);
-        let straggler = network.transaction();
+        let latecomer = network.transaction();
         let newcomer = network.join(Config::default(), &[ALICE]);
         // So that their probes do not come together.
         network.run_for(milliseconds(gap_ms));
         network.introduce(newcomer, BOB);
         network.run_for(milliseconds(wait_ms));
-        network.accept(holder, &straggler);
+        network.accept(holder, &latecomer);
         // An answer that is on its way by now cannot tell of it.
         network.run_for(milliseconds(300));
         if !network.status(newcomer).caught_up {
-            await_ready(&mut network, newcomer, &[straggler]);
+            await_ready(&mut network, newcomer, &[latecomer]);
         }
     }
 }
@@ -163,8 +163,8 @@ fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_straggler(
 #[test]
 fn one_peer_that_holds_more_at_the_last_look_outweighs_the_rest() {
     let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
-    let straggler = network.transaction();
-    network.accept(ALICE, &straggler);
+    let latecomer = network.transaction();
+    network.accept(ALICE, &latecomer);
     network.run_for(seconds(5));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
     let was_called = Rc::new(Cell::new(false));
@@ -176,7 +176,7 @@ fn one_peer_that_holds_more_at_the_last_look_outweighs_the_rest() {
     network.meddle(ALICE, move |_, message| {
         (was_called.get() || !matches!(message, Message::Probe(_))).then_some(message)
     });
-    await_ready(&mut network, newcomer, &[straggler]);
+    await_ready(&mut network, newcomer, &[latecomer]);
 }
 
 /// For how many seconds a newcomer is not ready, under load, if this is done to three of its seven peers.
