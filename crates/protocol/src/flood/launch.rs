@@ -43,7 +43,7 @@ pub(crate) enum Passage {
     Free,
     /// Every link that they now go to is backed up.
     BackedUp,
-    /// A link that was backed up has just ceased to be.
+    /// A link that was backed up has just ceased to be, and at most one other still is.
     Cleared,
 }
 
@@ -129,7 +129,9 @@ impl Launch {
             self.suspects_peers_until = now + SUSPICION_LASTS;
         }
         self.wants_change = are_all_backed_up && self.narrow_until <= now && !links.is_clogged;
-        match (are_all_backed_up, has_cleared) {
+        // The links of a thin uplink take turns, so one that clears among several that do not shows nothing.
+        let still_backed_up = self.unanswered.keys().filter(|&&link| is_backed_up(link)).count();
+        match (are_all_backed_up, has_cleared && still_backed_up <= 1) {
             (true, _) => Passage::BackedUp,
             (false, true) => Passage::Cleared,
             (false, false) => Passage::Free,

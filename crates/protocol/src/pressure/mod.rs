@@ -25,9 +25,10 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::flood::{Feeds, Passage};
 use crate::links::Links;
+use crate::ration::Uplink;
 use crate::standing::PROMPT;
 use crate::{Busy, Instant, LinkId};
-use clog::Clog;
+use clog::{Clog, SPELL_GAP_MAX};
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
@@ -56,6 +57,8 @@ pub(crate) struct Pressure {
     /// Of all that it sends.
     outgoing: Lateness,
     swamp: Swamp,
+    /// When all the links that carry its submissions were last backed up, if that was lately.
+    backed_up_at: Option<Instant>,
     clog: Clog,
     clogged_at: Option<Instant>,
     load: Load,
@@ -125,6 +128,8 @@ impl Pressure {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let remember =
             |at: Option<Instant>, is_now: bool| is_now.then_some(now).or(at).filter(|&at| now - at < AFTERMATH);
+        let backed_up_at = (passage == Passage::BackedUp).then_some(now).or(self.backed_up_at);
+        self.backed_up_at = backed_up_at.filter(|&at| now - at < SPELL_GAP_MAX);
         self.load.tick(elapsed, self.network_door.is_wide_open());
         self.swamp.tick(now);
         let (is_surging, is_recovering) = (self.load.is_surging(), self.review_recovery(now));
@@ -167,6 +172,14 @@ impl Pressure {
         self.clogged_at.is_some()
     }
 
+    pub fn uplink(&self) -> Uplink {
+        match (self.clogged_at, self.backed_up_at) {
+            (Some(_), _) => Uplink::Clogged,
+            (None, Some(_)) => Uplink::Suspect,
+            (None, None) => Uplink::Free,
+        }
+    }
+
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
         self.incoming.is_recent(now) || self.is_overloaded() || self.is_swamped()
@@ -184,7 +197,8 @@ impl Pressure {
 
     /// Returns whether the node is catching up on something other than what an overload left behind.
     fn review_recovery(&mut self, now: Instant) -> bool {
-        let is_untroubled = !self.is_behind && self.overloaded_at.is_none() && self.clogged_at.is_none();
+        // A thin uplink holds up the node's own requests, and so makes a backlog before it has been found out.
+        let is_untroubled = !self.is_behind && self.overloaded_at.is_none() && self.uplink() == Uplink::Free;
         let since = self.recovering_since.or(is_untroubled.then_some(now));
         self.recovering_since = since.filter(|_| self.load.is_catching_up());
         self.recovering_since.is_some_and(|since| now - since < RECOVERY_MAX)
