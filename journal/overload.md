@@ -140,11 +140,42 @@ uplink ever later, so a link that has gained 300 ms no longer convicts. Both see
 `thin-uplink.toml` got worse (13.5 to 14.8 s with seed 1, and 8.6 to 10.6 with seed 2), presumably as prompt answers differ by chance.
 With the 300 ms, seed 2 is as it was. Seed 1 fails either way, and still by the larger figure.
 
+### A thin uplink that was never found
+
+`thin-uplink.toml` passed with one seed of eight, and only ever broke `delivery`. A trace of the two thin nodes (seed 6) showed that the one which
+only dials never shut its door at all. Three things went wrong in turn:
+
+- Its links took turns at the line, so now and then one cleared, and that acquitted the uplink. **Now a link that clears counts only if at most one other is still backed up.**
+- Five seconds in, all its peers saw that it held more than they did. Within 1.5 s it had handed them over 2 MB of backlog: 20 s of its line, with its
+  own requests behind that. **Now only one peer at a time may reconcile, from the moment that all the launch's links are backed up** and for 3 s after.
+- It fell behind and began to catch up, and a node that is catching up is excused. **Now catching up that begins in that time excuses nothing.**
+
+The figures are the p99 to the last node in seconds, by `tidewire sim scenarios/thin-uplink.toml --seed N`. The limit is 10.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Before (`d04bba8`) | 8.3 | 14.8 | 14.8 | 10.1 | 15.1 | 17.3 | 13.0 | 13.4 |
+| With [relaunches](custody.md), before they were slowed on a clogged uplink | 10.2 | 16.8 | 14.1 | 11.8 | 13.9 | 16.8 | 12.9 | 15.3 |
+| **And these three, as committed** | 7.9 | 12.1 | 7.5 | 9.9 | 8.3 | 8.5 | 11.2 | 13.0 |
+| The three, and A | | 12.6 | 7.7 | | 8.3 | 7.4 | | 12.9 |
+| The three, A and B | | 11.2 | 5.5 | | 8.0 | 5.5 | | 12.3 |
+| The three, A, B and C | 6.8 | 11.2 | 5.5 | 4.8 | 4.6 | 4.4 | 10.5 | 13.5 |
+| Only the third, A and C | | 17.1 | 13.6 | | 4.1 | 7.0 | | 16.0 |
+| Only the second, A and B | | 15.7 | 15.4 | | 8.0 | 11.8 | | 12.3 |
+
+A keeps the door shut while a clogged node has a backlog of its own submissions. B sends each transaction only once from the first suspicion. C keeps
+no trusted peer among those told while only one is. None was committed. They pass no more seeds, B would have a starved listener withhold the flood
+from its subscribers, and C gives up [a defence against liars](hostile-peers.md#late-answers-and-thin-uplinks).
+
+With 40 nodes, `overload.toml --outbound 12` went from 18.6, 13.7 and 9.9 s to 20.3, 12.1 and 9.8 (seeds 1 to 3), and resumed in 14, 11 and 12 s, not 9, 12 and 8.
+The small peak and the mix of attackers [used for relaunches](custody.md#what-it-does) did not change, nor did a siege by liars. The small uneven partition's storm went from 1.115 to 1.142.
+Seeds 0 to 399 of the search for bugs pass.
+
 ## Still open
 
 - **`thin-uplink-half.toml` fails**, with a p99 of 12 to 19 s over four seeds. What a listener has handed to the kernel for its
   subscribers cannot be taken back, and what it accepted in the first seconds waits behind that. `thin-uplink.toml` passes
-  only with some seeds (8.6 to 14.8 s), because such transactions are about 1% of its load: the slowest still take as long as the fault lasts.
+  with five seeds of eight, because such transactions are about 1% of its load: the slowest still take as long as the fault lasts.
   A trace of the thin node (seed 1) shows why no rule of admission will do. Within a second of its line shrinking, before any answer
   could be overdue, it handed 800 kB to nine links, most of it copies: 13 s of the new line. It shut its door at 2.6 s. Resetting those
   links would drop what the kernel still has, but not what is queued in the network, and was only reasoned about.
