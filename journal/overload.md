@@ -156,12 +156,14 @@ The figures are the p99 to the last node in seconds, by `tidewire sim scenarios/
 |---|---|---|---|---|---|---|---|---|
 | Before (`d04bba8`) | 8.3 | 14.8 | 14.8 | 10.1 | 15.1 | 17.3 | 13.0 | 13.4 |
 | With [relaunches](custody.md), before they were slowed on a clogged uplink | 10.2 | 16.8 | 14.1 | 11.8 | 13.9 | 16.8 | 12.9 | 15.3 |
-| **And these three, as committed** | 7.9 | 12.1 | 7.5 | 9.9 | 8.3 | 8.5 | 11.2 | 13.0 |
+| **And these three** | 7.9 | 12.1 | 7.5 | 9.9 | 8.3 | 8.5 | 11.2 | 13.0 |
 | The three, and A | | 12.6 | 7.7 | | 8.3 | 7.4 | | 12.9 |
 | The three, A and B | | 11.2 | 5.5 | | 8.0 | 5.5 | | 12.3 |
 | The three, A, B and C | 6.8 | 11.2 | 5.5 | 4.8 | 4.6 | 4.4 | 10.5 | 13.5 |
 | Only the third, A and C | | 17.1 | 13.6 | | 4.1 | 7.0 | | 16.0 |
 | Only the second, A and B | | 15.7 | 15.4 | | 8.0 | 11.8 | | 12.3 |
+
+On top of `cbc380b`, seed 1 took 8.3 s and the rest were the same.
 
 A keeps the door shut while a clogged node has a backlog of its own submissions. B sends each transaction only once from the first suspicion. C keeps
 no trusted peer among those told while only one is. None was committed. They pass no more seeds, B would have a starved listener withhold the flood
