@@ -120,10 +120,15 @@ impl Request {
 }
 
 impl Queue {
-    /// A backlog is meant to take its time, so it is judged by its pace.
-    fn delay(&self, lane: Lane, now: Instant) -> Duration {
-        let oldest = self.requests.front().map_or(now, |request| request.sent_at);
-        now - if lane == Lane::Live { oldest } else { self.prompt_until }
+    /// How long its oldest request has been open.
+    fn age(&self, now: Instant) -> Duration {
+        self.requests.front().map_or(Duration::ZERO, |request| now - request.sent_at)
+    }
+
+    /// How far the peer is behind. A backlog is meant to take its time, so it is judged by its pace. So is all that a
+    /// swamped node waits for.
+    fn delay(&self, lane: Lane, links: &Links, now: Instant) -> Duration {
+        if lane == Lane::Bulk || links.is_swamped { now - self.prompt_until } else { self.age(now) }
     }
 }
 
@@ -142,12 +147,14 @@ impl Downloads {
 
     /// How long the oldest live request to a peer has been open.
     pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
-        self.lanes.get(&(link, Lane::Live)).map_or(Duration::ZERO, |queue| queue.delay(Lane::Live, now))
+        self.lanes.get(&(link, Lane::Live)).map_or(Duration::ZERO, |queue| queue.age(now))
     }
 
     /// Whether a peer is keeping the node waiting for longer than a sound one would.
     pub fn is_late(&self, links: &Links, link: LinkId, lane: Lane, now: Instant) -> bool {
-        self.lanes.get(&(link, lane)).is_some_and(|queue| queue.delay(lane, now) > links.round_trip(link) + PROMPT)
+        self.lanes
+            .get(&(link, lane))
+            .is_some_and(|queue| queue.delay(lane, links, now) > links.round_trip(link) + PROMPT)
     }
 
     /// How many requests a peer has open, and how many transactions it may yet send for them.
@@ -293,8 +300,7 @@ impl Downloads {
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
             let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
-                && !links.is_swamped
-                && queue.delay(lane, now) > links.round_trip(link) + outbid_after
+                && (is_stale || queue.delay(lane, links, now) > links.round_trip(link) + outbid_after)
                 && open().any(|request| request.is_contested(&self.claims, links, now));
             if is_late || is_outbid || is_stale && !links.is_congested {
                 queue.content_until = None;

@@ -275,7 +275,7 @@ impl Feeds {
         for feed in self.slots.iter_mut().flat_map(|slot| &mut slot.feed) {
             // While this node's requests are slow to leave, a change would only leave a gap, unless it gets them a free link.
             let is_excused = links.is_clogged && links.get(feed.link).is_some_and(|peer| !peer.is_backed_up);
-            let is_late = downloads.is_late(links, feed.link, Lane::Live, now) && !links.is_swamped;
+            let is_late = downloads.is_late(links, feed.link, Lane::Live, now);
             let has_evidence = feed.expected >= EVIDENCE_MIN;
             if !feed.review(is_late) && (feed.is_useless || !is_excused) || !links.is_lively(feed.link, now) {
                 failing.push((feed.is_useless, feed.poor_reviews, feed.link));

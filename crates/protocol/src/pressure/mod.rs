@@ -27,7 +27,7 @@ use crate::flood::{Feeds, Passage};
 use crate::links::Links;
 use crate::ration::Uplink;
 use crate::standing::PROMPT;
-use crate::{Busy, Instant, LinkId};
+use crate::{Busy, Event, Instant, LinkId};
 use clog::{Clog, SPELL_GAP_MAX};
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
@@ -108,8 +108,9 @@ impl Pressure {
     }
 
     /// A peer that was asked in another's place was late too, and brought what the other had sent after all.
-    pub fn asked_again_in_vain(&mut self, now: Instant) {
-        self.swamp.proven(now);
+    pub fn asked_again_in_vain(&mut self, context: &mut Context) {
+        context.counters.count(Event::Swamped, usize::from(!self.is_swamped()));
+        self.swamp.proven(context.now);
     }
 
     /// A parcel of a backlog has come with so many transactions.
@@ -182,7 +183,7 @@ impl Pressure {
 
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.incoming.is_recent(now) || self.is_overloaded() || self.is_swamped()
+        self.incoming.is_recent(now) || self.is_overloaded()
     }
 
     /// Whether the node has found that it is itself too slow for what it is sent.

@@ -3,9 +3,9 @@
 //! A node that is short of processor time or of downlink reads everything late, and that looks just like slow peers. If
 //! it gives their requests up and asks others, it gets the bodies twice and falls further behind. That mistake is also
 //! the proof: the second peer is late too, and brings what the first has sent after all. The node is then **swamped**,
-//! and waits for what it has asked for.
+//! and judges its peers by the pace at which they send, not by how long it waits.
 //!
-//! Two hostile peers could stage that, so it is put to the test again now and then.
+//! Two hostile peers can stage the proof, but must then keep up that pace. And it is put to the test again now and then.
 
 use std::time::Duration;
 

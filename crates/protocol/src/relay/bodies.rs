@@ -41,7 +41,7 @@ impl<P: Pool> Relay<P> {
         let is_late = self.node.downloads.is_late(&self.node.links, link, lane, now);
         self.judge_sender(link, new - orphans, is_late);
         if purpose == Purpose::Fallback && is_late && 2 * new < transactions.len() {
-            self.pressure.asked_again_in_vain(now);
+            self.pressure.asked_again_in_vain(&mut self.node.context);
         }
 
         let node = &mut self.node;
