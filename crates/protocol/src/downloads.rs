@@ -125,10 +125,11 @@ impl Queue {
         self.requests.front().map_or(Duration::ZERO, |request| now - request.sent_at)
     }
 
-    /// How far the peer is behind. A backlog is meant to take its time, so it is judged by its pace. So is all that a
-    /// swamped node waits for.
+    /// How far the peer is behind. A backlog is meant to take its time, so it is judged by its pace. And a swamped node
+    /// does not hold its wait against a peer that keeps the pace up.
     fn delay(&self, lane: Lane, links: &Links, now: Instant) -> Duration {
-        if lane == Lane::Bulk || links.is_swamped { now - self.prompt_until } else { self.age(now) }
+        let by_pace = now - self.prompt_until;
+        if lane == Lane::Bulk || links.is_swamped && by_pace <= PROMPT { by_pace } else { self.age(now) }
     }
 }
 

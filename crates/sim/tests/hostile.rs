@@ -36,6 +36,18 @@ fn peers_that_answer_late_do_not_pass_for_a_thin_uplink() {
 }
 
 #[test]
+fn tricklers_cannot_make_a_node_take_itself_for_the_slow_one_and_wait() {
+    let text = "warm_up = '10s'\nduration = '10s'\nnetwork = { nodes = 8, listening = 0.5 }\nnode.outbound = 32
+        load = { rate = 4000, skew = 0 }\nhostile = { siege = true, ways = ['trickling'], pace = 1 }";
+    (1..=4).into_par_iter().for_each(|seed| {
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+        // So small a siege takes 3 to 13 s, which is not always within the promise. A node that waits takes 25 to 40.
+        assert!(report.time_to_last_node.p99 < 20.0, "{report}");
+    });
+}
+
+#[test]
 fn one_honest_link_is_enough_in_both_directions() {
     let siege = "network = { nodes = 8, listening = 0.5 }\nnode.max_inbound = 44\nhostile = { siege = true, pace = 2 }";
     for ways in [&Way::ALL[..], &[Way::Selective]] {

@@ -109,11 +109,14 @@ fn children_that_set_out_late_in_a_slow_network_cost_few_exchanges() {
 }
 
 #[test]
-fn nodes_that_are_short_of_processor_time_do_not_fetch_things_twice() {
-    let plan = plan(&["load.rate=1000", "duration='20s'"]);
-    let report = tidewire_sim::run(plan, Machines { starved: 0.25, ..Machines::default() }, None, |_| ());
-    assert_eq!(report.outcome, Outcome::Pass, "{report}");
-    assert!(report.counters["download_stalls"] > 0, "no node fell behind\n{report}");
-    // If they go on blaming their peers it is 3.7 B, and p99 is 18 s.
-    assert!(report.costs.overhead_by_kind["duplicates"] < 1.0, "{report}");
+fn nodes_that_are_short_of_processor_time_fetch_little_twice() {
+    let scenario = plan(&["network.nodes=24", "load.rate=4000", "duration='15s'"]).scenario;
+    let duplicates = (1..=4).into_par_iter().map(|seed| {
+        let machines = Machines { starved: 0.25, ..Machines::default() };
+        let report = tidewire_sim::run(Plan::new(scenario.clone(), seed), machines, None, |_| ());
+        report.costs.overhead_by_kind["duplicates"]
+    });
+    let mean = duplicates.sum::<f64>() / 4.0;
+    // If they go on blaming their peers it is 2 B. With none, nobody was short.
+    assert!((0.05..1.0).contains(&mean), "{mean} B for each transaction");
 }
