@@ -11,7 +11,7 @@ A fourth finding has [its own entry](custody.md). The simulator could show none 
 A node that reads late sees late peers. After a second it gives a request up and asks the other feed, but the first bodies were only lying in its own buffers. So it reads both, and is later still.
 It also replaces a feed about once a second, so that neither stays long enough to show that both are late, which was the only sign of congestion that it knew.
 
-It cannot simply be more patient, because [a hostile feed](hostile-peers.md) is late in just the same way. It needs a proof that the fault is its own. One run each, with switches that were not committed:
+It cannot simply be more patient, because [a hostile feed](hostile-peers.md) is late in just the same way. It needs a proof that the fault is its own. One run each, with switches unless a commit is named:
 
 | | Last node, p50 / p99 | Listeners, B | Complete at the end |
 |---|---|---|---|
@@ -21,27 +21,47 @@ It cannot simply be more patient, because [a hostile feed](hostile-peers.md) is 
 | And feeds are not replaced for being late | 7.1 / 10.0 s | 11.4 | Yes |
 | Proof: the replacement is late too, and all duplicates. Feeds are replaced as before | 8.6 / 15.2 s | 12.3 | Yes |
 | The same, but feeds are kept while both are late | 8.5 / 15.1 s | 11.9 | Yes |
-| **The same, but feeds are kept** | 8.0 / 10.5 s | 11.8 | Yes |
+| The same, but feeds are kept (`cbc380b`) | 8.0 / 10.5 s | 11.8 | Yes |
 
-The first proof comes a second sooner and does a little better. But one peer can give it at will, by trickling on after the node has given up. The second takes two, of which the node chose the
-better, so I took that. I expected keeping feeds only while both are late to be as good and safer. It gained nothing, probably because the feed that announces second is asked for little, and so is seldom late.
+The first proof comes a second sooner and does a little better. But one peer can give it at will, by trickling on after the node has given up. The second takes two, so I took that, and called such a node *swamped*.
 
-The driver could instead say when it never rests. That cannot be faked, but it misses a thin downlink, and on those machines the tunnels were starved as much as the nodes. It was not built.
+The driver could instead say when it never rests. That is hard to fake, but it misses a thin downlink, and a busy machine under attack would show both signs. It was not built.
 
-Two colluding peers can have a node keep late feeds for 30 s at a time. The proof itself costs the first of them its place, and a feed that announces too little is still replaced. No attacker of ours does this. In six simulated runs of those that we
-have, p99 moved by −0.2 to +0.2 s.
+## A mistake
 
-**It matters most in a heal**, where every node is short of CPU at once. I had not expected that. Real nodes, two runs side by side on eight cores each, and then with the cores swapped:
+I wrote that none of our attackers could stage the proof, since six runs with three listeners in ten hostile had not moved. Then a real `siege.toml` broke `complete` and `chosen`, which the old code had just kept.
+**Tricklers stage it without trying**, once they hold nearly all of a node's links, and the node then waited for them for 30 s at a time.
+
+| What a swamped node excuses | The run above, p99 | Siege by tricklers, p99 on each seed, s |
+|---|---|---|
+| Nothing, as before | 25.9 s | 13.0, 3.5, 10.5, 4.1 |
+| Everything (`cbc380b`) | 10.5 s | 25.2, 39.6, 30.3, 38.7 |
+| Everything for 5 s, while the flood brings half of what is announced | never | 11.8, 12.5, 17.7, 21.9 |
+| It judges by pace in place of age, as for a backlog (`4c70a57`) | 11.1 s | 15.3, 5.6, 10.9, 10.9 |
+| The same, while the flood brings half | 15.9 s | 9.9, 5.0, 7.0, 12.3 |
+| **Only a peer that is keeping the pace, 256 kB a second** | 15.7 s | 13.0, 3.5, 10.5, 4.1 |
+
+The siege is that of `tricklers_cannot_make_a_node_take_itself_for_the_slow_one_and_wait`. Judging by pace was better for the slow node, but `siege.toml` cut to 40 nodes missed 10 s with it on two seeds of seven, and on none
+before. I chose the one that gives tricklers nothing. Its price is that it does little below about 2,000 tx/s, where no peer has that much to send.
+
+The table also shows something that I had not known: **so small a siege by tricklers alone breaks the 10 s on some seeds**, with or without any of this. They pass for congestion, which doubles the node's patience. That is my reading, and it is not mended.
+
+## In a heal
+
+It matters there too, since every node is short of CPU at once. I had not expected that. Real nodes, side by side on eight cores each:
 
     tidewire testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
         --set 'fault.0.lasting="60s"' --set 'drain="8s"' --data-dir /dev/shm
 
 | | Healed in, s | Bytes for each gained (limit 1.1) | Fresh, p99, s (limit 10) | Duplicates, B |
 |---|---|---|---|---|
-| Before (`d26f985`, without relaunches) | 33.2, 31.0 | 1.197, 1.116 | 12.2, 10.7 | 14.3, 5.0 |
-| After (`cbc380b`, likewise) | 32.0, 31.2 | 1.062, 1.062 | 9.4, 8.1 | 1.8, 1.5 |
+| Two at a time, twice: before | 33.2, 31.0 | 1.197, 1.116 | 12.2, 10.7 | 14.3, 5.0 |
+| Excusing everything | 32.0, 31.2 | 1.062, 1.062 | 9.4, 8.1 | 1.8, 1.5 |
+| Four at a time: before | not by the end | 1.164 | 14.4 | 9.7 |
+| Judging by pace | 32.8 | 1.104 | 13.5 | 3.7 |
+| **As chosen** | 32.4, 32.8 | 1.110, 1.111 | 13.3, 11.5 | 4.0, 5.1 |
 
-The heal itself is no quicker, and in the first pair neither was complete when the short drain ended.
+So what was kept halves the duplicates, and the unsafe one did better still. None makes the heal much quicker.
 
 ## The sixty
 
