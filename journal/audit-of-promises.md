@@ -203,3 +203,46 @@ The list's new account of `ready` states conditions that the old one had, and th
 Its 19 s now stand beside the 24 above, and it says that the promises of time and growth were not kept among 10,028 nodes. Every test that it names exists.
 
 For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../docs/results.md#ten-thousand-nodes) have what that showed.
+
+## The run on `152db60`
+
+By someone who had written none of the code. One run of `audit/run`, unchanged and with its default limits, on the profile-guided build and an idle machine:
+**no promise broken, status 0**, 195 kept (`storm` had no refusal to judge). OKs: `storm` 131,821, `expiry` 42,408, `full` 5,306, `discovery` 41,755, `commands` 18,206 and
+9,331 by `submit`. Delivery took at most 1.7 s at p99, and 3.3 s after a fault. The same three exceptions showed, one in `storm` (46 of 225,428
+lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 7 in `storm`, 8 in `expiry`, 8 in `commands`.
+The planted defects were not run again.
+
+The audit has no thin lines, so a copy whose proxy can cap them was run once for each of these, and not kept. One node in eight is struck for 30 to 40 s, and the load is about
+1.1 MB/s. Every check held but that of `busy`, which was lifted. Those checks allow the struck node until 30 s after its fault, so the last column was not judged.
+
+| The node | OKs in all | Relaunched | Spells swamped | From its OK to the last other node, p99 |
+|---|---|---|---|---|
+| Is killed three times, and takes clients before it has a peer | 43,828 | 636 | 0 | 2.7 s |
+| Comes back from a kill with a downlink of 0.5 MB/s | 49,136 | 644 | 1 | 9.9 s |
+| Has a downlink of 1.2 MB/s, which turned out to be enough | 51,220 | 0 | 0 | 0.3 s |
+| Has one of 0.85 MB/s | 51,304 | 80 | 2 | 1.2 s |
+| Has an uplink of 60 kB/s, two fifths of what its clients send | 48,116 | 2,902 | 1 | **31.2 s** |
+
+### What the reading found
+
+The changes from `d04bba8` to `723a555` were read, and these were then shown by stories that are not committed. None loses data or gives a wrong answer.
+
+- **Peers that never answer can keep a node's submissions from its one honest peer.** They make its uplink *suspect*, and it then refuses to reconcile with its feeds, and with all but the
+  first other peer to ask. With 8 to 32 links and 100 submissions a second, that took 57 to 73 s at p99, where `d04bba8` took about 6, and no client got `busy`. It lasted as long as the
+  submissions did. It does not happen if the honest peer has been a good feed.
+- **One inbound stranger can stage a swamp**, with two small transactions, since it can be its own fallback. A hostile feed then keeps the pace just by relaying, and so is neither late nor
+  replaced. One that crept up to 4.3 s of delay gave a median age of 4.5 s, against 0.3 s without the stranger.
+- **On a clogged uplink, custody can end for what was never sent.** The ration leaves a relaunch's body out, and the peer has no cause to cancel. With the repair kept out, 36 of 190 never reached a sound peer.
+
+### Were tests eased?
+
+No. The test of the ration now says that the uplink is clogged, which it had taken for granted, and keeps its assertions. The stories of readiness change a word. The simulator and the stories' network
+behave as before unless a node is starved. No scenario or judge changed. The new test with tricklers allows 20 s, and so does not check the promise of 10.
+
+| Taken out or broken | Caught? |
+|---|---|
+| Relaunching; heeding a Cancel; heeding a dead link; the 30 s; the answer to a Mention; the limit of eight; a content peer counts as a failure | Yes, each by one or more stories of custody |
+| The swamp; a swamped node excuses everything | Yes, by the test with starved nodes and the one with tricklers |
+| The limit of 32,768; that of 256; ending custody for a content peer; waiting for the parcel to leave | Not by the stories of custody |
+| The choice of `152db60` over judging all by pace; giving up a stale request that another peer offers | Not by those two tests |
+| All three changes for thin uplinks at once | By no test of the protocol or the simulator |
