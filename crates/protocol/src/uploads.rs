@@ -13,7 +13,7 @@ use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
 use crate::links::Links;
-use crate::ration::{Ration, Uplink};
+use crate::ration::Ration;
 use crate::wire::Lane;
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
 
@@ -37,7 +37,7 @@ const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SI
 pub(crate) struct Uploads {
     /// Only links with something to send.
     links: BTreeMap<LinkId, Upload>,
-    /// Only while the uplink is clogged, or suspect.
+    /// Only while the uplink is clogged.
     pub ration: Option<Ration>,
 }
 
@@ -97,9 +97,9 @@ impl Uploads {
         }
     }
 
-    pub fn tick(&mut self, uplink: Uplink, now: Instant) {
-        self.ration = (uplink != Uplink::Free).then(|| self.ration.take().unwrap_or_default());
-        self.ration.iter_mut().for_each(|ration| ration.tick(uplink, now));
+    pub fn tick(&mut self, is_clogged: bool, now: Instant) {
+        self.ration = is_clogged.then(|| self.ration.take().unwrap_or_default());
+        self.ration.iter_mut().for_each(|ration| ration.tick(now));
     }
 
     /// Lets out what the operator's cap held back.

@@ -25,7 +25,6 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::flood::{Feeds, Passage};
 use crate::links::Links;
-use crate::ration::Uplink;
 use crate::standing::PROMPT;
 use crate::{Busy, Event, Instant, LinkId};
 use clog::{Clog, SPELL_GAP_MAX};
@@ -173,14 +172,6 @@ impl Pressure {
         self.clogged_at.is_some()
     }
 
-    pub fn uplink(&self) -> Uplink {
-        match (self.clogged_at, self.backed_up_at) {
-            (Some(_), _) => Uplink::Clogged,
-            (None, Some(_)) => Uplink::Suspect,
-            (None, None) => Uplink::Free,
-        }
-    }
-
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
         self.incoming.is_recent(now) || self.is_overloaded()
@@ -199,7 +190,7 @@ impl Pressure {
     /// Returns whether the node is catching up on something other than what an overload left behind.
     fn review_recovery(&mut self, now: Instant) -> bool {
         // A thin uplink holds up the node's own requests, and so makes a backlog before it has been found out.
-        let is_untroubled = !self.is_behind && self.overloaded_at.is_none() && self.uplink() == Uplink::Free;
+        let is_untroubled = !self.is_behind && !self.is_overloaded() && self.backed_up_at.is_none();
         let since = self.recovering_since.or(is_untroubled.then_some(now));
         self.recovering_since = since.filter(|_| self.load.is_catching_up());
         self.recovering_since.is_some_and(|since| now - since < RECOVERY_MAX)

@@ -216,7 +216,7 @@ impl<P: Pool> Relay<P> {
         }
         let passage = self.announcer.tick(now, &mut self.node.links, &self.node.uploads);
         self.pressure.tick(&mut self.node.context, &self.node.links, &self.feeds, passage);
-        self.node.uploads.tick(self.pressure.uplink(), now);
+        self.node.uploads.tick(self.pressure.is_rationing(), now);
         self.node.links.is_clogged = self.pressure.is_rationing();
         self.node.links.is_overloaded = self.pressure.is_overloaded();
         self.node.links.is_swamped = self.pressure.is_swamped();

@@ -9,6 +9,7 @@ mod hostile;
 mod links;
 mod network;
 mod parents;
+mod pressure;
 mod readiness;
 mod repair;
 mod submissions;
