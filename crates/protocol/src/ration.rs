@@ -30,7 +30,12 @@ pub(crate) struct Ration {
 impl Ration {
     /// Whether a transaction may leave. If so, it is taken to have.
     pub fn lets_out(&mut self, entry: &Entry) -> bool {
-        !self.older.contains(&entry.position) && self.newer.insert(entry.position)
+        !self.withholds(entry) && self.newer.insert(entry.position)
+    }
+
+    /// Whether a transaction has left so lately that it would not be let out.
+    pub fn withholds(&self, entry: &Entry) -> bool {
+        self.older.contains(&entry.position) || self.newer.contains(&entry.position)
     }
 
     /// Whether a peer may open an exchange.

@@ -3,7 +3,7 @@
 //! A launch can come to nothing: the node had no peer, read the requests too late, or lost the links. The repair is
 //! slow to find that if the node is also behind, since what it alone holds is hidden by all that it lacks. So a
 //! submission stays in custody until a peer has requested it and then not complained, or has shown that it has it.
-//! Otherwise it is **relaunched**, to one peer at a time and by its full ID, which is always answered.
+//! Otherwise it is **relaunched**, to one peer at a time and by its full ID, which is answered even if it is no news.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -18,7 +18,7 @@ use crate::{Instant, LinkId};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A distant peer that defers an announcement has requested it well within this time.
 const REQUEST_WAIT: Duration = Duration::from_millis(1500);
-/// A peer that does not get what it requested has cancelled by then.
+/// A peer that does not get what it requested has cancelled by then, unless it is congested itself.
 const COMPLAINT_WAIT: Duration = Duration::from_secs(3);
 /// After a relaunch that has had no answer, or on a clogged uplink, the next waits this long.
 const PAUSE: Duration = Duration::from_secs(3);
@@ -106,7 +106,10 @@ impl Custody {
             charge.stage = charge.stage.reviewed(now, links, uploads, &complainers);
             charge.stage != Stage::Delivered && (charge.stage != Stage::Stranded || charge.relaunches < RELAUNCHES_MAX)
         });
-        let stranded = self.charges.iter().filter(|charge| charge.stage == Stage::Stranded).count();
+        // A peer has no cause to complain of a body that the ration leaves out, so that would pass for delivered.
+        let is_withheld = |entry: &Entry| uploads.ration.as_ref().is_some_and(|ration| ration.withholds(entry));
+        let is_due = |charge: &Charge| charge.stage == Stage::Stranded && !is_withheld(&charge.entry);
+        let stranded = self.charges.iter().filter(|charge| is_due(charge)).count();
         if stranded == 0 {
             return None;
         }
@@ -119,8 +122,7 @@ impl Custody {
         self.pause(now);
         self.tried.truncate(TRIED_MAX - 1);
         self.tried.push_front(link);
-        let stranded = self.charges.iter_mut().filter(|charge| charge.stage == Stage::Stranded);
-        let entries = stranded.take(RELAUNCH_MAX).map(|charge| {
+        let entries = self.charges.iter_mut().filter(|charge| is_due(charge)).take(RELAUNCH_MAX).map(|charge| {
             (charge.stage, charge.relaunches) = (Stage::Announced(now), charge.relaunches + 1);
             charge.entry
         });

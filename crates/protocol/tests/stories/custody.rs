@@ -1,8 +1,8 @@
 //! Launches that come to nothing. The repair is kept out of these stories, as it is when the node is far behind.
 
-use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_protocol::{Busy, Config, Event, Message, Traffic, Verdict};
 
-use crate::network::Network;
+use crate::network::{Network, withhold_bodies};
 use crate::*;
 
 /// Four listeners that never reconcile, and a node that dials them all.
@@ -68,6 +68,58 @@ fn a_submission_that_its_requesters_give_up_on_goes_to_another_peer() {
     network.introduce(submitter, latecomer);
     network.run_for(seconds(15));
     assert!(network.holds(latecomer, &transaction));
+}
+
+#[test]
+fn on_a_clogged_uplink_nothing_is_relaunched_that_would_not_be_sent() {
+    let (mut network, submitter) = network_with_submitter();
+    network.starve(submitter, seconds(1));
+    let (mut accepted, mut refusals) = (Vec::new(), 0);
+    for step in 0..3000 {
+        // From now on, what three of its peers request is lost on the way.
+        if step == 1000 {
+            network.meddle(
+                submitter,
+                |to, message| if to == ALICE { Some(message) } else { withhold_bodies(to, message) },
+            );
+        }
+        let transaction = network.transaction();
+        let ticket = network.submit(submitter, &transaction);
+        match network.verdict(ticket) {
+            Some(Verdict::Busy(Busy::Uplink)) => refusals += 1,
+            _ => accepted.push(transaction),
+        }
+        network.run_for(milliseconds(10));
+    }
+    assert!(refusals > 0, "the uplink was never found clogged");
+    network.run_for(seconds(60));
+    network.assert_everywhere(&accepted);
+}
+
+#[test]
+fn a_submission_that_a_peer_has_taken_without_complaint_is_let_go() {
+    let (mut network, submitter) = network_with_submitter();
+    let transaction = network.transaction();
+    network.accept(submitter, &transaction);
+    network.run_for(seconds(10));
+    (0..4).for_each(|node| network.restart(node));
+    network.run_for(seconds(20));
+    assert_eq!(network.events(submitter, Event::Relaunched), 0);
+}
+
+#[test]
+fn a_backlog_is_relaunched_a_little_at_a_time_and_only_its_newest_part() {
+    let (mut network, submitter) = network_with_submitter();
+    network.restart(submitter);
+    let backlog: Vec<_> = (0..33_000).map(|_| network.transaction()).collect();
+    // No announcement of them gets out.
+    network.meddle(submitter, |_, message| {
+        Some(message).filter(|it| !matches!(it, Message::Announce(ids) if !ids.is_empty()))
+    });
+    backlog.iter().for_each(|transaction| network.accept(submitter, transaction));
+    network.run_for(seconds(10));
+    assert!((256..=20 * 256).contains(&network.events(submitter, Event::Relaunched)));
+    assert!(!network.holds(ALICE, &backlog[231]) && network.holds(ALICE, &backlog[232]));
 }
 
 #[test]
