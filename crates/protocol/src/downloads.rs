@@ -45,8 +45,8 @@ pub(crate) enum Purpose {
     Mention,
     /// A parent.
     Named,
-    /// Another peer failed to send it.
-    Fallback,
+    /// This peer was asked first, and failed to send it.
+    Fallback(LinkId),
     Trade(ExchangeId),
 }
 
@@ -77,6 +77,7 @@ struct Queue {
 }
 
 /// The transactions that are asked of one peer in one message.
+#[derive(Clone)]
 pub(crate) struct Request {
     link: LinkId,
     serial: u64,
@@ -282,11 +283,7 @@ impl Downloads {
         if queue.requests.is_empty() {
             self.lanes.remove(&(link, lane));
         }
-        self.fall_back(
-            context,
-            links,
-            ended.filter(|request| request.claimed > 0).map(|request| (request.serial, request.short_ids)),
-        );
+        self.fall_back(context, links, ended.filter(|request| request.claimed > 0));
         is_honoured
     }
 
@@ -314,7 +311,7 @@ impl Downloads {
                     if lane == Lane::Bulk {
                         request.forget_fallbacks(&mut self.claims);
                     }
-                    given_up.push((request.serial, request.short_ids.clone()));
+                    given_up.push(request.clone());
                 }
             }
         }
@@ -330,25 +327,25 @@ impl Downloads {
     /// Call this after `links` has forgotten the link.
     pub fn link_down(&mut self, context: &mut Context, links: &Links, link: LinkId) {
         let queues = [Lane::Live, Lane::Bulk].map(|lane| self.lanes.remove(&(link, lane)));
-        let requests = queues.into_iter().flatten().flat_map(|queue| queue.requests);
-        self.fall_back(context, links, requests.map(|request| (request.serial, request.short_ids)));
+        self.fall_back(context, links, queues.into_iter().flatten().flat_map(|queue| queue.requests));
     }
 
     /// Asks the next peer for whatever these requests did not bring. Where there is none, it is left to the repair.
-    fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = (u64, Vec<ShortId>)>) {
-        let mut by_link = BTreeMap::<LinkId, Vec<ShortId>>::new();
-        for (serial, short_ids) in over {
+    fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = Request>) {
+        let mut by_links = BTreeMap::<_, Vec<ShortId>>::new();
+        for Request { link: first, serial, short_ids, .. } in over {
             for short_id in short_ids {
                 let Entry::Occupied(claim) = self.claims.entry(short_id.packed()) else { continue };
                 if claim.get().serial == serial {
-                    by_link.entry(claim.remove().fallback).or_default().push(short_id);
+                    by_links.entry((claim.remove().fallback, first)).or_default().push(short_id);
                 }
             }
         }
-        for (link, mut wanted) in by_link.into_iter().filter(|&(link, _)| links.get(link).is_some()) {
+        for ((link, first), mut wanted) in by_links.into_iter().filter(|&((link, _), _)| links.get(link).is_some()) {
             wanted.sort_unstable();
             for wanted in wanted.chunks(SHORT_IDS_MAX) {
-                let Some(mut request) = self.begin(context.now, links, link, Purpose::Fallback, wanted.len()) else {
+                let Some(mut request) = self.begin(context.now, links, link, Purpose::Fallback(first), wanted.len())
+                else {
                     break;
                 };
                 let claimed = wanted.iter().copied().filter(|&short_id| self.claim(&mut request, short_id)).collect();

@@ -106,10 +106,12 @@ impl Pressure {
         }
     }
 
-    /// A peer that was asked in another's place was late too, and brought what the other had sent after all.
-    pub fn asked_again_in_vain(&mut self, context: &mut Context) {
-        context.counters.count(Event::Swamped, usize::from(!self.is_swamped()));
-        self.swamp.proven(context.now);
+    /// A peer that was asked in another's place was late too, and brought what the first had sent after all.
+    pub fn asked_again_in_vain(&mut self, context: &mut Context, links: &Links, [first, second]: [LinkId; 2]) {
+        if first != second && is_chosen(links, first) && is_chosen(links, second) {
+            context.counters.count(Event::Swamped, usize::from(!self.is_swamped()));
+            self.swamp.proven(context.now);
+        }
     }
 
     /// A parcel of a backlog has come with so many transactions.

@@ -5,7 +5,8 @@
 //! the proof: the second peer is late too, and brings what the first has sent after all. The node is then **swamped**,
 //! and waits for any peer that is sending at a good pace.
 //!
-//! Two hostile peers can stage the proof, but must then keep up that pace. And it is put to the test again now and then.
+//! Only peers that the node chose can give the proof. Two hostile ones can stage it, but must then keep up that pace. And
+//! it is put to the test again now and then.
 
 use std::time::Duration;
 

@@ -40,8 +40,11 @@ impl<P: Pool> Relay<P> {
         let Gain { new, orphans } = self.take_in(source, transactions, &short_ids)?;
         let is_late = self.node.downloads.is_late(&self.node.links, link, lane, now);
         self.judge_sender(link, new - orphans, is_late);
-        if purpose == Purpose::Fallback && is_late && 2 * new < transactions.len() {
-            self.pressure.asked_again_in_vain(&mut self.node.context);
+        if let Purpose::Fallback(first) = purpose
+            && is_late
+            && 2 * new < transactions.len()
+        {
+            self.pressure.asked_again_in_vain(&mut self.node.context, &self.node.links, [first, link]);
         }
 
         let node = &mut self.node;

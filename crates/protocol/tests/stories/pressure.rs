@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use tidewire_protocol::wire::Question;
-use tidewire_protocol::{Config, Message};
+use tidewire_protocol::wire::{Lane, Question};
+use tidewire_protocol::{Config, Event, Message, Traffic};
 
 use crate::network::Network;
 use crate::*;
@@ -85,5 +85,33 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
             let transaction = network.transaction();
             network.accept(hostile_feed, &transaction);
         });
+    }
+}
+
+/// Whether Alice takes herself for the slow one when two peers offer her the same, and send it late one after the other.
+/// She has dialled Bob and Carol, and Mallory has dialled her.
+fn is_swamped_by(first: usize, second: usize) -> bool {
+    let mut network = Network::new(&[&[BOB, CAROL], &[], &[], &[ALICE]], |_, _| {});
+    // The story answers for the peers.
+    network.meddle(ALICE, |_, message| Some(message).filter(|it| !asks(it) && !matches!(it, Message::Want(_))));
+    let transaction = network.transaction();
+    for peer in [first, second] {
+        network.forge(peer, ALICE, Message::Mention(vec![*transaction.id()]));
+    }
+    network.run_for(seconds(2));
+    for peer in [first, second] {
+        let bodies = Message::Bodies { lane: Lane::Live, ends_request: true, transactions: vec![transaction.clone()] };
+        network.forge(peer, ALICE, bodies);
+        network.run_for(milliseconds(500));
+    }
+    assert!(network.received(ALICE, Traffic::Duplicates) > 0 && network.close_reasons(ALICE).is_empty());
+    network.events(ALICE, Event::Swamped) > 0
+}
+
+#[test]
+fn it_takes_two_peers_of_its_own_choosing_to_show_a_node_that_it_is_the_slow_one() {
+    assert!(is_swamped_by(BOB, CAROL));
+    for (first, second) in [(BOB, BOB), (MALLORY, BOB), (BOB, MALLORY)] {
+        assert!(!is_swamped_by(first, second), "{first} and {second}");
     }
 }
