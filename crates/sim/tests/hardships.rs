@@ -1,5 +1,6 @@
 //! Small forms of the scenarios on overload, odd clocks and churn.
 
+use rayon::prelude::*;
 use tidewire_scenario::{Outcome, Plan, Report, Scenario};
 use tidewire_sim::Machines;
 
@@ -83,4 +84,16 @@ fn a_busy_submitter_that_nobody_hears_does_not_take_its_uplink_for_thin() {
         fault = [{ kind = 'one-way-partition', at = '2s', lasting = '6s', share = 0.25 }]",
     );
     assert_eq!(report.answers.busy, 0, "{report}");
+}
+
+#[test]
+fn a_thin_uplink_is_found_though_its_links_take_turns() {
+    let text = "warm_up = '5s'\nduration = '25s'\nnetwork = { nodes = 40, listening = 0.4 }\nnode.outbound = 32
+        load = { rate = 2800, submitters = 0.1, skew = 0 }
+        fault = [{ kind = 'thin-uplink', lasting = '15s', share = 0.025, degree = 1 }]";
+    (1..=4).into_par_iter().for_each(|seed| {
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+        assert!(report.answers.busy > 1000, "{report}");
+    });
 }

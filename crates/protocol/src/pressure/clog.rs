@@ -24,7 +24,7 @@ const PROOF_LASTS: Duration = Duration::from_secs(3);
 /// A link that has not answered for this long has been closed as silent, or is no longer told anything.
 const ANSWER_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// Two spells of being backed up that are further apart than this have nothing to do with each other.
-pub(super) const SPELL_GAP_MAX: Duration = Duration::from_secs(3);
+const SPELL_GAP_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Clog {

@@ -27,7 +27,7 @@ use crate::flood::{Feeds, Passage};
 use crate::links::Links;
 use crate::standing::PROMPT;
 use crate::{Busy, Event, Instant, LinkId};
-use clog::{Clog, SPELL_GAP_MAX};
+use clog::Clog;
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
@@ -56,8 +56,6 @@ pub(crate) struct Pressure {
     /// Of all that it sends.
     outgoing: Lateness,
     swamp: Swamp,
-    /// When all the links that carry its submissions were last backed up, if that was lately.
-    backed_up_at: Option<Instant>,
     clog: Clog,
     clogged_at: Option<Instant>,
     load: Load,
@@ -130,8 +128,6 @@ impl Pressure {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let remember =
             |at: Option<Instant>, is_now: bool| is_now.then_some(now).or(at).filter(|&at| now - at < AFTERMATH);
-        let backed_up_at = (passage == Passage::BackedUp).then_some(now).or(self.backed_up_at);
-        self.backed_up_at = backed_up_at.filter(|&at| now - at < SPELL_GAP_MAX);
         self.load.tick(elapsed, self.network_door.is_wide_open());
         self.swamp.tick(now);
         let (is_surging, is_recovering) = (self.load.is_surging(), self.review_recovery(now));
@@ -191,8 +187,7 @@ impl Pressure {
 
     /// Returns whether the node is catching up on something other than what an overload left behind.
     fn review_recovery(&mut self, now: Instant) -> bool {
-        // A thin uplink holds up the node's own requests, and so makes a backlog before it has been found out.
-        let is_untroubled = !self.is_behind && !self.is_overloaded() && self.backed_up_at.is_none();
+        let is_untroubled = !self.is_behind && !self.is_overloaded();
         let since = self.recovering_since.or(is_untroubled.then_some(now));
         self.recovering_since = since.filter(|_| self.load.is_catching_up());
         self.recovering_since.is_some_and(|since| now - since < RECOVERY_MAX)
