@@ -35,6 +35,8 @@ const OUTBID_AFTER_CONGESTED: Duration = Duration::from_secs(2);
 const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
+/// The longest wait that a swamped node takes for its own fault. A hostile peer can keep the pace and still fall behind.
+const EXCUSED_FOR: Duration = Duration::from_secs(4);
 /// For each rank, how many transactions may be on their way from all peers together. They cost 80 B each.
 const DOWNLOADS_MAX: [usize; Rank::COUNT] = [16_384, 32_768, 65_536, 98_304, 262_144];
 
@@ -127,10 +129,11 @@ impl Queue {
     }
 
     /// How far the peer is behind. A backlog is meant to take its time, so it is judged by its pace. And a swamped node
-    /// does not hold its wait against a peer that keeps the pace up.
+    /// does not hold a short wait against a peer that keeps the pace up.
     fn delay(&self, lane: Lane, links: &Links, now: Instant) -> Duration {
-        let by_pace = now - self.prompt_until;
-        if lane == Lane::Bulk || links.is_swamped && by_pace <= PROMPT { by_pace } else { self.age(now) }
+        let (by_pace, age) = (now - self.prompt_until, self.age(now));
+        let is_excused = links.is_swamped && by_pace <= PROMPT && age <= EXCUSED_FOR;
+        if lane == Lane::Bulk || is_excused { by_pace } else { age }
     }
 }
 
@@ -298,7 +301,7 @@ impl Downloads {
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
             let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
-                && (is_stale || queue.delay(lane, links, now) > links.round_trip(link) + outbid_after)
+                && queue.delay(lane, links, now) > links.round_trip(link) + outbid_after
                 && open().any(|request| request.is_contested(&self.claims, links, now));
             if is_late || is_outbid || is_stale && !links.is_congested {
                 queue.content_until = None;

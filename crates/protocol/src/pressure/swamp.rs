@@ -3,7 +3,7 @@
 //! A node that is short of processor time or of downlink reads everything late, and that looks just like slow peers. If
 //! it gives their requests up and asks others, it gets the bodies twice and falls further behind. That mistake is also
 //! the proof: the second peer is late too, and brings what the first has sent after all. The node is then **swamped**,
-//! and waits for any peer that is sending at a good pace.
+//! and waits a few seconds for any peer that is sending at a good pace.
 //!
 //! Only peers that the node chose can give the proof. Two hostile ones can stage it, but must then keep up that pace. And
 //! it is put to the test again now and then.

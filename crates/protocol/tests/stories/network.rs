@@ -196,10 +196,12 @@ impl Network {
         self.nodes[node].is_deaf = true;
     }
 
-    /// Sends a message of the story's own on the newest link between two nodes.
+    /// Sends a message of the story's own on the newest link between two nodes. No meddler sees it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
         let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
+        let meddler = self.nodes[from].meddler.take();
         self.send(from, LinkId(link as u64), message);
+        self.nodes[from].meddler = meddler;
     }
 
     /// Takes a transaction out of a node's pool, as damage to its disk would.

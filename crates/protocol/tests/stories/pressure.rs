@@ -1,9 +1,11 @@
 //! Attackers that try to make a node take their faults for its own.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{Lane, Question};
 use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_transaction::Transaction;
 
 use crate::network::Network;
 use crate::*;
@@ -46,10 +48,6 @@ fn asks(message: &Message) -> bool {
     matches!(message, Message::Ask { .. } | Message::Request { .. })
 }
 
-fn is_survey(message: &Message) -> bool {
-    matches!(message, Message::Ask { question: Question::Survey(_), .. })
-}
-
 #[test]
 fn peers_that_never_answer_do_not_keep_a_nodes_submissions_from_its_one_honest_peer() {
     for is_a_feed in [true, false] {
@@ -66,14 +64,14 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
         let Siege { ref mut network, victim, honest, hostile_feed } = siege;
         let strangers = [(); 3].map(|()| {
             let stranger = network.join(Config { discovers: false, feeds: 0, ..Config::default() }, &[victim]);
-            network.meddle(stranger, |_, message| (!asks(&message) || is_survey(&message)).then_some(message));
+            network.meddle(stranger, |_, message| (!asks(&message)).then_some(message));
             stranger
         });
         // They repeat the honest peer's last survey without pause.
         let survey = Rc::new(RefCell::new(None));
         let overheard = survey.clone();
         network.meddle(honest, move |_, message| {
-            if is_survey(&message) {
+            if matches!(message, Message::Ask { question: Question::Survey(_), .. }) {
                 overheard.replace(Some(message.clone()));
             }
             Some(message)
@@ -88,30 +86,78 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
     }
 }
 
-/// Whether Alice takes herself for the slow one when two peers offer her the same, and send it late one after the other.
-/// She has dialled Bob and Carol, and Mallory has dialled her.
-fn is_swamped_by(first: usize, second: usize) -> bool {
-    let mut network = Network::new(&[&[BOB, CAROL], &[], &[], &[ALICE]], |_, _| {});
+/// Two peers offer a node the same, and send it late one after the other. Returns whether it took itself for the slow one.
+fn stage_a_swamp(network: &mut Network, victim: usize, peers: [usize; 2]) -> bool {
     // The story answers for the peers.
-    network.meddle(ALICE, |_, message| Some(message).filter(|it| !asks(it) && !matches!(it, Message::Want(_))));
+    network.meddle(victim, |_, message| Some(message).filter(|it| !asks(it) && !matches!(it, Message::Want(_))));
     let transaction = network.transaction();
-    for peer in [first, second] {
-        network.forge(peer, ALICE, Message::Mention(vec![*transaction.id()]));
-    }
+    peers.into_iter().for_each(|peer| network.forge(peer, victim, Message::Mention(vec![*transaction.id()])));
     network.run_for(seconds(2));
-    for peer in [first, second] {
+    for peer in peers {
         let bodies = Message::Bodies { lane: Lane::Live, ends_request: true, transactions: vec![transaction.clone()] };
-        network.forge(peer, ALICE, bodies);
+        network.forge(peer, victim, bodies);
         network.run_for(milliseconds(500));
     }
-    assert!(network.received(ALICE, Traffic::Duplicates) > 0 && network.close_reasons(ALICE).is_empty());
-    network.events(ALICE, Event::Swamped) > 0
+    network.meddle(victim, |_, message| Some(message));
+    assert!(network.received(victim, Traffic::Duplicates) > 0 && network.close_reasons(victim).is_empty());
+    network.events(victim, Event::Swamped) > 0
 }
 
 #[test]
 fn it_takes_two_peers_of_its_own_choosing_to_show_a_node_that_it_is_the_slow_one() {
-    assert!(is_swamped_by(BOB, CAROL));
-    for (first, second) in [(BOB, BOB), (MALLORY, BOB), (BOB, MALLORY)] {
-        assert!(!is_swamped_by(first, second), "{first} and {second}");
+    for peers in [[BOB, CAROL], [BOB, BOB], [MALLORY, BOB], [BOB, MALLORY]] {
+        let mut network = Network::new(&[&[BOB, CAROL], &[], &[], &[ALICE]], |_, _| {});
+        assert_eq!(stage_a_swamp(&mut network, ALICE, peers), peers == [BOB, CAROL], "{peers:?}");
+    }
+}
+
+/// A peer whose parcels for one node leave at 300 kB a second, which is a good pace but less than the load.
+struct Dawdler {
+    ends: (usize, usize),
+    parcels: Rc<RefCell<VecDeque<Message>>>,
+    allowance: isize,
+}
+
+impl Dawdler {
+    fn new(network: &mut Network, node: usize, victim: usize) -> Self {
+        let parcels = Rc::new(RefCell::new(VecDeque::new()));
+        let queue = parcels.clone();
+        network.meddle(node, move |to, message| match message {
+            Message::Bodies { .. } if to == victim => {
+                queue.borrow_mut().push_back(message);
+                None
+            }
+            message => Some(message),
+        });
+        Self { ends: (node, victim), parcels, allowance: 0 }
+    }
+
+    fn send_for_10_ms(&mut self, network: &mut Network) {
+        self.allowance = self.allowance.min(0) + 3000;
+        if let Some(parcel) = self.parcels.borrow_mut().pop_front_if(|_| self.allowance > 0) {
+            self.allowance -= parcel.encoded_size() as isize;
+            network.forge(self.ends.0, self.ends.1, parcel);
+        }
+    }
+}
+
+#[test]
+fn even_then_feeds_that_keep_the_pace_cannot_hold_it_up_for_long() {
+    let (mut network, peers) = (Network::mesh(8, |_, _| {}), [0, 1, 2, 3, 4, 5, 6, 7]);
+    let victim = network.join(Config { discovers: false, ..Config::default() }, &peers);
+    network.run_for(seconds(5));
+    let feeds = network.peers(victim, |peer| peer.is_feed);
+    let others: Vec<_> = peers.into_iter().filter(|peer| !feeds.contains(peer)).collect();
+    assert!(stage_a_swamp(&mut network, victim, [others[0], others[1]]));
+    let mut dawdlers: Vec<_> = feeds.iter().map(|&feed| Dawdler::new(&mut network, feed, victim)).collect();
+    let mut transactions = Vec::new();
+    for number in 0..3000_usize {
+        transactions.push(Transaction::new(network.now_ms(), &[], &[0; 20_000]).unwrap());
+        network.accept(others[2 + number % 4], &transactions[number]);
+        network.run_for(milliseconds(10));
+        dawdlers.iter_mut().for_each(|dawdler| dawdler.send_for_10_ms(&mut network));
+        if let Some(due) = number.checked_sub(1000) {
+            assert!(network.holds(victim, &transactions[due]), "number {due} took over 10 s");
+        }
     }
 }
