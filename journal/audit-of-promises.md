@@ -188,7 +188,7 @@ By someone who had written none of the code. One run of `audit/run`, unchanged a
 **no promise broken, status 0**, 196 kept. OKs: `storm` 121,684, `expiry` 41,828, `full` 5,335, `discovery` 36,106, `commands` 17,704 and
 9,030 by `submit`. Delivery took at most 0.4 s at p99, and 6.1 s after a fault. The same three exceptions showed, one in `storm` (54 of 207,742
 lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 8 in `expiry`, 6 in `commands`.
-The planted defects were not run again. No trial has more than 12 nodes, so this does not speak against [the failure among 10,028](../docs/results.md#ten-thousand-nodes).
+The planted defects were not run again. No trial has more than 12 nodes, so this does not speak against [the failure among 10,028](../docs/results.md#ten-thousand-nodes-at-the-full-rate).
 
 The changes to tests and judges from `7b1c108` to `200343f` were read. None is less strict.
 
@@ -202,7 +202,7 @@ The changes to tests and judges from `7b1c108` to `200343f` were read. None is l
 The list's new account of `ready` states conditions that the old one had, and the verdict is unchanged. But it had lost the admission that runs have broken it, which is back.
 Its 19 s now stand beside the 24 above, and it says that the promises of time and growth were not kept among 10,028 nodes. Every test that it names exists.
 
-For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../docs/results.md#ten-thousand-nodes) have what that showed.
+For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../docs/results.md#ten-thousand-nodes-at-the-full-rate) have what that showed.
 
 ## The run on `152db60`
 

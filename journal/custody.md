@@ -20,7 +20,7 @@ as its budget allows, and a node that is behind counts fewer in every wide stret
 
 `flood/custody.rs` keeps each submission until a peer has requested it and has then been heard from, 3 s later or more, without having
 cancelled. That costs no bytes. Otherwise the node *relaunches* it, by a Mention to one peer. A full ID cannot be taken for a twin, and a Mention is
-now always answered, so "I have it" can be told from silence. No message changed its form.
+now answered even if it is no news, so "I have it" can be told from silence. No message changed its form.
 
 Only reasoned about:
 
@@ -65,8 +65,10 @@ That partition breaks its limit of 1.1 on the storm at this size, both before (1
 - **A relaunch can be read too late as well.** A node that is seven seconds behind on its links served none of them, until they could be answered for 30 s.
 - **It raced the repair.** A node that got its first peer relaunched its backlog before a probe had passed. Now the repair has 3 s first, if more than one relaunch's worth is stranded.
 - **Preferring good peers kept choosing the same four that had failed.** The last four tried now go last.
+- **On a clogged uplink it let go of what it had never sent.** The ration leaves out a body that has lately left, and the peer has no cause to complain of that. In a story, 54 of 1,390 reached nobody.
+  Now such a submission waits for its turn. Letting relaunches past the ration would also do, but spends the line that is short.
 
 ## Still open
 
 - Custody is in memory. What a node accepts just before it is killed is left to the repair.
-- A peer that requests a transaction and keeps it to itself, or says that it has it, ends the custody. That too is left to the repair, as before.
+- A peer that requests a transaction and keeps it to itself, or says that it has it, ends the custody. So does one that is congested, and slow to cancel. That too is left to the repair, as before.

@@ -110,12 +110,12 @@ given again. A test leaves one machine of three in an earlier run: without the n
 
 ## What 218 machines taught
 
-The rehearsal on 16 passed the peak with its busiest machine at 85%. The full run, packed the same, [failed](../docs/results.md#ten-thousand-nodes).
+The rehearsal on 16 passed the peak with its busiest machine at 85%. The full run, packed the same, [failed](../docs/results.md#ten-thousand-nodes-at-the-full-rate).
 
 - **Pack for the slowest machine in two hundred, not in sixteen.** The median machine was 77% busy. Three could not carry their 46 nodes: the same three in each run, whose nodes
   took a fifth to two fifths more CPU and fell up to 17 s behind at 8 links. The time is that of the last node, so they set every percentile. I had chosen 46 to fit the run into the time that could be had.
 - **A starved node digs itself in.** It reads late, takes its feeds for stalled, and asks others for the same: 36 to 51 B of duplicates for each transaction. What it then has no room to
-  request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. That is not done.
+  request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. [That has since been done](slow-nodes.md).
 - **A starved node also sat on what it had accepted.** Node 3430 was back from a kill at 16 s, and said OK to a transaction with no parents that was made at 16.9 s. At 41 s no listed node had it. The node itself
   was 11,000 behind and was not listed, so nothing shows that it still did. Why it did not get out was not traced, but [four ways have since been found and closed](custody.md).
 - **At 32 links the healthy machines slowed down too**, from 2.3 s to 5.4 at the median over the 25 s, with a dozen machines in trouble. At 8 links they held at 2.9. I do not know why. Informants
@@ -124,6 +124,18 @@ The rehearsal on 16 passed the peak with its busiest machine at 85%. The full ru
 
 What I would do next is run the 10,000 at about 2,500 tx/s, with a pause between scenarios, to see the protocol at that size with no machine behind. The full rate needs about 35 nodes to a machine of this kind, by the
 slowest one's pace, and so 290 machines; or a short trial on each, to leave out the slowest.
+
+## What 152 machines taught
+
+That is what was run, and [it kept every promise](../docs/results.md#ten-thousand-nodes) that it put to the test.
+
+- **Choosing the rate.** By the rehearsals, a node takes 0.59% of a machine, and 0.147% more for each 1,000 tx/s. So at these rates most of the cost is in being there, with 32 links to keep. There were machines for 66 nodes each, which at
+  3,000 tx/s makes 68%. The median machine came to 67 and 69%, and the busiest to 89%.
+- **A trial of three seconds** on each machine, before the run, left out the four slowest. None of the rest fell behind.
+- **No partition.** The time that could be had was enough for the two runs of the peak or for one partition. At 75 nodes to a machine the rehearsal's heal had taken 42.6 s at 2,000 tx/s, with every core full, so it would have measured the machines.
+- **Overhead is for a rate.** I had kept the aims of 12 B and 15% in the scenario, though probes cost the same at any rate. The rehearsals had already missed each once, and the run missed both.
+- **32 links are slower than 8 on the machines, and not in the simulator:** 3.2 s at the median against 2.7, where it has 2.4 and 2.5. The run at 32 had the kills, but so had the prediction. The tunnels between machines carry four times the
+  connections, which is my suspicion still. It was not traced.
 
 ## Every run
 

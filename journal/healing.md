@@ -147,3 +147,25 @@ on a slow machine, that version against the old window healed in 27.4 s for 30.4
 
 The same trace bears on why the rig's last node trails by 13 s. The backlog was in by 22 s. Its clients then resubmitted children with stamps a minute old until 29 s, and latecomers like those hide single misses. The last few were found at 34 s, when the last
 latecomer was no longer held back. Whether those few were of the backlog I did not establish: the rig dates an admission by the next one that it samples, or else by the end of the run.
+
+## The tail of a heal
+
+Those last few were of the backlog. With a copy of the rig that dates every entry, at `152db60`, the bulk of the backlog was in after 15.5 s at the median node and 19.8 at the slowest. A last few, up to 280, took 5 to 7 s more. The true end was
+24.7 s, which the rig dates 27.8.
+
+Most of those few are children from the start of a beat. So I infer that the peer which served that beat still lacked the one before, and had them parked. A count would show the rest at once, but each beat has some 180 latecomers
+by then, from clients that try their orphans again. Those hide the gap, and leave it to the sweep of doubtful leads.
+
+Five remedies were tried in the simulator, with switches that were not committed: 30 nodes, 10 links, a 45 s partition, and half the clients' clocks wrong to supply the latecomers. **None helped.**
+
+| | Healed in, seeds 2 to 4, s |
+|---|---|
+| As it is | 22.5, 21.9, 18.1 |
+| A: a backlog's trade does not count as a search of its beat | 23.1, 21.4, 21.9 |
+| A, and B: the gaps that are likeliest to hide something go first | 22.2, 22.5, 17.9 |
+| C: a peer serves no backlog from a beat that it is still putting together | 22.8, 21.4, 21.6 |
+| A, B and C | 22.8, 21.9, 18.8 |
+| A and B, with three doubtful exchanges at a time | 23.2, 22.7, 19.4 |
+
+That does not refute them. Wrong clocks spread latecomers over all beats for good, where the rig's come in one wave, so the model may have a tail of another kind. They were not compared on the rig.
+The latecomers do matter in the model: 60 nodes heal 90 s in 13.7 and 13.3 s without them, and in 21.7 and 18.9 with.

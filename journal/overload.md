@@ -147,8 +147,8 @@ only dials never shut its door at all. Three things went wrong in turn:
 
 - Its links took turns at the line, so now and then one cleared, and that acquitted the uplink. **Now a link that clears counts only if at most one other is still backed up.**
 - Five seconds in, all its peers saw that it held more than they did. Within 1.5 s it had handed them over 2 MB of backlog: 20 s of its line, with its
-  own requests behind that. **Now only one peer at a time may reconcile, from the moment that all the launch's links are backed up** and for 3 s after.
-- It fell behind and began to catch up, and a node that is catching up is excused. **Now catching up that begins in that time excuses nothing.**
+  own requests behind that. So I let only one peer at a time reconcile, from the moment that all the launch's links were backed up. That was a mistake: see below.
+- It fell behind and began to catch up, and a node that is catching up is excused. So I let catching up that began in that time excuse nothing.
 
 The figures are the p99 to the last node in seconds, by `tidewire sim scenarios/thin-uplink.toml --seed N`. The limit is 10.
 
@@ -156,20 +156,27 @@ The figures are the p99 to the last node in seconds, by `tidewire sim scenarios/
 |---|---|---|---|---|---|---|---|---|
 | Before (`d04bba8`) | 8.3 | 14.8 | 14.8 | 10.1 | 15.1 | 17.3 | 13.0 | 13.4 |
 | With [relaunches](custody.md), before they were slowed on a clogged uplink | 10.2 | 16.8 | 14.1 | 11.8 | 13.9 | 16.8 | 12.9 | 15.3 |
-| **And these three** | 7.9 | 12.1 | 7.5 | 9.9 | 8.3 | 8.5 | 11.2 | 13.0 |
+| And these three (`871cac0`) | 7.9 | 12.1 | 7.5 | 9.9 | 8.3 | 8.5 | 11.2 | 13.0 |
 | The three, and A | | 12.6 | 7.7 | | 8.3 | 7.4 | | 12.9 |
 | The three, A and B | | 11.2 | 5.5 | | 8.0 | 5.5 | | 12.3 |
 | The three, A, B and C | 6.8 | 11.2 | 5.5 | 4.8 | 4.6 | 4.4 | 10.5 | 13.5 |
 | Only the third, A and C | | 17.1 | 13.6 | | 4.1 | 7.0 | | 16.0 |
 | Only the second, A and B | | 15.7 | 15.4 | | 8.0 | 11.8 | | 12.3 |
+| The first and third, and later changes | 9.1 | 14.6 | 9.5 | 6.1 | 9.4 | 10.1 | 13.2 | 15.6 |
+| The same without the first | 9.1 | 16.9 | 13.8 | 10.4 | 13.4 | 17.9 | 13.2 | 15.6 |
+| **The same without the third** (`9419104`) | 9.1 | 14.6 | 9.5 | 6.1 | 9.4 | 10.1 | 13.2 | 15.6 |
 
-On top of `cbc380b`, seed 1 took 8.3 s and the rest were the same.
+On top of `cbc380b`, seed 1 took 8.3 s with the three and the rest were the same.
+
+**Only the first was kept.** The second let peers do harm by doing nothing: those that never answer back up every link, and the node then refused to reconcile with its one honest peer, if that was a feed or not the
+first to ask. [A reviewer showed](audit-of-promises.md#what-the-reading-found) its submissions taking a minute where they had taken 6 s. I had treated a suspicion as cheap to act on, and not asked who could raise it.
+Without the second, the third changed no figure in twenty runs.
 
 A keeps the door shut while a clogged node has a backlog of its own submissions. B sends each transaction only once from the first suspicion. C keeps
 no trusted peer among those told while only one is. None was committed. They pass no more seeds, B would have a starved listener withhold the flood
 from its subscribers, and C gives up [a defence against liars](hostile-peers.md#late-answers-and-thin-uplinks).
 
-With 40 nodes, `overload.toml --outbound 12` went from 18.6, 13.7 and 9.9 s to 20.3, 12.1 and 9.8 (seeds 1 to 3), and resumed in 14, 11 and 12 s, not 9, 12 and 8.
+With the three and 40 nodes, `overload.toml --outbound 12` went from 18.6, 13.7 and 9.9 s to 20.3, 12.1 and 9.8 (seeds 1 to 3), and resumed in 14, 11 and 12 s, not 9, 12 and 8.
 The small peak and the mix of attackers [used for relaunches](custody.md#what-it-does) did not change, nor did a siege by liars. The small uneven partition's storm went from 1.115 to 1.142.
 Seeds 0 to 399 of the search for bugs pass.
 
@@ -177,7 +184,7 @@ Seeds 0 to 399 of the search for bugs pass.
 
 - **`thin-uplink-half.toml` fails**, with a p99 of 12 to 19 s over four seeds. What a listener has handed to the kernel for its
   subscribers cannot be taken back, and what it accepted in the first seconds waits behind that. `thin-uplink.toml` passes
-  with five seeds of eight, because such transactions are about 1% of its load: the slowest still take as long as the fault lasts.
+  with four seeds of eight, because such transactions are about 1% of its load: the slowest still take as long as the fault lasts.
   A trace of the thin node (seed 1) shows why no rule of admission will do. Within a second of its line shrinking, before any answer
   could be overdue, it handed 800 kB to nine links, most of it copies: 13 s of the new line. It shut its door at 2.6 s. Resetting those
   links would drop what the kernel still has, but not what is queued in the network, and was only reasoned about.

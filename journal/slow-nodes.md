@@ -39,12 +39,32 @@ I wrote that none of our attackers could stage the proof, since six runs with th
 | Everything for 5 s, while the flood brings half of what is announced | never | 11.8, 12.5, 17.7, 21.9 |
 | It judges by pace in place of age, as for a backlog (`4c70a57`) | 11.1 s | 15.3, 5.6, 10.9, 10.9 |
 | The same, while the flood brings half | 15.9 s | 9.9, 5.0, 7.0, 12.3 |
-| **Only a peer that is keeping the pace, 256 kB a second** | 15.7 s | 13.0, 3.5, 10.5, 4.1 |
+| Only a peer that is keeping the pace, 256 kB a second (`152db60`) | 15.7 s | 13.0, 3.5, 10.5, 4.1 |
 
 The siege is that of `tricklers_cannot_make_a_node_take_itself_for_the_slow_one_and_wait`. Judging by pace was better for the slow node, but `siege.toml` cut to 40 nodes missed 10 s with it on two seeds of seven, and on none
 before. I chose the one that gives tricklers nothing. Its price is that it does little below about 2,000 tx/s, where no peer has that much to send.
 
 The table also shows something that I had not known: **so small a siege by tricklers alone breaks the 10 s on some seeds**, with or without any of this. They pass for congestion, which doubles the node's patience. That is my reading, and it is not mended.
+
+## Two more
+
+**The proof did not take two.** A reviewer showed one inbound stranger giving it alone, as its own fallback. Now it takes two different outbound peers.
+
+**And keeping the pace is not keeping up.** 256 kB a second is a tenth of the peak. I believed that a request was given up after 5 s whatever happened, and said so in the threat model. But no test failed without that rule, and
+the story that I wrote for it showed why: a feed that is excused keeps the highest rank, so no peer outbids it, and two late feeds pass for congestion. They held a node up for 25.7 s.
+
+The second column is `even_then_feeds_that_keep_the_pace_cannot_hold_it_up_for_long`, run for a minute. The third is the run at the top, with seeds 1 to 3.
+
+| A wait is excused for | Longest hold-up by such feeds | Starved nodes: last node, p99, s | Their network's duplicates, B |
+|---|---|---|---|
+| Ever | 25.7 s | 14.9, 10.4, 13.4 | 0.8, 0.6, 0.3 |
+| 5 s | 10.1 s | 18.0, 14.7, 15.2 | 1.0, 0.6, 0.3 |
+| **4 s** (`9419104`) | 8.0 s | 18.5, 15.3, 18.2 | 1.3, 0.8, 0.4 |
+| 3 s | 6.4 s | 19.3, 15.5, 18.8 | 1.8, 1.2, 0.8 |
+| Never | 2.3 s | Not complete by the end | 4.0, 3.3, 3.2 |
+| Ever, but late feeds yield and are replaced as usual | | Not complete, 15.0, 15.4 | 1.7, 0.9, 0.8 |
+
+Four seconds is the most that keeps the promise of ten against such feeds. A node that is too slow has been promised nothing, so that came first. If the excuse has to be paid for again, I would ask the driver whether it ever rests, which no peer can stage so cheaply.
 
 ## In a heal
 
@@ -59,9 +79,9 @@ It matters there too, since every node is short of CPU at once. I had not expect
 | Excusing everything | 32.0, 31.2 | 1.062, 1.062 | 9.4, 8.1 | 1.8, 1.5 |
 | Four at a time: before | not by the end | 1.164 | 14.4 | 9.7 |
 | Judging by pace | 32.8 | 1.104 | 13.5 | 3.7 |
-| **As chosen** | 32.4, 32.8 | 1.110, 1.111 | 13.3, 11.5 | 4.0, 5.1 |
+| **By `152db60`** | 32.4, 32.8 | 1.110, 1.111 | 13.3, 11.5 | 4.0, 5.1 |
 
-So what was kept halves the duplicates, and the unsafe one did better still. None makes the heal much quicker.
+So that halves the duplicates, and the unsafe one did better still. None makes the heal much quicker.
 
 ## The sixty
 
