@@ -35,8 +35,6 @@ const OUTBID_AFTER_CONGESTED: Duration = Duration::from_secs(2);
 const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
-/// The longest wait that a swamped node takes for its own fault. A hostile peer can keep the pace and still fall behind.
-const EXCUSED_FOR: Duration = Duration::from_secs(4);
 /// For each rank, how many transactions may be on their way from all peers together. They cost 80 B each.
 const DOWNLOADS_MAX: [usize; Rank::COUNT] = [16_384, 32_768, 65_536, 98_304, 262_144];
 
@@ -47,8 +45,8 @@ pub(crate) enum Purpose {
     Mention,
     /// A parent.
     Named,
-    /// This peer was asked first, and failed to send it.
-    Fallback(LinkId),
+    /// Another peer failed to send it.
+    Fallback,
     Trade(ExchangeId),
 }
 
@@ -79,7 +77,6 @@ struct Queue {
 }
 
 /// The transactions that are asked of one peer in one message.
-#[derive(Clone)]
 pub(crate) struct Request {
     link: LinkId,
     serial: u64,
@@ -123,17 +120,10 @@ impl Request {
 }
 
 impl Queue {
-    /// How long its oldest request has been open.
-    fn age(&self, now: Instant) -> Duration {
-        self.requests.front().map_or(Duration::ZERO, |request| now - request.sent_at)
-    }
-
-    /// How far the peer is behind. A backlog is meant to take its time, so it is judged by its pace. And a swamped node
-    /// does not hold a short wait against a peer that keeps the pace up.
-    fn delay(&self, lane: Lane, links: &Links, now: Instant) -> Duration {
-        let (by_pace, age) = (now - self.prompt_until, self.age(now));
-        let is_excused = links.is_swamped && by_pace <= PROMPT && age <= EXCUSED_FOR;
-        if lane == Lane::Bulk || is_excused { by_pace } else { age }
+    /// A backlog is meant to take its time, so it is judged by its pace.
+    fn delay(&self, lane: Lane, now: Instant) -> Duration {
+        let oldest = self.requests.front().map_or(now, |request| request.sent_at);
+        now - if lane == Lane::Live { oldest } else { self.prompt_until }
     }
 }
 
@@ -152,14 +142,12 @@ impl Downloads {
 
     /// How long the oldest live request to a peer has been open.
     pub fn live_delay(&self, link: LinkId, now: Instant) -> Duration {
-        self.lanes.get(&(link, Lane::Live)).map_or(Duration::ZERO, |queue| queue.age(now))
+        self.lanes.get(&(link, Lane::Live)).map_or(Duration::ZERO, |queue| queue.delay(Lane::Live, now))
     }
 
     /// Whether a peer is keeping the node waiting for longer than a sound one would.
     pub fn is_late(&self, links: &Links, link: LinkId, lane: Lane, now: Instant) -> bool {
-        self.lanes
-            .get(&(link, lane))
-            .is_some_and(|queue| queue.delay(lane, links, now) > links.round_trip(link) + PROMPT)
+        self.lanes.get(&(link, lane)).is_some_and(|queue| queue.delay(lane, now) > links.round_trip(link) + PROMPT)
     }
 
     /// How many requests a peer has open, and how many transactions it may yet send for them.
@@ -286,7 +274,11 @@ impl Downloads {
         if queue.requests.is_empty() {
             self.lanes.remove(&(link, lane));
         }
-        self.fall_back(context, links, ended.filter(|request| request.claimed > 0));
+        self.fall_back(
+            context,
+            links,
+            ended.filter(|request| request.claimed > 0).map(|request| (request.serial, request.short_ids)),
+        );
         is_honoured
     }
 
@@ -301,7 +293,7 @@ impl Downloads {
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
             let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
-                && queue.delay(lane, links, now) > links.round_trip(link) + outbid_after
+                && queue.delay(lane, now) > links.round_trip(link) + outbid_after
                 && open().any(|request| request.is_contested(&self.claims, links, now));
             if is_late || is_outbid || is_stale && !links.is_congested {
                 queue.content_until = None;
@@ -314,7 +306,7 @@ impl Downloads {
                     if lane == Lane::Bulk {
                         request.forget_fallbacks(&mut self.claims);
                     }
-                    given_up.push(request.clone());
+                    given_up.push((request.serial, request.short_ids.clone()));
                 }
             }
         }
@@ -330,25 +322,25 @@ impl Downloads {
     /// Call this after `links` has forgotten the link.
     pub fn link_down(&mut self, context: &mut Context, links: &Links, link: LinkId) {
         let queues = [Lane::Live, Lane::Bulk].map(|lane| self.lanes.remove(&(link, lane)));
-        self.fall_back(context, links, queues.into_iter().flatten().flat_map(|queue| queue.requests));
+        let requests = queues.into_iter().flatten().flat_map(|queue| queue.requests);
+        self.fall_back(context, links, requests.map(|request| (request.serial, request.short_ids)));
     }
 
     /// Asks the next peer for whatever these requests did not bring. Where there is none, it is left to the repair.
-    fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = Request>) {
-        let mut by_links = BTreeMap::<_, Vec<ShortId>>::new();
-        for Request { link: first, serial, short_ids, .. } in over {
+    fn fall_back(&mut self, context: &mut Context, links: &Links, over: impl IntoIterator<Item = (u64, Vec<ShortId>)>) {
+        let mut by_link = BTreeMap::<LinkId, Vec<ShortId>>::new();
+        for (serial, short_ids) in over {
             for short_id in short_ids {
                 let Entry::Occupied(claim) = self.claims.entry(short_id.packed()) else { continue };
                 if claim.get().serial == serial {
-                    by_links.entry((claim.remove().fallback, first)).or_default().push(short_id);
+                    by_link.entry(claim.remove().fallback).or_default().push(short_id);
                 }
             }
         }
-        for ((link, first), mut wanted) in by_links.into_iter().filter(|&((link, _), _)| links.get(link).is_some()) {
+        for (link, mut wanted) in by_link.into_iter().filter(|&(link, _)| links.get(link).is_some()) {
             wanted.sort_unstable();
             for wanted in wanted.chunks(SHORT_IDS_MAX) {
-                let Some(mut request) = self.begin(context.now, links, link, Purpose::Fallback(first), wanted.len())
-                else {
+                let Some(mut request) = self.begin(context.now, links, link, Purpose::Fallback, wanted.len()) else {
                     break;
                 };
                 let claimed = wanted.iter().copied().filter(|&short_id| self.claim(&mut request, short_id)).collect();

@@ -115,7 +115,6 @@ pub enum Event {
     DownloadStalled,
     AnnouncementSkipped,
     Relaunched,
-    Swamped,
     FeedReplaced,
     InformantTaken,
     Letdown,
@@ -132,7 +131,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 20] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -141,7 +140,6 @@ impl Event {
         Self::DownloadStalled,
         Self::AnnouncementSkipped,
         Self::Relaunched,
-        Self::Swamped,
         Self::FeedReplaced,
         Self::InformantTaken,
         Self::Letdown,
@@ -166,7 +164,6 @@ impl Event {
             Self::ParentRequested => ("parent_requests", "Parents requested by their full ID"),
             Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
             Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
-            Self::Swamped => ("swamps", "Spells in which the node found itself too slow for what it was sent"),
             Self::Relaunched => ("relaunched_transactions", "Submissions named again, as no peer seemed to have them"),
             Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
             Self::InformantTaken => ("informants", "Near feeds given up for a peer that has what the flood misses"),

@@ -109,14 +109,13 @@ fn children_that_set_out_late_in_a_slow_network_cost_few_exchanges() {
 }
 
 #[test]
-fn nodes_that_are_short_of_processor_time_fetch_little_twice() {
-    let scenario = plan(&["network.nodes=24", "load.rate=4000", "duration='15s'"]).scenario;
-    let duplicates = (1..=4).into_par_iter().map(|seed| {
+fn nodes_that_are_short_of_processor_time_fall_behind_and_lose_nothing() {
+    let scenario = plan(&["network.nodes=24", "load.rate=4000", "duration='15s'", "drain='40s'"]).scenario;
+    let slowest = (1..=4).into_par_iter().map(|seed| {
         let machines = Machines { starved: 0.25, ..Machines::default() };
         let report = tidewire_sim::run(Plan::new(scenario.clone(), seed), machines, None, |_| ());
-        report.costs.overhead_by_kind["duplicates"]
+        assert!(report.time_to_last_node.max.is_finite(), "{report}");
+        report.time_to_last_node.max
     });
-    let mean = duplicates.sum::<f64>() / 4.0;
-    // If they go on blaming their peers it is 2 B. With none, nobody was short.
-    assert!((0.05..1.0).contains(&mean), "{mean} B for each transaction");
+    assert!(slowest.reduce(|| 0.0, f64::max) > 5.0, "nobody was short");
 }

@@ -41,7 +41,7 @@ pub(super) struct Custody {
     complainers: BTreeSet<LinkId>,
     review_at: Instant,
     paused_until: Instant,
-    /// Whether a relaunch has been answered since the last was made.
+    /// Whether any relaunch has been answered since the last was made.
     is_answered: bool,
     /// The peers of the last relaunches, the latest first.
     tried: VecDeque<LinkId>,
@@ -80,7 +80,9 @@ impl Custody {
     pub fn answered<'a>(&mut self, known: impl Iterator<Item = &'a Entry>) {
         self.is_answered = true;
         for entry in known {
-            self.stage_of(entry).into_iter().for_each(|stage| *stage = Stage::Delivered);
+            if let Some(stage) = self.stage_of(entry) {
+                *stage = Stage::Delivered;
+            }
         }
     }
 

@@ -43,8 +43,6 @@ pub(crate) struct Links {
     pub is_congested: bool,
     /// Whether that is known from more than the lateness of its own feeds.
     pub is_overloaded: bool,
-    /// The node is too slow for what it is sent, so a peer that seems late may not be.
-    pub is_swamped: bool,
     /// Whether that is because this node's own uplink is too thin.
     pub is_clogged: bool,
     key: NodeKey,
@@ -118,7 +116,6 @@ impl Links {
             probe_interval: SILENCE_MAX,
             is_congested: false,
             is_overloaded: false,
-            is_swamped: false,
             is_clogged: false,
             key,
             greeting,

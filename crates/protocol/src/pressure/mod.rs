@@ -18,20 +18,17 @@ mod clog;
 mod door;
 mod lateness;
 mod load;
-mod swamp;
 
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::flood::{Feeds, Passage};
 use crate::links::Links;
-use crate::standing::PROMPT;
-use crate::{Busy, Event, Instant, LinkId};
+use crate::{Busy, Instant, LinkId};
 use clog::Clog;
 use door::Door;
 use lateness::{AFTERMATH, Lateness, Quorum, Standard};
 use load::Load;
-use swamp::Swamp;
 
 const DELAY_MAX: Duration = Duration::from_millis(600);
 const MOST_ARE_LATE: Standard =
@@ -55,7 +52,6 @@ pub(crate) struct Pressure {
     incoming: Lateness,
     /// Of all that it sends.
     outgoing: Lateness,
-    swamp: Swamp,
     clog: Clog,
     clogged_at: Option<Instant>,
     load: Load,
@@ -99,17 +95,6 @@ impl Pressure {
             let standard = if self.load.is_surging() { IN_A_SURGE } else { MOST_ARE_LATE };
             self.incoming.witness(standard, links, link, delay, now);
         }
-        if delay > PROMPT + links.round_trip(link) {
-            self.swamp.still_late(now);
-        }
-    }
-
-    /// A peer that was asked in another's place was late too, and brought what the first had sent after all.
-    pub fn asked_again_in_vain(&mut self, context: &mut Context, links: &Links, [first, second]: [LinkId; 2]) {
-        if first != second && is_chosen(links, first) && is_chosen(links, second) {
-            context.counters.count(Event::Swamped, usize::from(!self.is_swamped()));
-            self.swamp.proven(context.now);
-        }
     }
 
     /// A parcel of a backlog has come with so many transactions.
@@ -129,7 +114,6 @@ impl Pressure {
         let remember =
             |at: Option<Instant>, is_now: bool| is_now.then_some(now).or(at).filter(|&at| now - at < AFTERMATH);
         self.load.tick(elapsed, self.network_door.is_wide_open());
-        self.swamp.tick(now);
         let (is_surging, is_recovering) = (self.load.is_surging(), self.review_recovery(now));
 
         // Subscribers can be late on purpose, so they count only beside a surge, which they cannot fake.
@@ -175,11 +159,6 @@ impl Pressure {
         self.incoming.is_recent(now) || self.is_overloaded()
     }
 
-    /// Whether the node has found that it is itself too slow for what it is sent.
-    pub fn is_swamped(&self) -> bool {
-        self.swamp.is_current()
-    }
-
     /// Whether the network or its own uplink has lately been found overloaded.
     pub fn is_overloaded(&self) -> bool {
         self.overloaded_at.is_some() || self.is_rationing()
@@ -187,7 +166,7 @@ impl Pressure {
 
     /// Returns whether the node is catching up on something other than what an overload left behind.
     fn review_recovery(&mut self, now: Instant) -> bool {
-        let is_untroubled = !self.is_behind && !self.is_overloaded();
+        let is_untroubled = !self.is_behind && self.overloaded_at.is_none() && self.clogged_at.is_none();
         let since = self.recovering_since.or(is_untroubled.then_some(now));
         self.recovering_since = since.filter(|_| self.load.is_catching_up());
         self.recovering_since.is_some_and(|since| now - since < RECOVERY_MAX)

@@ -38,14 +38,7 @@ impl<P: Pool> Relay<P> {
         };
         self.note_load(source, transactions.len());
         let Gain { new, orphans } = self.take_in(source, transactions, &short_ids)?;
-        let is_late = self.node.downloads.is_late(&self.node.links, link, lane, now);
-        self.judge_sender(link, new - orphans, is_late);
-        if let Purpose::Fallback(first) = purpose
-            && is_late
-            && 2 * new < transactions.len()
-        {
-            self.pressure.asked_again_in_vain(&mut self.node.context, &self.node.links, [first, link]);
-        }
+        self.judge_sender(link, lane, new - orphans);
 
         let node = &mut self.node;
         let is_honoured = !ends_request || node.downloads.end_request(&mut node.context, &node.links, link, lane);
@@ -104,11 +97,12 @@ impl<P: Pool> Relay<P> {
         Ok(gain)
     }
 
-    fn judge_sender(&mut self, link: LinkId, new: usize, is_late: bool) {
+    fn judge_sender(&mut self, link: LinkId, lane: Lane, new: usize) {
         let (now, node) = (self.node.context.now, &mut self.node);
         if new > 0 {
             node.links.supplied(link, now);
         }
+        let is_late = node.downloads.is_late(&node.links, link, lane, now);
         node.links.judge(link, |standing| if is_late { standing.was_late() } else { standing.delivered(new) });
     }
 }

@@ -108,6 +108,22 @@ fn a_submission_that_a_peer_has_taken_without_complaint_is_let_go() {
 }
 
 #[test]
+fn but_not_while_its_parcel_has_yet_to_leave() {
+    let (mut network, submitter) = network_with_submitter();
+    let never_complain = |to, message| never_ask(to, message).filter(|it| !matches!(it, Message::Cancel(_)));
+    for node in 0..4 {
+        network.deafen(node);
+        network.meddle(node, never_complain);
+    }
+    let transaction = network.transaction();
+    network.accept(submitter, &transaction);
+    network.run_for(seconds(10));
+    (0..4).for_each(|node| network.restart(node));
+    network.run_for(seconds(20));
+    assert!(network.events(submitter, Event::Relaunched) > 0);
+}
+
+#[test]
 fn a_backlog_is_relaunched_a_little_at_a_time_and_only_its_newest_part() {
     let (mut network, submitter) = network_with_submitter();
     network.restart(submitter);
@@ -119,7 +135,8 @@ fn a_backlog_is_relaunched_a_little_at_a_time_and_only_its_newest_part() {
     backlog.iter().for_each(|transaction| network.accept(submitter, transaction));
     network.run_for(seconds(10));
     assert!((256..=20 * 256).contains(&network.events(submitter, Event::Relaunched)));
-    assert!(!network.holds(ALICE, &backlog[231]) && network.holds(ALICE, &backlog[232]));
+    let oldest_kept = backlog.len() - 32_768;
+    assert!(!network.holds(ALICE, &backlog[oldest_kept - 1]) && network.holds(ALICE, &backlog[oldest_kept]));
 }
 
 #[test]

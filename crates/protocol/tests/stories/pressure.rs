@@ -4,13 +4,13 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{Lane, Question};
-use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_protocol::{Config, Message, Traffic};
 use tidewire_transaction::Transaction;
 
 use crate::network::Network;
 use crate::*;
 
-/// A node with eight peers, which all feed it. But only one answers what it announces, or reconciles with it.
+/// A node with eight peers, any of which will feed it. But only one answers what it announces, or reconciles with it.
 struct Siege {
     network: Network,
     victim: usize,
@@ -83,11 +83,12 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
             let transaction = network.transaction();
             network.accept(hostile_feed, &transaction);
         });
+        assert!(survey.borrow().is_some(), "the strangers had nothing to repeat");
     }
 }
 
-/// Two peers offer a node the same, and send it late one after the other. Returns whether it took itself for the slow one.
-fn stage_a_swamp(network: &mut Network, victim: usize, peers: [usize; 2]) -> bool {
+/// Two peers offer a node the same, and send it late one after the other, as it would seem if it were slow itself.
+fn make_it_fetch_twice(network: &mut Network, victim: usize, peers: [usize; 2]) {
     // The story answers for the peers.
     network.meddle(victim, |_, message| Some(message).filter(|it| !asks(it) && !matches!(it, Message::Want(_))));
     let transaction = network.transaction();
@@ -100,15 +101,6 @@ fn stage_a_swamp(network: &mut Network, victim: usize, peers: [usize; 2]) -> boo
     }
     network.meddle(victim, |_, message| Some(message));
     assert!(network.received(victim, Traffic::Duplicates) > 0 && network.close_reasons(victim).is_empty());
-    network.events(victim, Event::Swamped) > 0
-}
-
-#[test]
-fn it_takes_two_peers_of_its_own_choosing_to_show_a_node_that_it_is_the_slow_one() {
-    for peers in [[BOB, CAROL], [BOB, BOB], [MALLORY, BOB], [BOB, MALLORY]] {
-        let mut network = Network::new(&[&[BOB, CAROL], &[], &[], &[ALICE]], |_, _| {});
-        assert_eq!(stage_a_swamp(&mut network, ALICE, peers), peers == [BOB, CAROL], "{peers:?}");
-    }
 }
 
 /// A peer whose parcels for one node leave at 300 kB a second, which is a good pace but less than the load.
@@ -142,13 +134,13 @@ impl Dawdler {
 }
 
 #[test]
-fn even_then_feeds_that_keep_the_pace_cannot_hold_it_up_for_long() {
+fn feeds_that_fall_behind_cannot_hold_a_node_up_though_it_seems_to_be_the_slow_one() {
     let (mut network, peers) = (Network::mesh(8, |_, _| {}), [0, 1, 2, 3, 4, 5, 6, 7]);
     let victim = network.join(Config { discovers: false, ..Config::default() }, &peers);
     network.run_for(seconds(5));
     let feeds = network.peers(victim, |peer| peer.is_feed);
     let others: Vec<_> = peers.into_iter().filter(|peer| !feeds.contains(peer)).collect();
-    assert!(stage_a_swamp(&mut network, victim, [others[0], others[1]]));
+    make_it_fetch_twice(&mut network, victim, [others[0], others[1]]);
     let mut dawdlers: Vec<_> = feeds.iter().map(|&feed| Dawdler::new(&mut network, feed, victim)).collect();
     let mut transactions = Vec::new();
     for number in 0..3000_usize {
