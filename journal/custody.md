@@ -72,3 +72,4 @@ That partition breaks its limit of 1.1 on the storm at this size, both before (1
 
 - Custody is in memory. What a node accepts just before it is killed is left to the repair.
 - A peer that requests a transaction and keeps it to itself, or says that it has it, ends the custody. So does one that is congested, and slow to cancel. That too is left to the repair, as before.
+- By a reviewer's reasoning, a late answer to an old announcement can still meet the ration, and so pass for delivered.

@@ -115,7 +115,7 @@ The rehearsal on 16 passed the peak with its busiest machine at 85%. The full ru
 - **Pack for the slowest machine in two hundred, not in sixteen.** The median machine was 77% busy. Three could not carry their 46 nodes: the same three in each run, whose nodes
   took a fifth to two fifths more CPU and fell up to 17 s behind at 8 links. The time is that of the last node, so they set every percentile. I had chosen 46 to fit the run into the time that could be had.
 - **A starved node digs itself in.** It reads late, takes its feeds for stalled, and asks others for the same: 36 to 51 B of duplicates for each transaction. What it then has no room to
-  request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. [That has since been done](slow-nodes.md).
+  request, it must get by trades, which cost more. It should not give a request up for a peer that is just as late. [That was built, and removed again](slow-nodes.md).
 - **A starved node also sat on what it had accepted.** Node 3430 was back from a kill at 16 s, and said OK to a transaction with no parents that was made at 16.9 s. At 41 s no listed node had it. The node itself
   was 11,000 behind and was not listed, so nothing shows that it still did. Why it did not get out was not traced, but [four ways have since been found and closed](custody.md).
 - **At 32 links the healthy machines slowed down too**, from 2.3 s to 5.4 at the median over the 25 s, with a dozen machines in trouble. At 8 links they held at 2.9. I do not know why. Informants

@@ -1,5 +1,7 @@
 # A node that is too slow
 
+**The remedy that this entry describes was removed.** `9419104` is the last commit to change it, and [the reasons](#why-it-went) are below.
+
 **The problem.** Among [10,028 real nodes](fleet.md#what-218-machines-taught), those of three machines could take in about 6,000 transactions a second of 7,000. They should have fallen
 a seventh behind, and fell much further, with 36 to 51 B of duplicates for each transaction. Sixty other nodes each ended one transaction short, and at 32 links the whole flood slowed.
 A fourth finding has [its own entry](custody.md). The simulator could show none of this, since its nodes never fell behind. With `--starved`, a share of them can read only 80 to 130% of the load.
@@ -53,18 +55,18 @@ The table also shows something that I had not known: **so small a siege by trick
 **And keeping the pace is not keeping up.** 256 kB a second is a tenth of the peak. I believed that a request was given up after 5 s whatever happened, and said so in the threat model. But no test failed without that rule, and
 the story that I wrote for it showed why: a feed that is excused keeps the highest rank, so no peer outbids it, and two late feeds pass for congestion. They held a node up for 25.7 s.
 
-The second column is `even_then_feeds_that_keep_the_pace_cannot_hold_it_up_for_long`, run for a minute. The third is the run at the top, with seeds 1 to 3.
+The second column is the story of dawdling feeds in `stories/pressure.rs`, run for a minute. The third is the run at the top, with seeds 1 to 3.
 
 | A wait is excused for | Longest hold-up by such feeds | Starved nodes: last node, p99, s | Their network's duplicates, B |
 |---|---|---|---|
 | Ever | 25.7 s | 14.9, 10.4, 13.4 | 0.8, 0.6, 0.3 |
 | 5 s | 10.1 s | 18.0, 14.7, 15.2 | 1.0, 0.6, 0.3 |
-| **4 s** (`9419104`) | 8.0 s | 18.5, 15.3, 18.2 | 1.3, 0.8, 0.4 |
+| 4 s (`9419104`) | 8.0 s | 18.5, 15.3, 18.2 | 1.3, 0.8, 0.4 |
 | 3 s | 6.4 s | 19.3, 15.5, 18.8 | 1.8, 1.2, 0.8 |
 | Never | 2.3 s | Not complete by the end | 4.0, 3.3, 3.2 |
 | Ever, but late feeds yield and are replaced as usual | | Not complete, 15.0, 15.4 | 1.7, 0.9, 0.8 |
 
-Four seconds is the most that keeps the promise of ten against such feeds. A node that is too slow has been promised nothing, so that came first. If the excuse has to be paid for again, I would ask the driver whether it ever rests, which no peer can stage so cheaply.
+I took four seconds, as the most that kept the promise of ten against such feeds.
 
 ## In a heal
 
@@ -82,6 +84,24 @@ It matters there too, since every node is short of CPU at once. I had not expect
 | **By `152db60`** | 32.4, 32.8 | 1.110, 1.111 | 13.3, 11.5 | 4.0, 5.1 |
 
 So that halves the duplicates, and the unsafe one did better still. None makes the heal much quicker.
+
+## Why it went
+
+The next reviewer needed twenty minutes for a fourth way. The four seconds were for each request, not for each transaction: feeds that answer just in time, and leave one body in ten out, are excused afresh for the
+fallback. That took **17.2 s** at p99, where a node with no such excuse takes 2.5. There was a patch, but the same fault was behind all four. All that the node knew of its own slowness came from its peers, so its peers could arrange it.
+
+So I asked again what it buys on real processes. The heal above, with seeds 1 to 3, three at a time, and each build once on each set of cores:
+
+| A wait is excused for | Healed in, s | Bytes for each gained | Fresh, p99, s | Duplicates, B |
+|---|---|---|---|---|
+| Never | 29.6, 28.4, 32.1 | 1.19, 1.26, 1.20 | 13.6, 13.8, 16.0 | 7.0, 7.2, 10.0 |
+| 2 s | 29.4, 33.6, 28.4 | 1.14, 1.26, 1.15 | 12.0, 18.6, 12.6 | 4.1, 8.1, 4.4 |
+| 4 s | 20.7, 32.4, 27.1 | 1.07, 1.22, 1.22 | 7.3, 20.1, 12.9 | 1.1, 10.4, 5.0 |
+
+There may be a gain in that, but it has the best run and the worst, and all but one of the nine broke `storm` and `fresh`. In [the run of 10,000](../docs/results.md#ten-thousand-nodes) with no machine behind, there were two spells in all.
+A node that is too slow has been promised nothing, and one with hostile feeds has, so it went (`2ea222c`).
+
+**A starved node therefore still digs itself in**, as in the first row of the first table. It loses nothing, and catches up when the load falls. What I would try next is a sign that no peer supplies: that the driver has not rested for a second.
 
 ## The sixty
 
