@@ -246,3 +246,41 @@ behave as before unless a node is starved. No scenario or judge changed. The new
 | The limit of 32,768; that of 256; ending custody for a content peer; waiting for the parcel to leave | Not by the stories of custody |
 | The choice of `152db60` over judging all by pace; giving up a stale request that another peer offers | Not by those two tests |
 | All three changes for thin uplinks at once | By no test of the protocol or the simulator |
+
+## The run on `2ea222c`
+
+By someone who had written none of the code. One run of `audit/run`, unchanged and with its default limits, on the profile-guided build and an idle machine:
+**no promise broken, status 0**, 195 kept (`storm` had no refusal to judge). OKs: `storm` 130,778, `expiry` 42,560, `full` 5,284, `discovery` 42,338, `commands` 18,586 and
+9,522 by `submit`. Delivery took at most 0.3 s at p99, and 3.1 s after a fault. The same three exceptions showed, one in `storm` (42 of 223,817
+lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 14 in `storm`, 12 in `expiry`, 8 in `commands`.
+The planted defects were not run again. The audit has no thin lines, starved nodes or attackers, so it says little about what has changed since `d04bba8`.
+
+The swamp is [gone](slow-nodes.md#why-it-went), and no document promises it. Two attacks were tried again, by stories that are not committed:
+
+| | `d04bba8` | `9419104` | `2ea222c` |
+|---|---|---|---|
+| Two feeds answer 3 to 3.7 s late and leave bodies out, after a swamp is staged: the worst p99 | 2.5 s | 17.2 s | 2.5 s |
+| They answer 0.35 s late, and leave one body in twenty out | 3.1 s | 3.1 s | 3.1 s |
+| Runs with a false `busy`, of 210 with one to six peers that never answer and a line that keeps stalling | 48 | | 51 |
+
+So that `busy` is no new weakness, though the list of promises has only now admitted it. Two of the 51 had stalls 9 and 13 s apart, and the rest 4 to 7 s.
+
+### Were tests eased since `9419104`?
+
+**No promise of `d04bba8` is checked less strictly.** Every test of that commit keeps its assertions, and no scenario or judge has changed. The two tests of the swamp itself went with it.
+
+One test is no longer as strict. `nodes_that_are_short_of_processor_time_fetch_little_twice` allowed 1 B of duplicates, and its runs now take 2.0 B. That was the swamp's gain, and was given up with it.
+Nothing now bounds those duplicates. The test that replaced it looks at no verdict, so it would miss a child before its parent, or a loss in the warm-up. One of its four seeds breaks **delivery**, with 11.9 s.
+
+| Put back or broken | Caught by |
+|---|---|
+| No repair; or no node is starved | `…fall_behind_and_lose_nothing`, either way |
+| A swamp that excuses feeds for ever (`082d95d`) | The story of feeds that fall behind |
+| A swamp that excuses everything (`cbc380b`) | The test with tricklers |
+| The ration of partners on suspicion, and relaunches that the ration leaves out (`152db60`) | Both stories of the one honest peer, and that of custody on a clogged uplink |
+| Not waiting for the parcel to leave; a limit of 32,769 | A story of custody each |
+| Any link that clears acquits the uplink | `a_thin_uplink_is_found_though_its_links_take_turns` |
+| A swamp that excuses each request for 4 s (`9419104`) | **Not by the story of feeds that fall behind.** Only the uncommitted one above showed it |
+
+The list of promises lacked what a starved node can expect, and that a peer can end custody by lying. It now also says which build kept the 10 s among 10,000 nodes, and names two more runs that miss a limit.
+Every test and scenario that it names exists.
