@@ -284,3 +284,35 @@ Nothing now bounds those duplicates. The test that replaced it looks at no verdi
 
 The list of promises lacked what a starved node can expect, and that a peer can end custody by lying. It now also says which build kept the 10 s among 10,000 nodes, and names two more runs that miss a limit.
 Every test and scenario that it names exists.
+
+## The run on `5b411fa`
+
+By someone who had written none of the code. One run of `audit/run`, unchanged and with its default limits, on the profile-guided build and an idle machine:
+**no promise broken, status 0**, 196 kept. OKs: `storm` 129,952, `expiry` 43,131, `full` 5,264, `discovery` 41,816, `commands` 18,232 and
+9,325 by `submit`. Delivery took at most 0.4 s at p99, and 3.3 s after a fault. The same three exceptions showed, one in `storm` (38 of 221,828
+lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 7 in `storm`, 12 in `expiry`, 10 in `commands`.
+The planted defects were not run again. The audit has no attackers, so it says little about the one change: 1.5 s more patience with outbound peers while catching up.
+
+### Attackers can use that patience
+
+**They break the 10 s with one honest link where `2ea222c` kept it.** The 1.5 s are for each request, so every hostile peer that is asked in turn can add them again. The sieges are `siege.toml` cut to
+8 nodes, half of them listening, at 4,000 tx/s and a pace of 1, for 10 s after 10, with seeds 1 to 30. In the stories, which are not committed, all of a node's outbound peers but one relay well, and then send no more bodies.
+The load is 20 tx/s, and p99 is over the 20 s after they turn. One inbound stranger keeps the node catching up, with 100 or 300 old transactions a second.
+
+| Runs over 10 s at p99, and the worst | `2ea222c` | `5b411fa` |
+|---|---|---|
+| Siege by `withholding` | 1 of 30, 10.7 s | **6 of 30, 21.6 s** |
+| Siege by `trickling` | 15 of 30; in two, p99 was never reached | 13 of 30, 22.4 s |
+| 7 of 8 peers turn, with the stranger | 0 of 60, 6.1 s | **6 of 60, 19.8 s** |
+| 15 of 16, with the stranger | 4 of 60, 16.3 s | **19 of 60, 17.8 s** |
+| 31 of 32, with no stranger | 9 of 12; in two, p99 was over 30 s | The same |
+
+With `INDULGENCE` at zero, and only the later outbidding left, the third and fourth rows are 0 and 5 of 60. **The first column is a finding too:** the list of promises admits only tricklers, and only 13 s.
+
+Honest cases cost little. Feeds that are cut off or paused during a catch-up gave the same p99 on both commits, at most 1.4 s.
+Two feeds that still talk but send no bodies gave 3.1 to 4.3 s, where they gave 1.6 to 1.7.
+
+### Were tests eased since `2ea222c`?
+
+No. The test of starved nodes now asks for every verdict but **delivery**, and without the repair it fails on **complete**. The new story fails if the patience is taken out, given to inbound peers, or given always.
+No story notices if the later outbidding is taken out, or if backlogs get the patience too.
