@@ -31,8 +31,6 @@ const BYTES_PER_SECOND_PROMPT: f64 = 256.0 * 1024.0;
 /// How late a request must be to be given up for a better peer's offer of the same.
 const OUTBID_AFTER: Duration = Duration::from_secs(1);
 const OUTBID_AFTER_CONGESTED: Duration = Duration::from_secs(2);
-/// The extra patience of a node that is catching up. Attackers can bring that about, so it is less than congestion gives.
-const INDULGENCE: Duration = Duration::from_millis(1500);
 /// How many of a late request's claims are looked at, to see whether another peer has offered the same.
 const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
@@ -291,13 +289,9 @@ impl Downloads {
             let open = || queue.requests.iter().filter(|request| !request.is_empty() && !request.is_given_up);
             let oldest = open().next();
             let is_stale = lane == Lane::Live && oldest.is_some_and(|it| context.now - it.sent_at > LIVE_AGE_MAX);
-            // A backlog makes the flood late for a while, and asking another peer would only fetch it twice.
-            let is_indulged =
-                links.is_recovering && lane == Lane::Live && links.get(link).is_some_and(|peer| peer.is_outbound());
-            let patience = links.patience(link) + if is_indulged { INDULGENCE } else { Duration::ZERO };
-            let is_late = queue.content_until.is_some_and(|until| context.now - until >= patience);
+            let is_late = queue.content_until.is_some_and(|until| context.now - until >= links.patience(link));
             // Two tricklers are enough to make a node think its line congested, so that may only put this off.
-            let outbid_after = if links.is_congested || is_indulged { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
+            let outbid_after = if links.is_congested { OUTBID_AFTER_CONGESTED } else { OUTBID_AFTER };
             let is_outbid = !links.is_overloaded
                 && queue.delay(lane, now) > links.round_trip(link) + outbid_after
                 && open().any(|request| request.is_contested(&self.claims, links, now));

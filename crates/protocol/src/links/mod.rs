@@ -45,8 +45,6 @@ pub(crate) struct Links {
     pub is_overloaded: bool,
     /// Whether that is because this node's own uplink is too thin.
     pub is_clogged: bool,
-    /// The node is catching up, as its peers may be too.
-    pub is_recovering: bool,
     key: NodeKey,
     /// Links whose peer has not greeted yet.
     greeting: BTreeMap<LinkId, Link>,
@@ -117,7 +115,6 @@ impl Links {
         Self {
             probe_interval: SILENCE_MAX,
             is_congested: false,
-            is_recovering: false,
             is_overloaded: false,
             is_clogged: false,
             key,

@@ -154,11 +154,6 @@ impl Pressure {
         self.clogged_at.is_some()
     }
 
-    /// Whether it is catching up on a backlog that no overload has caused.
-    pub fn is_recovering(&self) -> bool {
-        self.recovering_since.is_some()
-    }
-
     /// Whether every link is slow just now. Asking another peer would then only fetch everything twice.
     pub fn is_congested(&self, now: Instant) -> bool {
         self.incoming.is_recent(now) || self.is_overloaded()

@@ -219,7 +219,6 @@ impl<P: Pool> Relay<P> {
         self.node.uploads.tick(self.pressure.is_rationing(), now);
         self.node.links.is_clogged = self.pressure.is_rationing();
         self.node.links.is_overloaded = self.pressure.is_overloaded();
-        self.node.links.is_recovering = self.pressure.is_recovering();
         self.node.links.is_congested = self.pressure.is_congested(now);
     }
 

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{Lane, Question};
-use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_protocol::{Config, Message, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::network::{Network, withhold_bodies};
+use crate::network::Network;
 use crate::*;
 
 /// A node with eight peers, any of which will feed it. But only one answers what it announces, or reconciles with it.
@@ -152,25 +152,4 @@ fn feeds_that_fall_behind_cannot_hold_a_node_up_though_it_seems_to_be_the_slow_o
             assert!(network.holds(victim, &transactions[due]), "number {due} took over 10 s");
         }
     }
-}
-
-#[test]
-fn a_node_that_is_catching_up_waits_a_little_longer_for_the_peers_that_it_chose() {
-    let seconds_waited = |since_joining, is_chosen| {
-        let mut network = Network::line(1);
-        network.load(&[ALICE], 2000, seconds(10));
-        let node = network.join(Config { listens: true, discovers: false, ..Config::default() }, &[ALICE]);
-        let stranger = network.join(Config { discovers: false, feeds: 0, ..Config::default() }, &[node]);
-        network.run_for(since_joining);
-        let (peer, transaction) = (if is_chosen { ALICE } else { stranger }, network.transaction());
-        network.meddle(peer, withhold_bodies);
-        network.accept(peer, &transaction);
-        (1..10).find(|_| {
-            network.run_for(seconds(1));
-            network.events(node, Event::DownloadStalled) > 0
-        })
-    };
-    assert_eq!(seconds_waited(seconds(4), true), Some(4));
-    assert_eq!(seconds_waited(seconds(4), false), Some(2));
-    assert_eq!(seconds_waited(seconds(30), true), Some(2));
 }
