@@ -14,7 +14,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [gaps-in-the-flood](gaps-in-the-flood.md) | A network that grew node by node flooded only one way; and feeds that fall silent |
 | [custody](custody.md) | A node that sat on what it had accepted |
 | [stragglers](stragglers.md) | Children that set out late had a large network racing its own flood |
-| [slow-nodes](slow-nodes.md) | A node that is itself the slow one, and a remedy that attackers could use |
+| [slow-nodes](slow-nodes.md) | A node that is itself the slow one, and two remedies that attackers could use |
 | [push](push.md) | Bodies sent unannounced, in five ways: faster, and not adopted |
 | [short-ids](short-ids.md) | From 32 bits to about 18 |
 | [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |

@@ -316,3 +316,5 @@ Two feeds that still talk but send no bodies gave 3.1 to 4.3 s, where they gave 
 
 No. The test of starved nodes now asks for every verdict but **delivery**, and without the repair it fails on **complete**. The new story fails if the patience is taken out, given to inbound peers, or given always.
 No story notices if the later outbidding is taken out, or if backlogs get the patience too.
+
+The change was taken back, so the node is again that of [the run before](#the-run-on-2ea222c). The first column is now in [the threat model](../docs/threat-model.md#what-is-not-defended).

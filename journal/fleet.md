@@ -132,7 +132,7 @@ That is what was run, and [it kept every promise](../docs/results.md#ten-thousan
 - **Choosing the rate.** By the rehearsals, a node takes 0.59% of a machine, and 0.147% more for each 1,000 tx/s. So at these rates most of the cost is in being there, with 32 links to keep. There were machines for 66 nodes each, which at
   3,000 tx/s makes 68%. The median machine came to 67 and 69%, and the busiest to 89%.
 - **A trial of three seconds** on each machine, before the run, left out the four slowest. None of the rest fell behind.
-- **No partition.** The time that could be had was enough for the two runs of the peak or for one partition. At 75 nodes to a machine the rehearsal's heal had taken 42.6 s at 2,000 tx/s, with every core full, so it would have measured the machines.
+- **No partition.** The time that could be had was enough for the two runs of the peak or for one partition. At 75 nodes to a machine the rehearsal's heal had taken 42.6 s at 2,000 tx/s, with every core full, so I expected it to measure the machines. A later one at 66 healed in 23.8 s, so that may have been too gloomy.
 - **Overhead is for a rate.** I had kept the aims of 12 B and 15% in the scenario, though probes cost the same at any rate. The rehearsals had already missed each once, and the run missed both.
 - **32 links are slower than 8 on the machines, and not in the simulator:** 3.2 s at the median against 2.7, where it has 2.4 and 2.5. The run at 32 had the kills, but so had the prediction. The tunnels between machines carry four times the
   connections, which is my suspicion still. It was not traced.

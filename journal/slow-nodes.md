@@ -1,6 +1,6 @@
 # A node that is too slow
 
-**The remedy that this entry describes was removed.** `9419104` is the last commit to change it, and [the reasons](#why-it-went) are below.
+**Both remedies that this entry describes were removed**, since attackers could use them. They are in `9419104` and `5b411fa`, and [the reasons](#why-it-went) are below.
 
 **The problem.** Among [10,028 real nodes](fleet.md#what-218-machines-taught), those of three machines could take in about 6,000 transactions a second of 7,000. They should have fallen
 a seventh behind, and fell much further, with 36 to 51 B of duplicates for each transaction. Sixty other nodes each ended one transaction short, and at 32 links the whole flood slowed.
@@ -102,6 +102,24 @@ There may be a gain in that, but it has the best run and the worst, and all but 
 A node that is too slow has been promised nothing, and one with hostile feeds has, so it went (`2ea222c`).
 
 **A starved node therefore still digs itself in**, as in the first row of the first table. It loses nothing, and catches up when the load falls. What I would try next is a sign that no peer supplies: that the driver has not rested for a second.
+
+## Patience in a heal
+
+The next rehearsal, of 1,056 nodes on full machines, broke `storm` with 1.170 at its worst node. So I tried something that asks for no proof and excuses nobody: a node that is catching up just waits longer before it gives a request up.
+It is the heal above at 1,600 tx/s, with seeds 1 to 4, each run twice by each build, four at a time. The figures are means, with the range.
+
+| | Duplicates, B | Bytes for each gained | Healed in, s |
+|---|---|---|---|
+| As it is | 3.6 (0.9 to 5.9) | 1.16 (1.07 to 1.26) | 21.6 |
+| Twice the patience with every peer, for exchanges too. Not committed | 1.0 (0.4 to 2.1) | 1.11 (1.06 to 1.22) | 22.1 |
+| As it is, beside the next | 4.0 (1.8 to 6.5) | 1.18 (1.11 to 1.26) | 21.1 |
+| 1.5 s more with outbound peers, for the flood only (`5b411fa`) | 1.5 (0.7 to 3.1) | 1.12 (1.07 to 1.16) | 20.8 |
+
+That gain is real. I reasoned that attackers got nothing from it that they could not have by passing for congestion, and sixteen simulated sieges seemed to agree. [A reviewer ran more](audit-of-promises.md#attackers-can-use-that-patience):
+six in thirty broke the 10 s, where one had. It was the same fault again, since each peer that is asked in turn gets the patience afresh. So that went too.
+
+The two ills have one root, which is that a node asks one peer at a time and has only a timer to judge it by. A longer timer costs time under attack, and a shorter one bytes in a heal. I would next give the *transaction* a budget of waiting, rather than
+the request: long for the first peer, and once two have failed, ask several at once. That might also mend the slow start of a siege. It has not been tried.
 
 ## The sixty
 
