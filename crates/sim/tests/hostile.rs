@@ -24,27 +24,29 @@ fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack()
     });
 }
 
+/// The reports of four seeds, on a node of a small network whose links are all hostile but one.
+fn small_sieges(way: &str, rate: u32, duration: &str) -> Vec<Report> {
+    let text = format!(
+        "warm_up = '10s'\nduration = '{duration}'\nnetwork = {{ nodes = 8, listening = 0.5 }}\nnode.outbound = 32
+        load = {{ rate = {rate}, skew = 0 }}\nhostile = {{ siege = true, ways = ['{way}'], pace = 1 }}"
+    );
+    let plans = (1..=4).into_par_iter().map(|seed| Plan::new(Scenario::parse(&text, &[]).unwrap(), seed));
+    plans.map(|plan| tidewire_sim::run(plan, Machines::default(), None, |_| ())).collect()
+}
+
 #[test]
 fn peers_that_answer_late_do_not_pass_for_a_thin_uplink() {
-    let text = "warm_up = '10s'\nduration = '2s'\nnetwork = { nodes = 8, listening = 0.5 }\nnode.outbound = 32
-        load = { rate = 2000, skew = 0 }\nhostile = { siege = true, ways = ['lying'], pace = 1 }";
-    (1..=4).into_par_iter().for_each(|seed| {
-        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
-        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+    for report in small_sieges("lying", 2000, "2s") {
         assert_eq!((report.outcome, report.answers.busy), (Outcome::Pass, 0), "{report}");
-    });
+    }
 }
 
 #[test]
 fn tricklers_cannot_make_a_node_take_itself_for_the_slow_one_and_wait() {
-    let text = "warm_up = '10s'\nduration = '10s'\nnetwork = { nodes = 8, listening = 0.5 }\nnode.outbound = 32
-        load = { rate = 4000, skew = 0 }\nhostile = { siege = true, ways = ['trickling'], pace = 1 }";
-    (1..=4).into_par_iter().for_each(|seed| {
-        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
-        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
-        // So small a siege takes 3 to 13 s, which is not always within the promise. A node that waits takes 25 to 40.
+    for report in small_sieges("trickling", 4000, "10s") {
+        // These take 3 to 13 s, which is not always within the promise. A node that waits takes 25 to 40.
         assert!(report.time_to_last_node.p99 < 20.0, "{report}");
-    });
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic, Verdict};
 
-use crate::network::{Network, withhold_bodies};
+use crate::network::{Network, never_ask, stay_mute, withhold_bodies};
 use crate::*;
 
 /// Four listeners that never reconcile, and a node that dials them all.
@@ -12,10 +12,6 @@ fn network_with_submitter() -> (Network, usize) {
     let submitter = network.join(Config::default(), &[0, 1, 2, 3]);
     network.run_for(seconds(5));
     (network, submitter)
-}
-
-fn never_ask(_to: usize, message: Message) -> Option<Message> {
-    (!matches!(message, Message::Ask { .. })).then_some(message)
 }
 
 #[test]
@@ -152,8 +148,7 @@ fn a_submission_that_was_no_news_is_named_once_more_and_not_sent() {
 #[test]
 fn peers_that_never_answer_are_told_only_a_few_times() {
     let (mut network, submitter) = network_with_submitter();
-    let is_mute = |message: &Message| matches!(message, Message::Ask { .. } | Message::Request { .. });
-    (0..4).for_each(|node| network.meddle(node, move |_, message| (!is_mute(&message)).then_some(message)));
+    (0..4).for_each(|node| network.meddle(node, stay_mute));
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
     network.run_for(seconds(90));

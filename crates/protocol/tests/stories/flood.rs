@@ -1,6 +1,6 @@
 use tidewire_protocol::{CloseReason, Config, Event, Message, Room, Traffic};
 
-use crate::network::{Network, never_announce, withhold_bodies};
+use crate::network::{Network, never_announce, never_ask, withhold_bodies};
 use crate::*;
 
 #[test]
@@ -66,7 +66,7 @@ fn a_new_feed_announces_what_was_missed_while_the_old_ones_were_silent() {
     let mut transactions = network.load(&[ALICE], 200, seconds(5));
     network.cut_off(network.peers(follower, |peer| peer.is_feed));
     // So that no trade can bring any of them.
-    network.meddle(follower, |_, message| (!matches!(message, Message::Ask { .. })).then_some(message));
+    network.meddle(follower, never_ask);
     transactions.extend(network.load(&[ALICE], 200, seconds(2)));
     network.run_for(milliseconds(600));
     assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));

@@ -199,9 +199,7 @@ impl Network {
     /// Sends a message of the story's own on the newest link between two nodes. No meddler sees it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
         let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
-        let meddler = self.nodes[from].meddler.take();
-        self.send(from, LinkId(link as u64), message);
-        self.nodes[from].meddler = meddler;
+        self.send_as_it_is(from, LinkId(link as u64), message);
     }
 
     /// Takes a transaction out of a node's pool, as damage to its disk would.
@@ -401,15 +399,21 @@ impl Network {
             Some(meddler) => meddler(to, message),
             None => Some(message),
         };
+        if let Some(message) = message {
+            self.send_as_it_is(node, link, message);
+        }
+    }
+
+    fn send_as_it_is(&mut self, node: usize, link: LinkId, message: Message) {
         let mut bytes = Vec::new();
-        message.iter().for_each(|message| message.encode(&mut bytes));
+        message.encode(&mut bytes);
         if let Some(message) = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap() {
             let is_invalid = |transaction| self.invalid.contains(transaction);
             let input = match &message {
                 Message::Bodies { transactions, .. } if transactions.iter().any(is_invalid) => Input::Refused(link),
                 _ => Input::Received { link, message },
             };
-            self.transmit(link, node, to, input);
+            self.transmit(link, node, self.other_end(link, node), input);
         }
     }
 
@@ -452,6 +456,16 @@ pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
         Message::Mention(_) => Some(Message::Mention(vec![])),
         other => Some(other),
     }
+}
+
+/// A meddler that opens no exchange, which leaves delivery to the flood.
+pub fn never_ask(_to: usize, message: Message) -> Option<Message> {
+    (!matches!(message, Message::Ask { .. })).then_some(message)
+}
+
+/// A meddler that opens no exchange, and answers no announcement either.
+pub fn stay_mute(to: usize, message: Message) -> Option<Message> {
+    never_ask(to, message).filter(|message| !matches!(message, Message::Request { .. }))
 }
 
 /// A meddler that never sends a body.

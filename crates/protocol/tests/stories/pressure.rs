@@ -7,7 +7,7 @@ use tidewire_protocol::wire::{Lane, Question};
 use tidewire_protocol::{Config, Message, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::network::Network;
+use crate::network::{Network, stay_mute};
 use crate::*;
 
 /// A node with eight peers, any of which will feed it. But only one answers what it announces, or reconciles with it.
@@ -26,7 +26,7 @@ impl Siege {
         let feeds = network.peers(victim, |peer| peer.is_feed);
         let honest = peers.into_iter().find(|peer| feeds.contains(peer) == is_the_honest_peer_a_feed).unwrap();
         for peer in peers.into_iter().filter(|&peer| peer != honest) {
-            network.meddle(peer, move |to, message| (to != victim || !asks(&message)).then_some(message));
+            network.meddle(peer, move |to, message| if to == victim { stay_mute(to, message) } else { Some(message) });
         }
         Self { network, victim, honest, hostile_feed: feeds.into_iter().find(|&feed| feed != honest).unwrap() }
     }
@@ -42,10 +42,6 @@ impl Siege {
             }
         }
     }
-}
-
-fn asks(message: &Message) -> bool {
-    matches!(message, Message::Ask { .. } | Message::Request { .. })
 }
 
 #[test]
@@ -64,7 +60,7 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
         let Siege { ref mut network, victim, honest, hostile_feed } = siege;
         let strangers = [(); 3].map(|()| {
             let stranger = network.join(Config { discovers: false, feeds: 0, ..Config::default() }, &[victim]);
-            network.meddle(stranger, |_, message| (!asks(&message)).then_some(message));
+            network.meddle(stranger, stay_mute);
             stranger
         });
         // They repeat the honest peer's last survey without pause.
@@ -90,7 +86,7 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
 /// Two peers offer a node the same, and send it late one after the other, as it would seem if it were slow itself.
 fn make_it_fetch_twice(network: &mut Network, victim: usize, peers: [usize; 2]) {
     // The story answers for the peers.
-    network.meddle(victim, |_, message| Some(message).filter(|it| !asks(it) && !matches!(it, Message::Want(_))));
+    network.meddle(victim, |to, message| stay_mute(to, message).filter(|it| !matches!(it, Message::Want(_))));
     let transaction = network.transaction();
     peers.into_iter().for_each(|peer| network.forge(peer, victim, Message::Mention(vec![*transaction.id()])));
     network.run_for(seconds(2));
