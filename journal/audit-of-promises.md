@@ -58,7 +58,7 @@ Every change to a test, a scenario or the checker from `26d6844` to `1d7bf38` wa
   The cause has [since been found](discovery.md#the-book-was-stale), and the warm-up is 14 s again, and the rate 20.
 - The three `fleet-*.toml` drain for 16 s, where it was 12 or 15. [No failure prompted that](fleet.md#mistakes), and their limits
   on delivery and healing are unchanged.
-- The measurement in `crates/scale/src/short_ttl.rs` allows clocks an error of 5 s, where it was 1 s, so as to bear a stall.
+- The measurement in `lab/scale/src/short_ttl.rs` allows clocks an error of 5 s, where it was 1 s, so as to bear a stall.
   A transaction's life there is still 60 s.
 - **links** is not judged when there are attackers. No earlier scenario has any.
 - The checker's excuses for a stopped origin and for orphans of a wiped node were narrowed. Each now excuses only what it did

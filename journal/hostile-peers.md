@@ -97,7 +97,7 @@ The figures for the final code are in [the results](../docs/results-simulated.md
 ## What a second reading found
 
 Someone who had written none of the protocol then read it as an attacker would, and found four holes that no way in
-`crates/hostile` tries. Each now has a story in `crates/protocol/tests/stories/hostile.rs`.
+`lab/hostile` tries. Each now has a story in `crates/protocol/tests/stories/hostile.rs`.
 
 - **Probes were priced as three stretches, but each has all leads weighed anew.** On a bare `Relay` with two hours of
   slices, 120 inbound links sending 250 lying probes a second each stayed within every limit, and one second of that took

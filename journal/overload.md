@@ -80,7 +80,7 @@ a node with one client in ten seconds.
 
 ### Sooner still
 
-Changes made against attackers let the surge in `crates/sim/tests/hardships.rs` break its 25 s. I tried five things on seeds 1 to 16
+Changes made against attackers let the surge in `lab/sim/tests/hardships.rs` break its 25 s. I tried five things on seeds 1 to 16
 of that scenario. The figures are the least and the most of the p99 to the last node.
 
 | | s |
