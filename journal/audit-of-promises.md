@@ -103,7 +103,7 @@ test in Rust was tried against a broken relay.
 The rest only add tests, or reword code.
 
 `tenfold-stall.toml` says that the flood must come back while the load goes on, which is for 16 s after the pause. But it is held
-only to the usual 30 s. With `tidewire sim scenarios/tenfold-stall.toml --seed 1` it heals in 9.8 s, and an earlier build fails,
+only to the usual 30 s. With `tidewire-lab sim scenarios/tenfold-stall.toml --seed 1` it heals in 9.8 s, and an earlier build fails,
 narrowly, with 31.2 s. A limit of 15 s would say what is meant. New transactions took 3.65 s at p99 during that heal, and 3.00 s in
 the scenario's first form, which also passes. So the 3 s that were dropped are not a figure to rely on.
 

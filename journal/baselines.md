@@ -6,7 +6,7 @@ that costs least while delivery stays within 10 s at p99, at 8 links as well as 
 Every figure is from one run of this command with the flags shown, on 300 nodes with 32 links unless it says otherwise:
 
 ```sh
-tidewire sim /dev/null --nodes 300 --set network.listening=0.3 --rate 300 --warm-up 40s --duration 20s --seed 1 --baseline ...
+tidewire-lab sim /dev/null --nodes 300 --set network.listening=0.3 --rate 300 --warm-up 40s --duration 20s --seed 1 --baseline ...
 ```
 
 ## Flooding

@@ -1,6 +1,6 @@
 # What the search for bugs has found
 
-`tidewire sim search --seeds A..B` is described in [the simulator's page](../docs/simulator.md). A seed replays a failure
+`tidewire-lab sim search --seeds A..B` is described in [the simulator's page](../docs/simulator.md). A seed replays a failure
 only at the commit where it was seen, so each is given with its commit. That a seed passes after a change is weak
 evidence, since any change throws the dice again; what counts is that its kind stops turning up.
 
@@ -30,7 +30,7 @@ The last fixes were made with the second run's failures in hand, so only the las
 
 ### What the last two fixes cost, and a wrong guess
 
-Asking for steadier lateness also notices real overload a little later. In `tidewire sim scenarios/overload.toml --nodes 20
+Asking for steadier lateness also notices real overload a little later. In `tidewire-lab sim scenarios/overload.toml --nodes 20
 --outbound 6 --seed 1 --rate 140 --set network.dial_only_mbit=0.94 --set network.listener_mbit=2.4`, p99 went from 20.1 s to
 23.7 s, against a limit of 30 s.
 
@@ -53,7 +53,7 @@ Seeds 580, 717 and 1417 at `7b1c108`. A link that a cut has stalled answers in a
 comes round trips later, and its first answer is older still. That is what a thin uplink looks like, and the 600 ms of grace ran out 0.1 to 0.3 s
 before the answers began to gain. The grace now has two round trips on top (`5edf61c`), and the three pass, as do seeds 0 to 399 at `f50217b`.
 
-A thin uplink is noticed that much later. `tidewire sim scenarios/thin-uplink.toml` with seeds 1 to 4 had a p99 of 14.7, 7.6, 10.3 and
+A thin uplink is noticed that much later. `tidewire-lab sim scenarios/thin-uplink.toml` with seeds 1 to 4 had a p99 of 14.7, 7.6, 10.3 and
 10.0 s before, and 7.4, 14.0, 14.6 and 10.0 s after. One passes each time, and four seeds cannot show a small cost.
 
 ### `busy` beside a peer that defers
@@ -63,7 +63,7 @@ which is how long a peer defers announcements that are beyond their sender's cre
 never did. That limit is now 550 ms (`884f270`), and seeds 0 to 299 pass.
 
 The risk was that a link behind a really thin uplink would clear too soon. This is the p99 of delivery, in seconds, from
-`tidewire sim scenarios/thin-uplink.toml --seed N`:
+`tidewire-lab sim scenarios/thin-uplink.toml --seed N`:
 
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |
 |---|---|---|---|---|---|---|---|---|---|

@@ -7,7 +7,7 @@ after what that left. [A third](#the-third-round) found more in the compiler tha
 ## Measuring
 
 ```sh
-tidewire testnet scenarios/partition-even.toml --outbound 8 --nodes 14 --duration 30s --warm-up 2s \
+tidewire-lab testnet scenarios/partition-even.toml --outbound 8 --nodes 14 --duration 30s --warm-up 2s \
     --set 'fault.0.lasting="20s"' --set 'fault.0.at="1s"' --data-dir /dev/shm
 ```
 
@@ -83,7 +83,7 @@ Each row is a pair of networks running at the same time, on a machine that had o
 Two equal networks differ by up to 5%, since their links are drawn at random.
 
 ```sh
-tidewire testnet scenarios/peak.toml --nodes 56 --set network.listening=0.65 --warm-up 6s --duration 12s --data-dir /dev/shm
+tidewire-lab testnet scenarios/peak.toml --nodes 56 --set network.listening=0.65 --warm-up 6s --duration 12s --data-dir /dev/shm
 ```
 
 | Change | µs without | with | p99 without | with | Kept |
@@ -133,9 +133,9 @@ of the partition, and the backlog flows one way. Two to four networks ran at the
 seed, with 10 to 28 nodes each. Several such runs were judged overloaded. Figures are the report's µs per transaction; compare only within a row.
 
 ```sh
-tidewire testnet scenarios/peak.toml --nodes 18 --outbound 12 --warm-up 5s --duration 14s --seed 1 \
+tidewire-lab testnet scenarios/peak.toml --nodes 18 --outbound 12 --warm-up 5s --duration 14s --seed 1 \
     --set network.listening=0.9 --set load.submitters=0.1 --data-dir /dev/shm
-tidewire testnet scenarios/partition-even.toml --nodes 12 --outbound 8 --warm-up 2s --duration 34s --seed 1 \
+tidewire-lab testnet scenarios/partition-even.toml --nodes 12 --outbound 8 --warm-up 2s --duration 34s --seed 1 \
     --set 'fault.0.at="1s"' --set 'fault.0.lasting="24s"' \
     --set network.listening=0.8 --set load.submitters=0.1 --data-dir /dev/shm
 ```
@@ -195,7 +195,7 @@ and two slow builds. The profiled builds also have the faster growth of tables.
 **Runs of 120 nodes did not confirm it.** On a machine of 32 cores with nothing else to do, I alternated a plain build of `7b1c108` with a profiled one of `033d43b`:
 
 ```sh
-tidewire testnet scenarios/peak.toml --warm-up 6s --duration 20s --data-dir /dev/shm
+tidewire-lab testnet scenarios/peak.toml --warm-up 6s --duration 20s --data-dir /dev/shm
 ```
 
 | | CPU, µs: the warm-up | three runs | median | Last node, p99, s |

@@ -33,7 +33,7 @@ Only reasoned about:
 
 Node 0 comes back from a kill with a line that carries a third of the load, or a thirteenth, and takes 50 payments a second.
 
-    tidewire sim scenarios/peak.toml --nodes 40 --outbound 8 --rate 2000 --duration 45s --seed 1 --set load.skew=0 \
+    tidewire-lab sim scenarios/peak.toml --nodes 40 --outbound 8 --rate 2000 --duration 45s --seed 1 --set load.skew=0 \
         --set 'fault=[{kind="kill",lasting="4s",share=0.025},{kind="slow-line",lasting="40s",share=0.025,degree=2}]'
 
 The report does not time what a slow node accepts, so these come from a print that was not committed: from its admission at node 0 to that at

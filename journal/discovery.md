@@ -55,7 +55,7 @@ are what everyone's book holds. The first run of 10,000 nodes lacked 3,797 links
 dials a second: nodes went round the same full listeners, and since their slots were all *being dialled* they never
 thought themselves short of addresses.
 
-`tidewire sim scenarios/sim-discovery.toml --seed 1 --set network.nodes=2000 --set 'warm_up="14s"'`, single runs:
+`tidewire-lab sim scenarios/sim-discovery.toml --seed 1 --set network.nodes=2000 --set 'warm_up="14s"'`, single runs:
 
 | | Missing of 64,000 after 25 s | Links refused or displaced in the last 5 s | All links at p50, p90 |
 |---|---|---|---|

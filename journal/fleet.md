@@ -75,7 +75,7 @@ has a small part of the clients. What it saves there was not measured.
   took every figure for overhead with it. Buffers of 64 kB would hold a link to 25 Mbit/s at a real round trip of 20 ms, so between
   machines they are 256 kB. That is arithmetic, and was not measured.
 
-`tidewire sim scenarios/fleet-peak.toml --seed 1 --rate 20 --set network.seeds=3400 --warm-up 1s --duration 13s` had all links of
+`tidewire-lab sim scenarios/fleet-peak.toml --seed 1 --rate 20 --set network.seeds=3400 --warm-up 1s --duration 13s` had all links of
 10,000 nodes up in 4.75 s at p99 and 7.5 s at worst, so the lead went from 8 s to 12. One real result of `fleet-partition.toml`, padded
 by a script with bytes for 1,700 nodes and 20,000 lacking, took 76 kB, and 250 of those merged in 8.4 s and 420 MB.
 

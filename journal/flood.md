@@ -10,8 +10,8 @@ measured against its rivals, one change at a time.
 At `19e2c12`, with 32 links and 7,000 tx/s, on 120 nodes and on 3,000:
 
 ```sh
-tidewire sim scenarios/peak.toml --seed 1 --warm-up 8s --duration 15s
-tidewire sim scenarios/peak.toml --seed 1 --warm-up 3s --duration 3s --nodes 3000 --set network.listening=0.3
+tidewire-lab sim scenarios/peak.toml --seed 1 --warm-up 8s --duration 15s
+tidewire-lab sim scenarios/peak.toml --seed 1 --warm-up 3s --duration 3s --nodes 3000 --set network.listening=0.3
 ```
 
 A variant adds `--set node.SETTING=...`, or one of the `TRIAL_` variables of the environment that `38ba682` added and

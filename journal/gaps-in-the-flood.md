@@ -13,7 +13,7 @@ But the simulator starts all nodes at once, and no real network begins so. A nod
 outbound peers. So the flood runs from old to young, and what a young node launches reaches the oldest only by the repair. With a
 patch, not kept, that starts a node every 0.3 s (0.9 s for 64 nodes):
 
-    tidewire sim scenarios/peak.toml --nodes 200 --outbound 8 --rate 100 --warm-up 10s --duration 15s \
+    tidewire-lab sim scenarios/peak.toml --nodes 200 --outbound 8 --rate 100 --warm-up 10s --duration 15s \
         --set network.seeds=2 --set network.listening=1.0
 
 | p99, seeds 1 to 3 | All listen | 30% listen |
@@ -41,8 +41,8 @@ and I have not measured runs that long.
 A node with a full disk still answered that it was there, so its subscribers needed seconds to see that it announced nothing. Now it
 dismisses them. And what passed while a dead feed was being replaced was never announced. Now a new feed begins with its last 2 s.
 
-    tidewire sim scenarios/bad-disks.toml --nodes 30 --rate 700 --outbound 8
-    tidewire sim scenarios/coming-back.toml --nodes 20 --rate 700 --outbound 6
+    tidewire-lab sim scenarios/bad-disks.toml --nodes 30 --rate 700 --outbound 8
+    tidewire-lab sim scenarios/coming-back.toml --nodes 20 --rate 700 --outbound 6
 
 | p99, limit 3 | Bad disks, seeds 1 to 3 | Coming back, seed 1 |
 |---|---|---|

@@ -17,7 +17,7 @@ The heal worked from the start. The *beginning* of a partition did not: a quarte
 feed was judged by comparison with the other, so then there was nothing to compare with, and in light traffic silence
 means nothing for 7 s. The replacement was as likely as not to be across the cut too.
 
-`tidewire sim scenarios/default.toml --seed N`, p99 to the last node of the same side, in seconds:
+`tidewire-lab sim scenarios/default.toml --seed N`, p99 to the last node of the same side, in seconds:
 
 | | Seed 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
@@ -79,7 +79,7 @@ that goes by the clock or by how far behind the node is, and so grows as the nod
 One run of each, on 16 cores with other work on the rest. I watched the counters more than the times, which are noisy.
 
 ```sh
-taskset -c 0-15 tidewire testnet scenarios/partition-even.toml --nodes 64 --seed 1 --warm-up 4s --duration 72s \
+taskset -c 0-15 tidewire-lab testnet scenarios/partition-even.toml --nodes 64 --seed 1 --warm-up 4s --duration 72s \
     --set 'fault.0.at="1s"' --set 'fault.0.lasting="50s"' --data-dir /dev/shm
 ```
 
@@ -115,7 +115,7 @@ What is left is flat indeed: about 11 µs for each transaction on these cores, o
 384 nodes at six to a core healed 90 s of 2,500 tx/s in 22 s, but fresh transactions took 11.4 s at p99 and the worst node received 1.12 bytes for each gained. One machine can do the same:
 
 ```sh
-taskset -c 0-7 tidewire testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
+taskset -c 0-7 tidewire-lab testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
     --set 'fault.0.lasting="60s"' --set 'drain="8s"' --data-dir /dev/shm
 ```
 

@@ -6,7 +6,7 @@ The code had been written with attackers in mind, and several comments said what
 the attackers came first, at `0baf814`, against the protocol as it was. Of sixteen ways, **two** left every promise
 standing. These are 80 nodes and 12 attackers at 1,500 tx/s, as are all figures here unless they say otherwise:
 
-    tidewire sim scenarios/hostile.toml --seed 1 --rate 1500 --nodes 80 --warm-up 10s --duration 10s \
+    tidewire-lab sim scenarios/hostile.toml --seed 1 --rate 1500 --nodes 80 --warm-up 10s --duration 10s \
         --set drain=12s --set 'hostile.ways=["lying"]'
 
 | Way | What happened |

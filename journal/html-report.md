@@ -14,7 +14,7 @@ Only the chosen options were built. The others were reasoned about.
 - **Templates.** maud escapes everything unless told not to, which it is in two places: the style sheet and the charts.
 - **The distribution.** A histogram shows the bulk, and the promise is about the tail. So the axis is in nines (90%, 99%,
   99.9%), and the limit is a line that ends at 99%. The report keeps ten points for each nine, not every time.
-- **One function from reports to a page.** `--html` and `tidewire report` call the same one, and a test demands the same
+- **One function from reports to a page.** `--html` and `tidewire-lab report` call the same one, and a test demands the same
   bytes from both. JSON writes *never* as `null`, which has to be read back as infinity and not as "not measured".
 - **Simulated or not** is read from whether the report has any gauges of the harness. A new field would have been plainer,
   but would have left every report already kept with no answer, or a wrong one.
@@ -24,7 +24,7 @@ Only the chosen options were built. The others were reasoned about.
 Screenshots from headless Chromium at 1,280 and 375 pixels, light and dark.
 
 - **A yes that meant nothing.** A page said "32 outbound links" of 16 nodes, which cannot have them. In
-  `tidewire sim --compare-outbound 8,32` both runs hold 7.5 links a node, so overhead hardly grows, and the first version
+  `tidewire-lab sim --compare-outbound 8,32` both runs hold 7.5 links a node, so overhead hardly grows, and the first version
   would have said yes. Now the links held are among the key figures, and a network with no room for 90% of them gives no
   answer. The terminal called that a pass for a while longer. Now `--compare-outbound` refuses before it runs.
 - **A title is not evidence.** "With a partition and a crash" stood over a run whose faults `--set` had removed. The line

@@ -7,7 +7,7 @@ slow disk is easy to see. A network whose *links* are full is not: the node that
 
 The test: 30 simulated nodes with caps that carry about 1,000 tx/s, offered 5,000 for 70 s by clients that retry.
 
-    tidewire sim scenarios/peak.toml --nodes 30 --outbound 8 --rate 5000 --duration 60s --seed 1 \
+    tidewire-lab sim scenarios/peak.toml --nodes 30 --outbound 8 --rate 5000 --duration 60s --seed 1 \
         --set network.listener_mbit=8 --set network.dial_only_mbit=4 --set drain=100s
 
 The first three rows waited only 45 s afterwards.
@@ -52,7 +52,7 @@ fivefold surge the median listener's slower feed was 290 ms late and its quicker
 500 ms. By then the network was some ten seconds of work behind. The delay is a sum over four or five hops, so no one hop
 reaches 600 ms until it is far too late.
 
-| `tidewire sim scenarios/overload.toml` | Shut after | Backlog at the worst node | Last node, p50 / p99 | Resumed in |
+| `tidewire-lab sim scenarios/overload.toml` | Shut after | Backlog at the worst node | Last node, p50 / p99 | Resumed in |
 |---|---|---|---|---|
 | The first design | | 23,900 | 22.0 / 31.5 s | 18 s |
 | A vote of the outbound peers, on both feeds being 600 ms late | 5 s | 26,600 | 23.7 / 30.7 s | never |
@@ -150,7 +150,7 @@ only dials never shut its door at all. Three things went wrong in turn:
   own requests behind that. So I let only one peer at a time reconcile, from the moment that all the launch's links were backed up. That was a mistake: see below.
 - It fell behind and began to catch up, and a node that is catching up is excused. So I let catching up that began in that time excuse nothing.
 
-The figures are the p99 to the last node in seconds, by `tidewire sim scenarios/thin-uplink.toml --seed N`. The limit is 10.
+The figures are the p99 to the last node in seconds, by `tidewire-lab sim scenarios/thin-uplink.toml --seed N`. The limit is 10.
 
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 |---|---|---|---|---|---|---|---|---|

@@ -153,16 +153,16 @@ At `3842fb7`, each with `--seed 1 --set node.push=DESIGN`, where `off` is the fl
 rebased on peer discovery, so a new run will differ a little.
 
 ```sh
-tidewire sim scenarios/peak.toml --warm-up 6s --duration 8s --set network.listening=0.3    # and --outbound 8
-tidewire sim scenarios/sim-thousand.toml --rate 1000 --warm-up 8s --duration 5s            # and --outbound 8
-tidewire sim scenarios/sim-thousand.toml --nodes 10000 --rate 250 --warm-up 8s --duration 3s --set drain=8s  # flood: 2s, 2s, 3s
-tidewire sim scenarios/orphans.toml --rate 1500 --warm-up 8s --duration 12s --set load.submitters=0.1 --set load.skew=2
-tidewire sim scenarios/churn.toml --rate 1000 --duration 60s
-tidewire sim scenarios/thin-uplink.toml --rate 1400 --set 'fault=[{kind="thin-uplink",lasting="15s",share=0.02,degree=0.2}]'
-tidewire sim scenarios/overload.toml
-tidewire sim scenarios/hostile.toml --rate 1500 --warm-up 10s --duration 15s --set 'hostile.ways=["withholding"]'  # and "silent"
+tidewire-lab sim scenarios/peak.toml --warm-up 6s --duration 8s --set network.listening=0.3    # and --outbound 8
+tidewire-lab sim scenarios/sim-thousand.toml --rate 1000 --warm-up 8s --duration 5s            # and --outbound 8
+tidewire-lab sim scenarios/sim-thousand.toml --nodes 10000 --rate 250 --warm-up 8s --duration 3s --set drain=8s  # flood: 2s, 2s, 3s
+tidewire-lab sim scenarios/orphans.toml --rate 1500 --warm-up 8s --duration 12s --set load.submitters=0.1 --set load.skew=2
+tidewire-lab sim scenarios/churn.toml --rate 1000 --duration 60s
+tidewire-lab sim scenarios/thin-uplink.toml --rate 1400 --set 'fault=[{kind="thin-uplink",lasting="15s",share=0.02,degree=0.2}]'
+tidewire-lab sim scenarios/overload.toml
+tidewire-lab sim scenarios/hostile.toml --rate 1500 --warm-up 10s --duration 15s --set 'hostile.ways=["withholding"]'  # and "silent"
 
-tidewire sim scenarios/sim-links.toml --nodes 120 --rate 1500 --warm-up 8s --duration 30s    # with one of:
+tidewire-lab sim scenarios/sim-links.toml --nodes 120 --rate 1500 --warm-up 8s --duration 30s    # with one of:
     --set 'fault=[{kind="kill",every="2s",lasting="5s"}]'                                    # and "pause"
     --set 'fault=[{kind="partition",at="2s",lasting="15s",share=0.5}]'
     --set 'fault=[{kind="slow-line",at="2s",lasting="15s",share=0.05,degree=2}]'

@@ -30,10 +30,10 @@ Which of these struck the real run is not known. The simulator has no processors
 
 | | `ready` |
 |---|---|
-| `tidewire sim scenarios/churn.toml --rate 500`, seeds 1 and 2 | Kept in 214 and 223 returns |
-| `tidewire sim scenarios/churn.toml --seed 3`, at the full rate | **Broken 3 times**, first at 178 s by one transaction. Every other verdict was kept |
-| `tidewire testnet scenarios/churn.toml --nodes 40 --outbound 12 --rate 500 --seed 1`, machine overloaded | Kept in 193 |
-| `tidewire sim scenarios/tenfold-stall.toml`, at `5c586b3` | Kept with seed 1. **Broken once with seed 3**, by 4 transactions |
+| `tidewire-lab sim scenarios/churn.toml --rate 500`, seeds 1 and 2 | Kept in 214 and 223 returns |
+| `tidewire-lab sim scenarios/churn.toml --seed 3`, at the full rate | **Broken 3 times**, first at 178 s by one transaction. Every other verdict was kept |
+| `tidewire-lab testnet scenarios/churn.toml --nodes 40 --outbound 12 --rate 500 --seed 1`, machine overloaded | Kept in 193 |
+| `tidewire-lab sim scenarios/tenfold-stall.toml`, at `5c586b3` | Kept with seed 1. **Broken once with seed 3**, by 4 transactions |
 
 Those were before [the next repair](#ready-in-the-middle-of-a-heal).
 
@@ -90,7 +90,7 @@ overloaded machine. That fits the second case above, but one trace does not prov
 
 ## The last look
 
-I traced each witness's last probe at the moment of readiness, and when each node admitted what was lacking. `tidewire sim
+I traced each witness's last probe at the moment of readiness, and when each node admitted what was lacking. `tidewire-lab sim
 scenarios/churn.toml --nodes 40 --outbound 12 --rate 1000` at `7b1c108` broke `ready` once in 581 returns, with seeds 1 to 3:
 
 | Seconds | |
@@ -137,7 +137,7 @@ fail, and it has been left as it is.
 ## Never ready among stragglers
 
 At `95d0255` probes did not wait for the flood's tail, so at the peak the newest zone nearly always differed by a transaction or two.
-With that and the last look, all twelve nodes of `tidewire sim scenarios/coming-back.toml` became ready only when the load had stopped.
+With that and the last look, all twelve nodes of `tidewire-lab sim scenarios/coming-back.toml` became ready only when the load had stopped.
 The run passed, since the verdict asks only that they be ready in the end. With the last look alone they had taken 4 to 19 s.
 
 A small difference in the newest zone is now ignored once the zone before it covers the return, and that one must agree as ever. They take 5 to 19 s,

@@ -5,7 +5,7 @@ The store had only been measured without a node around it, and no network beyond
 
 ## Two hours in five minutes
 
-Filling a node through its API would take two hours, since it refuses old stamps. So `tidewire-scale` writes the history through
+Filling a node through its API would take two hours, since it refuses old stamps. So `tidewire-lab scale` writes the history through
 the store, on a clock that starts a lifetime ago and runs until it catches up, and starts real nodes on the result. Sealed segments
 are never written again, so three nodes share one copy by hard links. The price is that they share a page cache too, and that only
 the last to delete a segment frees it. The tool keeps its own digests of what it made, so a fast but wrong node fails.
@@ -62,7 +62,7 @@ The counter that I had passed over was `refused_work`. A request for a parent is
 are more requests and each costs ten times as much, so honest peers empty the commons of `effort.rs`. Their trades are then refused, and their
 requests answered with nothing, for which they drop the parked children. `4f3e93f` lets that allowance grow with the flood as well.
 
-    tidewire sim scenarios/tenfold-stall.toml --seed N --set 'drain="3s"'
+    tidewire-lab sim scenarios/tenfold-stall.toml --seed N --set 'drain="3s"'
 
 | Before (`1d0bd6f`) / with all three | Work refused | Children dropped | Heal, s | Backlog afterwards |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 The first working version (`ac8c8c6`) announced in 4 bytes, grouped by slice, and sent a 2-byte length before each body.
-On 120 processes at 7,000 tx/s (`tidewire testnet scenarios/peak.toml --duration 15s --warm-up 3s`) it cost:
+On 120 processes at 7,000 tx/s (`tidewire-lab testnet scenarios/peak.toml --duration 15s --warm-up 3s`) it cost:
 
 | B per transaction | All | Listeners | Dial-only |
 |---|---|---|---|

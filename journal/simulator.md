@@ -36,7 +36,7 @@ more than TCP does, so before measuring anything I replaced it with one that clo
 
 ## What it costs
 
-`tidewire sim scenarios/sim-kestrel.toml --seed 1` took 507 s, 6,200 s of CPU and 47 GB, on 32 cores of which other work
+`tidewire-lab sim scenarios/sim-kestrel.toml --seed 1` took 507 s, 6,200 s of CPU and 47 GB, on 32 cores of which other work
 had more than half. More than half of the time went after the flood was over, in the protocol's own surveys and trades.
 
 Another allocator (`mimalloc`) saved 22% of the CPU at 2,000 nodes, and used 21% more memory. That would have brought
@@ -46,7 +46,7 @@ Another allocator (`mimalloc`) saved 22% of the CPU at 2,000 nodes, and used 21%
 
 One run of each, with `scenarios/peak.toml --nodes 40 --outbound 8 --rate 2000 --duration 30s --seed 1`, and nothing tuned to fit:
 
-| | `tidewire testnet` | `tidewire sim` |
+| | `tidewire-lab testnet` | `tidewire-lab sim` |
 |---|---|---|
 | Overhead, all nodes | 9.46 B | 9.40 B |
 | of which the transport's frames | 2.17 B | 2.18 B |

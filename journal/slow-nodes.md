@@ -6,7 +6,7 @@
 a seventh behind, and fell much further, with 36 to 51 B of duplicates for each transaction. Sixty other nodes each ended one transaction short, and at 32 links the whole flood slowed.
 A fourth finding has [its own entry](custody.md). The simulator could show none of this, since its nodes never fell behind. With `--starved`, a share of them can read only 80 to 130% of the load.
 
-    tidewire sim scenarios/fleet-peak.toml --seed 1 --nodes 300 --rate 3000 --set 'fault=[]' --processor-wait 30ms --starved 0.1
+    tidewire-lab sim scenarios/fleet-peak.toml --seed 1 --nodes 300 --rate 3000 --set 'fault=[]' --processor-wait 30ms --starved 0.1
 
 ## Digging in
 
@@ -72,7 +72,7 @@ I took four seconds, as the most that kept the promise of ten against such feeds
 
 It matters there too, since every node is short of CPU at once. I had not expected that. Real nodes, side by side on eight cores each:
 
-    tidewire testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
+    tidewire-lab testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
         --set 'fault.0.lasting="60s"' --set 'drain="8s"' --data-dir /dev/shm
 
 | | Healed in, s | Bytes for each gained (limit 1.1) | Fresh, p99, s (limit 10) | Duplicates, B |

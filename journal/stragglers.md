@@ -21,7 +21,7 @@ is all over when the slice settles. In a large one these *stragglers* land in se
 
 The second step was cut first: a child of a recent parent no longer counts against the flood.
 
-    tidewire sim scenarios/fleet-peak.toml --seed 1 --nodes 1500 --rate 5000 --duration 10s --set 'fault=[]' --set 'drain="8s"' --processor-wait 35ms
+    tidewire-lab sim scenarios/fleet-peak.toml --seed 1 --nodes 1500 --rate 5000 --duration 10s --set 'fault=[]' --set 'drain="8s"' --processor-wait 35ms
 
 | | Informants, each second of steady load | Last node, p99 | Announcements |
 |---|---|---|---|

@@ -8,7 +8,7 @@ each arrival's time and judging afterwards (4 bytes a pair at best), and compari
 source that is not a node. Each admission then sets a bit, tests its parents' bits, and raises the transaction's latest
 arrival. The faults are drawn before the run, so an arrival can be classed at once as ordinary or as held back by one.
 With 120 nodes at 7,000 tx/s the whole harness used 3.6 cores, about half of that for the wires
-(`tidewire testnet scenarios/peak.toml --duration 20s --data-dir /dev/shm`, on a machine that was busy with other work).
+(`tidewire-lab testnet scenarios/peak.toml --duration 20s --data-dir /dev/shm`, on a machine that was busy with other work).
 
 **Keeping up with a heal.** In the first heal at full size (`scenarios/partition-even-capped.toml --outbound 8 --seed
 2411961675`, on a machine shared with other work) the harness's timers ran 16 s late at p99, and it said so. I blamed the
@@ -31,7 +31,7 @@ would get its OK late, and its time from OK to the last node would look short. T
 **Two mistakes**, both shown by the first run with many overlapping faults, and both now tests:
 
 ```sh
-tidewire testnet scenarios/churn.toml --nodes 20 --outbound 6 --rate 200 --duration 100s --seed 882486551 \
+tidewire-lab testnet scenarios/churn.toml --nodes 20 --outbound 6 --rate 200 --duration 100s --seed 882486551 \
     --set node.ttl=30s --set node.max_clock_error=10s --set fault.1.every=20s
 ```
 

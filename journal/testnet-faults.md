@@ -21,7 +21,7 @@ never tear one, and would have made every kill a loss of power.
 power broke `durable` 73 times:
 
 ```sh
-tidewire testnet --nodes 5 --rate 1000 --duration 15s --warm-up 1s --seed 1 --set load.skew=0 \
+tidewire-lab testnet --nodes 5 --rate 1000 --duration 15s --warm-up 1s --seed 1 --set load.skew=0 \
     --set "fault=[{kind='power-loss',every='3s',lasting='500ms',count=3}]"
 ```
 

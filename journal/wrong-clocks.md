@@ -51,7 +51,7 @@ With *every* clock wrong, each transaction changes another settled slice, and th
 hashed again. Eight nodes, one run each on a busy machine, in µs per transaction:
 
 ```sh
-tidewire testnet scenarios/odd-clocks-clients.toml --nodes 8 --outbound 7 --set network.listening=1.0 --warm-up 80s --duration 12s
+tidewire-lab testnet scenarios/odd-clocks-clients.toml --nodes 8 --outbound 7 --set network.listening=1.0 --warm-up 80s --duration 12s
 ```
 
 | | µs | Overhead | Slowest |

@@ -2,7 +2,7 @@
 # Runs the simulations behind the README's charts, and draws the charts.
 #
 #   results/regenerate.sh                     every set of results
-#   results/regenerate.sh links --rate 300    one set (links, size, heal or thousand), with further flags for `tidewire sim`
+#   results/regenerate.sh links --rate 300    one set (links, size, heal or thousand), with further flags for `tidewire-lab sim`
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -12,7 +12,7 @@ simulate() {
     shift
     mkdir -p "$(dirname "$report")"
     echo "$report"
-    target/release/tidewire sim --seed 1 --json "$report" "$@" >/dev/null || [ $? -eq 1 ]
+    target/release/tidewire-lab sim --seed 1 --json "$report" "$@" >/dev/null || [ $? -eq 1 ]
 }
 
 # 300 nodes at 7,000 tx/s.
@@ -54,4 +54,4 @@ case "${1:-all}" in
     links | size | heal | thousand) "$@" ;;
     *) echo "usage: $0 [links|size|heal|thousand [FLAG...]]" >&2; exit 2 ;;
 esac
-cargo run --quiet -p tidewire-charts
+target/release/tidewire-lab charts

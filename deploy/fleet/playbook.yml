@@ -7,13 +7,13 @@
   hosts: fleet
   gather_facts: false
   vars:
-    # On this machine. The program must run on the hosts too.
-    binary: "{{ playbook_dir }}/../../target/release/tidewire"
+    # On this machine. The programs must run on the hosts too.
+    programs: "{{ playbook_dir }}/../../target/release"
     results: "{{ lookup('env', 'PWD') }}/fleet-results"
     # On each host.
     work_dir: "/var/tmp/tidewire-fleet/{{ inventory_hostname }}"
     data_dir: "{{ work_dir }}"
-    # More flags of `tidewire fleet run`, such as "--outbound 8".
+    # More flags of `tidewire-lab fleet run`, such as "--outbound 8".
     flags: ""
     # From the first launch to the start of the load: time for Ansible to reach every host, and 8 s for the links.
     head_start: "{{ 15 + groups.fleet | length // 5 }}"
@@ -23,9 +23,12 @@
     - name: Make the folder
       ansible.builtin.file: { path: "{{ work_dir }}", state: directory, mode: "0755" }
 
-    - name: Copy the program and the scenario
+    - name: Copy the programs and the scenario
       ansible.builtin.copy: { src: "{{ item.from }}", dest: "{{ work_dir }}/{{ item.to }}", mode: preserve }
-      loop: [{ from: "{{ binary }}", to: tidewire }, { from: "{{ scenario }}", to: scenario.toml }]
+      loop:
+        - { from: "{{ programs }}/tidewire", to: tidewire }
+        - { from: "{{ programs }}/tidewire-lab", to: tidewire-lab }
+        - { from: "{{ scenario }}", to: scenario.toml }
 
     # Every host of the group, so that one which is down counts as missing. `fleet_address` is for a private network.
     - name: Write the list of hosts
@@ -45,7 +48,7 @@
     - name: Launch
       ansible.builtin.command:
         cmd: >-
-          ./tidewire fleet run scenario.toml --hosts hosts --index {{ groups.fleet.index(inventory_hostname) }}
+          ./tidewire-lab fleet run scenario.toml --hosts hosts --index {{ groups.fleet.index(inventory_hostname) }}
           --start {{ start }} --data-dir {{ data_dir | quote }} {{ flags }}
         chdir: "{{ work_dir }}"
       async: "{{ patience }}"
@@ -65,7 +68,7 @@
 
     - name: Merge
       ansible.builtin.shell:
-        cmd: "{{ binary | quote }} fleet merge --json report.json tidewire-*.json.gz"
+        cmd: "{{ programs | quote }}/tidewire-lab fleet merge --json report.json tidewire-*.json.gz"
         chdir: "{{ results }}/{{ start }}"
       delegate_to: localhost
       run_once: true

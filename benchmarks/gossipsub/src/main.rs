@@ -1,4 +1,4 @@
-//! A GossipSub node that `tidewire testnet --binary` can run in place of Tidewire's own. See README.md.
+//! A GossipSub node that `tidewire-lab testnet --binary` can run in place of Tidewire's own. See README.md.
 
 mod api;
 mod bundle;

@@ -23,16 +23,11 @@
 //! ```
 
 mod connect;
-mod experiment;
-mod fleet;
 mod logs;
-mod node;
+pub mod node;
 mod pipes;
-mod report;
 mod settings;
-mod sim;
 mod status;
-mod testnet;
 mod verify;
 
 use anyhow::Result;
@@ -42,6 +37,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use tidewire_node::{Config, Node};
 
+pub use settings::Listing;
 pub use tidewire_node::{Refusal, Validator};
 pub use tidewire_transaction::Transaction;
 
@@ -74,21 +70,6 @@ enum Command {
     Get(pipes::get::Flags),
     /// Print the IDs or payloads of the transactions that a node holds, and then of new ones as they come
     Watch(pipes::watch::Flags),
-    /// Run a network of nodes on this machine, under load and faults, and judge it against the promises
-    Testnet(Box<testnet::Flags>),
-    /// Do the same on many machines
-    #[command(subcommand)]
-    Fleet(fleet::Command),
-    /// A node whose disk and clock obey `tidewire testnet`
-    #[command(hide = true)]
-    FaultyNode(Box<node::Flags>),
-    /// An attacker for `tidewire testnet`
-    #[command(hide = true)]
-    HostileNode(Box<node::Flags>),
-    /// Do the same in virtual time, with the node's own protocol code, on a network of any size
-    Sim(Box<sim::Flags>),
-    /// Make an HTML page from the JSON report of a run. Several runs are set side by side
-    Report(report::Flags),
     /// Print a script that completes these commands and flags in a shell
     #[command(after_help = "For bash: tidewire completions bash > /etc/bash_completion.d/tidewire")]
     Completions {
@@ -99,18 +80,24 @@ enum Command {
 
 /// Does what the process's command line says. A node that it starts applies `validator`.
 pub fn main(validator: Option<Arc<dyn Validator>>) -> ExitCode {
-    run(validator).unwrap_or_else(|error| {
+    run_command(|Arguments { command }, listing| run(command, listing, validator))
+}
+
+/// What any program that runs nodes does around its work: reads its command line and settings, and reports an error.
+///
+/// `A` must have a subcommand `node`, whose flags are the settings.
+pub fn run_command<A: Parser>(work: impl FnOnce(A, Listing) -> Result<ExitCode>) -> ExitCode {
+    // Every link and every client is a file, and many systems start a process with room for only 256 or 1,024.
+    if let Err(error) = rlimit::increase_nofile_limit(65_536) {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
+    settings::parse().and_then(|(arguments, listing)| work(arguments, listing)).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }
 
-fn run(validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
-    let (Arguments { command }, listing) = settings::parse()?;
-    // Every link and every client is a file, and many systems start a process with room for only 256 or 1,024.
-    if let Err(error) = rlimit::increase_nofile_limit(65_536) {
-        eprintln!("warning: cannot raise the limit on open files: {error}");
-    }
+fn run(command: Command, listing: Listing, validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
     match command {
         Command::Node(flags) => node::run(*flags, |config| Ok(Node::start(Config { validator, ..config })?)),
         Command::Status(flags) => status::status(flags),
@@ -120,12 +107,6 @@ fn run(validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
         Command::Submit(flags) => pipes::submit::run(flags),
         Command::Get(flags) => Ok(pipes::get::run(flags)),
         Command::Watch(flags) => Ok(pipes::watch::run(flags)),
-        Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
-        Command::HostileNode(flags) => node::run(*flags, tidewire_testnet::start_hostile_node),
-        Command::Testnet(flags) => Ok(testnet::run(*flags)),
-        Command::Fleet(command) => Ok(command.run()),
-        Command::Sim(flags) => sim::run(*flags),
-        Command::Report(flags) => report::run(flags),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "tidewire", &mut script);

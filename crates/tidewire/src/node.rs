@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{logs, settings};
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
+/// A node's settings.
 #[derive(Args)]
 pub struct Flags {
     #[command(flatten)]
@@ -41,7 +42,7 @@ pub struct Flags {
 }
 
 #[derive(Args)]
-pub struct DataDir {
+pub(crate) struct DataDir {
     /// Where the node keeps everything [default: tidewire in $XDG_DATA_HOME or ~/.local/share]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -118,6 +119,7 @@ struct TuningFlags {
     validator_threads: Option<NonZeroUsize>,
 }
 
+/// Has `start` make a node from these settings, and runs it until it fails or a signal comes.
 pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
     use_one_heap();
     flags.logs.start();
@@ -157,6 +159,7 @@ fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 }
 
 impl Flags {
+    /// Checks them, and reads the files that they name.
     pub fn into_config(self) -> Result<Config> {
         let Self { links, network, tuning, .. } = self;
         ensure!(links.advertise.is_none() || links.listen.is_some(), "`advertise` is of no use without `listen`");

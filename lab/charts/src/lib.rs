@@ -2,5 +2,7 @@
 
 pub mod chart;
 mod page;
+mod readme;
 
 pub use page::page;
+pub use readme::draw_for_readme;

@@ -81,7 +81,7 @@ fn flooding_pays_for_every_link_and_tidewire_does_not() {
 fn a_fixed_set_of_seeds_keeps_every_promise() {
     (0..40).into_par_iter().for_each(|seed| {
         let report = Case::draw(seed).run();
-        assert_eq!(report.outcome, Outcome::Pass, "replay it with `tidewire sim search --seed {seed}`\n{report}");
+        assert_eq!(report.outcome, Outcome::Pass, "replay it with `tidewire-lab sim search --seed {seed}`\n{report}");
     });
 }
 

@@ -1,7 +1,7 @@
 //! The real node on a disk and a clock that misbehave to order.
 //!
 //! Without root, nothing outside a process can fill its disk, move its clock or take its power. So a node that is to
-//! suffer these is started as `tidewire faulty-node`, which wraps the two and reads [`Order`]s from its standard input.
+//! suffer these is started as `tidewire-lab faulty-node`, which wraps the two and reads [`Order`]s from its standard input.
 //! The node's own code cannot tell, and has no switch that an operator could flip by mistake.
 
 mod disk;
@@ -35,7 +35,7 @@ pub fn start_faulty_node(config: Config) -> Result<Node> {
         let disk = disk.clone();
         move || {
             let line = std::io::stdin().lines().next().context("the harness has gone")??;
-            match serde_json::from_str(&line).context("this command is for `tidewire testnet` to run")? {
+            match serde_json::from_str(&line).context("this command is for `tidewire-lab testnet` to run")? {
                 Order::Set(new) => *conditions.lock() = new,
                 Order::FailSync => disk.fail_next_sync(),
                 Order::CutPower => disk.cut_power(|| _ = kill_process(getpid(), Signal::KILL))?,

@@ -80,7 +80,7 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
     }
     let (journal, earlier) = Journal::open(&notes, Record::new(part.fleet.clone(), part.machine), began_at.elapsed())?;
 
-    let site = Site { binary: &options.binary, folder: &folder, network: Some(network_name(&part.fleet)) };
+    let site = Site { programs: &options.programs, folder: &folder, network: Some(network_name(&part.fleet)) };
     let setting = Setting { part, hosts, site, began_at };
     let outcome =
         crate::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));

@@ -9,7 +9,7 @@ use tidewire_protocol::{Input, Now, Output};
 /// Starts an attacker, whose role the test network writes to this process's standard input.
 pub fn start_hostile_node(mut config: Config) -> Result<Node> {
     let line = std::io::stdin().lines().next().context("the harness has gone")??;
-    let role: Role = serde_json::from_str(&line).context("this command is for `tidewire testnet` to run")?;
+    let role: Role = serde_json::from_str(&line).context("this command is for `tidewire-lab testnet` to run")?;
     config.relay = role.puppet_config(config.relay);
     let disk = Directory::lock(&config.data_dir.join(POOL_FOLDER))?;
     let attacker = Box::new(Puppeteer(Attacker::new(role, rand::random())));

@@ -29,12 +29,13 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use faulty::start_faulty_node;
 pub use fleet::{Part, read_result, run_part};
 pub use hostile::start_hostile_node;
+pub use node::Programs;
 
 /// What a run needs to know about this machine.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// The `tidewire` that the nodes run.
-    pub binary: PathBuf,
+    /// What the nodes run.
+    pub programs: Programs,
     /// Where to make the run's folder.
     pub data_dir: PathBuf,
     /// Leave that folder behind, with each node's data, log and last metrics.
@@ -52,7 +53,7 @@ pub fn run(plan: Plan, options: &Options) -> Result<Option<Report>> {
     if options.keep {
         eprintln!("The nodes' folders and logs will stay in {}", folder.path().display());
     }
-    drive(async |wires| run::run(Arc::new(plan), &options.binary, folder.path(), wires).await)
+    drive(async |wires| run::run(Arc::new(plan), &options.programs, folder.path(), wires).await)
 }
 
 /// Does a run's work, unless a signal interrupts it. The nodes are gone when it returns.

@@ -26,10 +26,19 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_LINES_SHOWN: usize = 5;
 
+/// The programs that nodes run.
+#[derive(Debug, Clone, Default)]
+pub struct Programs {
+    /// `tidewire`, as operators run it.
+    pub node: PathBuf,
+    /// `tidewire-lab`, for attackers and for nodes whose disk or clock is to misbehave.
+    pub lab: PathBuf,
+}
+
 /// What all the nodes on a machine have in common.
 #[derive(Clone, Copy)]
 pub(crate) struct Site<'a> {
-    pub binary: &'a Path,
+    pub programs: &'a Programs,
     /// Where they find their seeds, and keep their files.
     pub folder: &'a Path,
     /// The name of their network, if not the usual one.
@@ -64,15 +73,15 @@ pub(crate) struct Node {
 impl Node {
     /// Prepares a node, without starting it.
     pub fn new(index: usize, site: Site, addresses: &Addresses, plan: &Plan, role: Option<Role>) -> Result<Self> {
-        let Site { binary, folder, network } = site;
+        let Site { programs, folder, network } = site;
         let settings = &plan.scenario.node;
-        let (subcommand, orders) = match role {
-            Some(_) => ("hostile-node", Stdio::piped()),
-            None if plan.needs_faulty_machine(index) => ("faulty-node", Stdio::piped()),
-            None => ("node", Stdio::null()),
+        let (program, subcommand, orders) = match role {
+            Some(_) => (&programs.lab, "hostile-node", Stdio::piped()),
+            None if plan.needs_faulty_machine(index) => (&programs.lab, "faulty-node", Stdio::piped()),
+            None => (&programs.node, "node", Stdio::null()),
         };
         let data_dir = folder.join(format!("node-{index}"));
-        let mut command = Command::new(binary);
+        let mut command = Command::new(program);
         command.arg(subcommand).arg("--data-dir").arg(&data_dir).arg("--seeds-file").arg(seeds_file(folder));
         command.args(flags(network, addresses, settings)).args(&settings.extra_flags);
         // Settings meant for a real node on this machine would give these its seeds, and its network our load.

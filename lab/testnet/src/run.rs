@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::counters::Sums;
 use crate::fleet::bindable;
 use crate::machine::Gauges;
-use crate::node::{self, Addresses, Node, Site};
+use crate::node::{self, Addresses, Node, Programs, Site};
 use crate::ports::Ports;
 use crate::wan::Wan;
 use crate::watch::Watch;
@@ -42,12 +42,12 @@ pub(crate) struct Run {
     began_at: Instant,
 }
 
-pub(crate) async fn run(plan: Arc<Plan>, binary: &Path, folder: &Path, wires: &Handle) -> Result<Report> {
+pub(crate) async fn run(plan: Arc<Plan>, programs: &Programs, folder: &Path, wires: &Handle) -> Result<Report> {
     progress::say(&format!("{}\nStarting the nodes", plan.scenario));
     let mut ports = Ports::default();
     let listeners = plan.topology.listeners().map(|node| Ok((node, ports.take()?))).collect::<Result<_>>()?;
     let wan = wire(&plan, &listeners, folder)?;
-    let site = Site { binary, folder, network: None };
+    let site = Site { programs, folder, network: None };
     let mut nodes = lay_out(&wan, 0..plan.topology.machines(), &listeners, site, &mut ports, wires)?;
     start(&wan, &nodes).await?;
     let attackers = nodes.split_off(plan.topology.nodes());

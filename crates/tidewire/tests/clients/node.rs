@@ -1,15 +1,16 @@
 //! A node in a process of its own.
 
+use clap::{Args, FromArgMatches};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
-use serde_json::json;
-use std::io::Write;
 use std::net::{Ipv4Addr, TcpStream};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
+use tidewire::node::Flags;
 use tidewire_client::{Client, Network};
-use tidewire_scenario::Conditions;
+use tidewire_node::{Directory, POOL_FOLDER, SystemClock, WallClock};
 
 /// Only ends a test that would otherwise hang.
 pub const DEADLINE: Duration = Duration::from_secs(60);
@@ -20,6 +21,7 @@ pub struct Node {
     flags: Vec<String>,
     folder: TempDir,
     process: Option<Child>,
+    embedded: Option<tidewire_node::Node>,
 }
 
 impl Node {
@@ -34,7 +36,7 @@ impl Node {
         static COUNT: AtomicU32 = AtomicU32::new(1);
         let ip = Ipv4Addr::from_bits(127 << 24 | (std::process::id() % 65_000 + 1) << 8 | COUNT.fetch_add(1, SeqCst));
         let flags = flags.replace("{ip}", &ip.to_string()).split_whitespace().map(String::from).collect();
-        Self { ip, flags, folder: tempfile::tempdir().unwrap(), process: None }
+        Self { ip, flags, folder: tempfile::tempdir().unwrap(), process: None, embedded: None }
     }
 
     /// A listener, and a node that dials it.
@@ -45,16 +47,9 @@ impl Node {
     }
 
     pub fn restart(&mut self) {
-        self.restart_with_clock_error(0);
-    }
-
-    pub fn restart_with_clock_error(&mut self, clock_error_ms: i64) {
         self.kill();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
-        command.args(["faulty-node", "--log-level", "error", "--api", &self.api()]).args(&self.flags);
-        command.arg("--data-dir").arg(self.folder.path()).env_clear().stdin(Stdio::piped());
-        let order = json!({"Set": Conditions { clock_error_ms, ..Conditions::default() }});
-        writeln!(self.process.insert(command.spawn().unwrap()).stdin.as_ref().unwrap(), "{order}").unwrap();
+        self.process = Some(command.args(self.arguments()).env_clear().spawn().unwrap());
         let began = Instant::now();
         while TcpStream::connect(self.api()).is_err() {
             assert!(began.elapsed() < DEADLINE, "the node did not start");
@@ -62,7 +57,24 @@ impl Node {
         }
     }
 
+    /// The program has no flag for a wrong clock, so this node runs in the test's own process.
+    pub fn restart_with_clock_error(&mut self, error_ms: i64) {
+        self.kill();
+        let matches = Flags::augment_args(clap::Command::new("node")).get_matches_from(self.arguments());
+        let config = Flags::from_arg_matches(&matches).unwrap().into_config().unwrap();
+        let disk = Box::new(Directory::lock(&config.data_dir.join(POOL_FOLDER)).unwrap());
+        self.embedded = Some(tidewire_node::Node::start_on(config, disk, Arc::new(WrongClock { error_ms })).unwrap());
+    }
+
+    fn arguments(&self) -> Vec<String> {
+        let own = ["node", "--log-level=error", "--api", &self.api(), "--data-dir", self.folder().to_str().unwrap()];
+        own.map(String::from).into_iter().chain(self.flags.clone()).collect()
+    }
+
     pub fn kill(&mut self) {
+        if let Some(node) = self.embedded.take() {
+            node.stop().unwrap();
+        }
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
             process.wait().unwrap();
@@ -99,6 +111,16 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+struct WrongClock {
+    error_ms: i64,
+}
+
+impl WallClock for WrongClock {
+    fn unix_ms(&self) -> u64 {
+        SystemClock.unix_ms().saturating_add_signed(self.error_ms)
     }
 }
 

@@ -154,7 +154,7 @@ pub(super) mod tests {
         });
         let (addresses, plan) =
             (Addresses { api, listen: None, advertise: None, proxy: api }, Plan::new(Scenario::default(), 1));
-        let site = Site { binary: Path::new(""), folder: Path::new(""), network: None };
+        let site = Site { programs: &Default::default(), folder: Path::new(""), network: None };
         Node::new(0, site, &addresses, &plan, None).unwrap()
     }
 

@@ -1,4 +1,4 @@
-//! `tidewire sim`: a scenario in virtual time.
+//! `tidewire-lab sim`: a scenario in virtual time.
 
 mod baseline;
 mod search;

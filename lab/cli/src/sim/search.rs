@@ -1,4 +1,4 @@
-//! `tidewire sim search`: many seeds side by side, or one in full.
+//! `tidewire-lab sim search`: many seeds side by side, or one in full.
 
 use clap::Args;
 use rayon::prelude::*;
@@ -72,7 +72,7 @@ fn search(seeds: Range<u64>) -> bool {
 }
 
 fn replay_command(seed: u64) -> String {
-    format!("tidewire sim search --seed {seed}")
+    format!("tidewire-lab sim search --seed {seed}")
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {

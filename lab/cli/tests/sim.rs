@@ -1,10 +1,11 @@
-//! `tidewire sim`, as a user runs it.
+//! `tidewire-lab sim`, as a user runs it.
 
 use std::process::Command;
 
 /// The exit status, and all that it printed.
 fn sim(arguments: &str) -> (i32, String) {
-    let output = Command::new(env!("CARGO_BIN_EXE_tidewire")).arg("sim").args(arguments.split(' ')).output().unwrap();
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_tidewire-lab")).arg("sim").args(arguments.split(' ')).output().unwrap();
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 

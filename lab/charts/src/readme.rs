@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::fs;
 use std::path::Path;
-use tidewire_charts::chart::{self, Axis, Chart, Series, Shade};
+
+use crate::chart::{self, Axis, Chart, Series, Shade};
 
 const RESULTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../results");
 
@@ -17,7 +18,8 @@ const DESIGNS: [(&str, &str); 5] = [
     ("flood", "Flooding, 32-byte IDs"),
 ];
 
-fn main() -> Result<()> {
+/// Draws the README's charts anew, in the repository that this was built from.
+pub fn draw_for_readme() -> Result<()> {
     for (name, chart) in charts()? {
         let path = Path::new(RESULTS).join("charts").join(name);
         fs::write(&path, chart.to_svg()?).with_context(|| format!("cannot write {}", path.display()))?;
@@ -119,7 +121,7 @@ mod tests {
     fn the_charts_that_are_kept_show_the_results_that_are_kept() {
         for (name, chart) in charts().unwrap() {
             let kept = fs::read_to_string(Path::new(RESULTS).join("charts").join(name)).unwrap();
-            assert!(kept == chart.to_svg().unwrap(), "{name} is out of date: run `cargo run -p tidewire-charts`");
+            assert!(kept == chart.to_svg().unwrap(), "{name} is out of date: run `cargo run -p tidewire-lab charts`");
         }
     }
 }

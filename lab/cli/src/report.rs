@@ -1,4 +1,4 @@
-//! `tidewire report`: a page from the JSON of runs that are over.
+//! `tidewire-lab report`: a page from the JSON of runs that are over.
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;

@@ -17,12 +17,12 @@ mod times;
 mod traffic;
 
 use anyhow::{Context, Result, bail};
-use clap::{Parser, Subcommand};
+use clap::{Args, Subcommand};
 use std::path::PathBuf;
 
-/// Measures the `tidewire` that was built beside this program.
-#[derive(Parser)]
-struct Arguments {
+/// What to measure, and where.
+#[derive(Args)]
+pub struct Flags {
     /// A folder on the disk to be measured. What is made in it is removed afterwards.
     folder: PathBuf,
     #[command(subcommand)]
@@ -39,9 +39,9 @@ enum Measurement {
     Intake(intake::Options),
 }
 
+/// Measures the `tidewire` that was built beside this program.
 #[tokio::main(worker_threads = 3)]
-async fn main() -> Result<()> {
-    let Arguments { folder, measurement } = Arguments::parse();
+pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
     let folder = files::scratch(&folder)?;
     let measure = async {
         match measurement {

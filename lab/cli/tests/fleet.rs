@@ -1,4 +1,4 @@
-//! `tidewire fleet` on three machines, which are three loopback addresses. Only Linux has those.
+//! `tidewire-lab fleet` on three machines, which are three loopback addresses. Only Linux has those.
 #![cfg(target_os = "linux")]
 
 use serde_json::Value;
@@ -10,6 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 use tempfile::TempDir;
 
+const LAB: &str = env!("CARGO_BIN_EXE_tidewire-lab");
 const SCENARIO: &str = r#"
 warm_up = "1s"
 duration = "8s"
@@ -36,7 +37,7 @@ impl Fleet {
     }
 
     fn command(&self) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+        let mut command = Command::new(LAB);
         command.current_dir(self.folder.path()).arg("fleet").stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
@@ -50,7 +51,11 @@ impl Fleet {
         let flags = [format!("--index={index}"), format!("--start={start}")];
         // Each way of dialling a listener is tried.
         let flags = flags.into_iter().chain((index == 1).then(|| "--gates".into()));
-        self.command().args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=."]).args(flags).spawn().unwrap()
+        self.command()
+            .args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=.", "--binary", LAB])
+            .args(flags)
+            .spawn()
+            .unwrap()
     }
 
     /// Kills a machine's harness, and so its nodes, once its clients have had some OKs. Returns its nodes' folder.

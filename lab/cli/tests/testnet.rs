@@ -1,12 +1,14 @@
-//! `tidewire testnet`, run as a user would, on a network small enough for any machine.
+//! `tidewire-lab testnet`, run as a user would, on a network small enough for any machine.
 
 use serde_json::Value;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+const LAB: &str = env!("CARGO_BIN_EXE_tidewire-lab");
 const SCENARIO: &str = r#"
 warm_up = "1s"
 duration = "5s"
@@ -23,8 +25,8 @@ fault = [
 fn testnet(folder: &Path, scenario: &str) -> Command {
     fs::write(folder.join("scenario.toml"), scenario).unwrap();
     fs::create_dir(folder.join("nodes")).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
-    command.current_dir(folder).args(["testnet", "scenario.toml", "--data-dir", "nodes"]);
+    let mut command = Command::new(LAB);
+    command.current_dir(folder).args(["testnet", "scenario.toml", "--data-dir", "nodes", "--binary", LAB]);
     command
 }
 
@@ -122,4 +124,21 @@ fn a_run_that_cannot_be_made_is_refused_with_the_reason() {
         assert!(output.status.code() == Some(2) && complaint.contains(reason), "{complaint}");
         assert!(is_clean(folder.path()));
     }
+}
+
+#[test]
+fn sound_nodes_run_the_tidewire_that_is_beside_the_lab() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [lab, node] = ["tidewire-lab", "tidewire"].map(|name| folder.path().join(name));
+    fs::hard_link(LAB, &lab).unwrap();
+    let complaint = || {
+        let output = Command::new(&lab).args(["testnet", "--rate=1"]).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(complaint().contains("`cargo build --release` builds it"));
+
+    // A shell takes `node` for a script, and says that there is none.
+    symlink("/bin/sh", node).unwrap();
+    let complaint = complaint();
+    assert!(complaint.contains("No such file"), "{complaint}");
 }

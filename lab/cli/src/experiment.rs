@@ -148,7 +148,7 @@ impl Output {
 /// This process's command line, with its seed spelt out, and without the flags that change no result.
 fn command_that_repeats(seed: u64) -> Option<String> {
     let mut given = std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned());
-    let mut words = vec!["tidewire".to_owned()];
+    let mut words = vec!["tidewire-lab".to_owned()];
     while let Some(word) = given.next() {
         let flag = word.split_once('=').map_or(&*word, |(flag, _)| flag);
         if !["--json", "--html", "--threads", "--seed"].contains(&flag) {

@@ -1,10 +1,10 @@
-//! `tidewire testnet`: a scenario on real processes.
+//! `tidewire-lab testnet`: a scenario on real processes.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use tidewire_testnet::Options;
+use tidewire_testnet::{Options, Programs};
 
 use crate::experiment::Experiment;
 
@@ -27,7 +27,7 @@ pub struct MachineFlags {
     /// Leave those folders behind, with each node's log and last metrics
     #[arg(long)]
     keep: bool,
-    /// The build of tidewire that the nodes run [default: this one]
+    /// The build of tidewire that sound nodes run [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
 }
@@ -38,9 +38,15 @@ pub fn run(Flags { experiment, machine }: Flags) -> ExitCode {
 
 impl MachineFlags {
     pub fn options(&self) -> Result<Options> {
-        let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok);
+        let lab = std::env::current_exe().context("cannot find this program's own file")?;
+        let node = self.binary.clone().unwrap_or_else(|| lab.with_file_name("tidewire"));
+        ensure!(
+            self.binary.is_some() || node.exists(),
+            "there is no {}. `cargo build --release` builds it beside this program, or --binary names another",
+            node.display()
+        );
         Ok(Options {
-            binary: binary.context("cannot find this program's own file")?,
+            programs: Programs { node, lab },
             data_dir: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
             keep: self.keep,
         })

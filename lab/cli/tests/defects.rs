@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
-const TIDEWIRE: &str = env!("CARGO_BIN_EXE_tidewire");
+const LAB: &str = env!("CARGO_BIN_EXE_tidewire-lab");
 const SCENARIO: &str = "warm_up = '1s'\nduration = '2s'\nnetwork = { nodes = 2, listening = 1 }\nload.rate = 50";
 const WRAPPER: &str = r#"#!/bin/sh
 for flag do
@@ -53,9 +53,9 @@ fn a_run_catches_an_altered_body() {
     fs::write(path("scenario.toml"), SCENARIO).unwrap();
     fs::write(path("wrapper"), WRAPPER).unwrap();
     fs::set_permissions(path("wrapper"), fs::Permissions::from_mode(0o755)).unwrap();
-    let mut command = Command::new(TIDEWIRE);
+    let mut command = Command::new(LAB);
     command.args(["testnet", "scenario.toml", "--data-dir", ".", "--json", "report.json", "--binary"]);
-    command.arg(path("wrapper")).env("TIDEWIRE", TIDEWIRE).current_dir(folder.path()).stdout(Stdio::null());
+    command.arg(path("wrapper")).env("TIDEWIRE", LAB).current_dir(folder.path()).stdout(Stdio::null());
     let mut harness = command.spawn().unwrap();
     while harness.try_wait().unwrap().is_none() {
         for file in fs::read_dir(path("ports")).unwrap().flatten() {

@@ -1,4 +1,4 @@
-//! `tidewire fleet`: a scenario on real processes on many machines.
+//! `tidewire-lab fleet`: a scenario on real processes on many machines.
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
