@@ -4,6 +4,7 @@ import base64
 import bisect
 import collections
 import contextlib
+import json
 import random
 
 from node import NO_ANSWER, parse_lines
@@ -96,10 +97,15 @@ def reader(network, node):
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
                     check("what was accepted is served until it expires", status == 200, (node, id, status))
                 if history.expiry(id) + 5 < asked_at:
-                    judge_gone(asked_at, status == 404, id)
+                    judge_gone(asked_at, status == 404 or is_unsure(node, status, body, asked_at), id)
             asked_at = now()
-            expired = node.json(f"/v1/digest?from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
+            expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
             judge_gone(asked_at, expired == digest([]), expired)
+
+
+def is_unsure(node, status, body, asked_at):
+    """Whether this is the refusal that stands for a 404 until a node has first been ready since its start."""
+    return status == 503 and json.loads(body)["code"] == "not_ready" and not node.ready_at < asked_at
 
 
 def survey(history, node, is_still):
@@ -127,7 +133,8 @@ def compare_answers(history, node, lines):
     for start, end in [(floor_ms, 1 << 62), *ranges]:
         first, last = (bisect.bisect_left(ascending, bound, key=stamp) for bound in (start, end))
         expected = digest(ascending[first:last])
-        check("digests agree with the listing", node.json(f"/v1/digest?from_ms={start}&to_ms={end}") == expected, node)
+        found = node.json(f"/v1/digest?partial=true&from_ms={start}&to_ms={end}")
+        check("digests agree with the listing", found == expected, node)
 
     place = random.randrange(len(lines))
     resumed, lasting = node.ids("&after=" + lines[place]["cursor"]), now() + 3

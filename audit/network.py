@@ -92,6 +92,10 @@ class Network:
             if how == "damage":
                 check("damage is reported", until(lambda: "damage" in node.said(), 3), node)
             check("a node with no peer is not ready", node.status_of("/readyz") == 503, node)
+            if how == "empty folder":
+                paths = ["/v1/digest", "/v1/admissions?follow=false", "/v1/transactions/" + "0" * 80]
+                statuses = [node.status_of(path) for path in paths]
+                check("a wiped node denies nothing", statuses == [503] * 3, (node, statuses))
             self.wires.isolate(node, False)
             node.takes_clients = True
         if must_catch_up and not self.wires.is_cut():

@@ -4,12 +4,13 @@ import contextlib
 import http.client
 import itertools
 import json
+import math
 import mmap
 import os
 import struct
 import subprocess
 
-from record import Trial, check, log, until
+from record import Trial, check, log, now, until
 from transactions import framed, id_of, make
 
 PEER_PORT, API_PORT, PROXY_PORT = 27400, 27401, 27402
@@ -58,6 +59,7 @@ class Node:
     # Its life.
 
     def start(self):
+        self.ready_at = math.inf
         shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
         with open(self.folder.with_suffix(".log"), "a") as errors:
@@ -130,7 +132,10 @@ class Node:
             return self.request(path, timeout=2)[0]
 
     def is_ready(self):
-        return self.status_of("/readyz") == 200
+        is_ready = self.status_of("/readyz") == 200
+        if is_ready:
+            self.ready_at = min(self.ready_at, now())
+        return is_ready
 
     def json(self, path):
         return json.loads(self.request(path)[1])
@@ -157,7 +162,7 @@ class Node:
         return bodies
 
     def listing(self, query=""):
-        return parse_lines(self.request("/v1/admissions?follow=false" + query)[1].splitlines())
+        return parse_lines(self.request("/v1/admissions?follow=false&partial=true" + query)[1].splitlines())
 
     def ids(self, query=""):
         return [line["id"] for line in self.listing(query)]

@@ -4,7 +4,7 @@
     examples/ledger.py books.sqlite [--no-follow]
 """
 
-import base64, json, os, pathlib, sqlite3, sys, urllib.parse, urllib.request
+import base64, json, os, pathlib, sqlite3, sys, urllib.error, urllib.parse, urllib.request
 
 API = "http://" + os.environ.get("TIDEWIRE_API", "127.0.0.1:7401")
 TOKEN_FILE = os.environ.get("TIDEWIRE_API_TOKEN_FILE")
@@ -20,7 +20,12 @@ for (cursor,) in books.execute("SELECT cursor FROM cursors WHERE node = ?", [API
     query["after"] = cursor
 
 request = urllib.request.Request(f"{API}/v1/admissions?{urllib.parse.urlencode(query)}", headers=HEADERS)
-for line in urllib.request.urlopen(request):
+try:
+    lines = urllib.request.urlopen(request)
+except urllib.error.HTTPError as refusal:
+    # With --no-follow, a node that has not caught up says `not_ready` rather than list a part as the whole.
+    sys.exit(json.load(refusal)["detail"])
+for line in lines:
     admission = json.loads(line)
     transaction = base64.b64decode(admission["body"])
     payload = transaction[10 + 40 * transaction[9] :]

@@ -160,7 +160,7 @@ def stage_ailments(network):
     with open(min((network.folder / "damaged/pool").glob("*.segment")), "r+b") as segment:
         segment.write(b"a cosmic ray")
     network.start_node("damaged")
-    http(network.api["damaged"], "/v1/admissions?follow=false")
+    http(network.api["damaged"], "/v1/admissions?follow=false&partial=true")
 
 
 def check_alerts(network):

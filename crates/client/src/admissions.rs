@@ -23,6 +23,8 @@ pub struct AdmissionsQuery {
     pub after: Option<String>,
     /// Go on with new admissions as they come.
     pub follow: bool,
+    /// Without `follow`: list what the node holds even if it has not caught up since it started. Otherwise it refuses.
+    pub partial: bool,
     /// Include the transactions' bytes.
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
@@ -32,6 +34,7 @@ pub struct AdmissionsQuery {
 impl AdmissionsQuery {
     pub(crate) fn path(&self) -> String {
         let mut path = format!("/v1/admissions?follow={}&bodies={}", self.follow, self.bodies);
+        path.extend(self.partial.then_some("&partial=true"));
         path.extend(self.sample.map(|sample| format!("&sample={sample}")));
         if let Some(cursor) = &self.after {
             // A cursor is opaque, so any of its bytes may need escaping.

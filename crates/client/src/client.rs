@@ -9,6 +9,7 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -95,6 +96,8 @@ impl Client {
     }
 
     /// The transaction with this ID, if the node holds it. Its bytes are checked against the ID.
+    ///
+    /// A node that lacks it, and has not caught up since it started, refuses with 503.
     pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Error> {
         match self.get(&format!("/v1/transactions/{id}")).await {
             Ok(response) => match Transaction::parse(read(response).await?) {
@@ -112,19 +115,25 @@ impl Client {
     }
 
     /// A summary of the transactions held that are stamped from `from_ms` up to, but not including, `to_ms`.
+    ///
+    /// A node that has not caught up since it started refuses with 503.
     pub async fn digest(&self, from_ms: u64, to_ms: u64) -> Result<Digest, Error> {
-        let response = self.get(&format!("/v1/digest?from_ms={from_ms}&to_ms={to_ms}")).await?;
-        Ok(serde_json::from_slice(&read(response).await?)?)
+        self.get_json(&format!("/v1/digest?from_ms={from_ms}&to_ms={to_ms}")).await
+    }
+
+    /// A [`digest`](Self::digest) of whatever the node holds, caught up or not.
+    pub async fn partial_digest(&self, from_ms: u64, to_ms: u64) -> Result<Digest, Error> {
+        self.get_json(&format!("/v1/digest?from_ms={from_ms}&to_ms={to_ms}&partial=true")).await
     }
 
     /// The state of the node.
     pub async fn status(&self) -> Result<Status, Error> {
-        Ok(serde_json::from_slice(&read(self.get("/v1/status").await?).await?)?)
+        self.get_json("/v1/status").await
     }
 
     /// All that the node says of its state, including what this version of the client does not know of.
     pub async fn status_json(&self) -> Result<serde_json::Value, Error> {
-        Ok(serde_json::from_slice(&read(self.get("/v1/status").await?).await?)?)
+        self.get_json("/v1/status").await
     }
 
     /// Succeeds if the node's API answers.
@@ -144,6 +153,10 @@ impl Client {
     /// The node's metrics, in Prometheus's text format.
     pub async fn metrics(&self) -> Result<String, Error> {
         Ok(String::from_utf8_lossy(&read(self.get("/metrics").await?).await?).into_owned())
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        Ok(serde_json::from_slice(&read(self.get(path).await?).await?)?)
     }
 
     async fn get(&self, path: &str) -> Result<Response<Incoming>, Error> {

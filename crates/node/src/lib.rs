@@ -19,6 +19,7 @@ mod config;
 mod driver;
 mod errands;
 mod identity;
+mod latch;
 mod link;
 mod node;
 mod pace;

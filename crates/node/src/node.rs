@@ -14,7 +14,7 @@ use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
 use crate::api::Api;
-use crate::driver::{self, Driver, GoBetween};
+use crate::driver::{self, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
 use crate::identity::Identity;
 use crate::link::Network;
@@ -122,7 +122,11 @@ impl Node {
         };
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay.clone() };
+        let addresses = AddressFile::new(&config.data_dir);
+        let known = known_listeners(&config, &addresses);
+        let vitals = Vitals::new(known.is_empty(), relay.listens);
         let api = Api {
+            has_caught_up: vitals.has_caught_up.clone(),
             driver: to_driver,
             pace: network.pace.clone(),
             pool: store.reader(),
@@ -140,17 +144,11 @@ impl Node {
         if config.api_token.is_none() && !api_address.ip().is_loopback() {
             warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
         }
-        let addresses = AddressFile::new(&config.data_dir);
-        let known = known_listeners(&config, &addresses);
-        let stands_alone = known.is_empty() && config.listen.is_none();
-        if stands_alone {
-            warn!("this node has no seed and does not listen, so what it accepts will reach no other");
-        }
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.serve(api_listener, config.api_token));
-        let mut driver = Driver::new(relay, store, network, addresses, clock, stands_alone);
+        let mut driver = Driver::new(relay, store, network, addresses, clock, vitals);
         driver.go_between = go_between;
 
         let (alive, relaying) = watch::channel(());

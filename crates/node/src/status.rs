@@ -49,6 +49,9 @@ pub struct Report {
     pub backlog: Option<u64>,
     /// Whether it lacks no more than the usual stragglers.
     pub caught_up: bool,
+    /// Whether it has yet to catch up for the first time since it started, and so denies nothing.
+    #[serde(default)]
+    pub partial: bool,
     /// How far it has come, while it is catching up.
     pub catch_up: Option<CatchUp>,
     /// How many transactions are on their way to it.

@@ -32,7 +32,7 @@ async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_no
         "$node" submit payment"#,
     );
     let id = String::from_utf8(paid.stdout).unwrap().trim().parse().unwrap();
-    eventually("it arrives", async || second.client.transaction(&id).await.unwrap().is_some()).await;
+    eventually("it arrives", async || matches!(second.client.transaction(&id).await, Ok(Some(_)))).await;
 
     let altered = shell(r#"(cat payment; echo " and more") | "$node" submit"#);
     assert!(!altered.status.success());
@@ -51,7 +51,7 @@ async fn a_peer_that_only_claims_the_rule_gets_nothing_past_it_and_loses_its_lin
     victim.logs("the validity rule refuses");
     let good = wrap(&Payment::sample());
     accept(&honest.client, &good).await;
-    eventually("relay goes on", async || victim.client.transaction(good.id()).await.unwrap().is_some()).await;
+    eventually("relay goes on", async || matches!(victim.client.transaction(good.id()).await, Ok(Some(_)))).await;
     for node in [&honest, &victim] {
         assert_eq!(node.client.status().await.unwrap().transactions, 1);
     }

@@ -12,7 +12,7 @@ const DAMAGED: u8 = 3;
 const ADVICE: &str = "\
 Nothing has been changed. A node never serves what is damaged, and fetches it from its peers once it has met it.
 To mend it all at once, start the node and have it read its pool:
-    curl --silent '127.0.0.1:7401/v1/admissions?follow=false' > /dev/null
+    curl --silent '127.0.0.1:7401/v1/admissions?follow=false&partial=true' > /dev/null
 ";
 
 #[derive(Args)]

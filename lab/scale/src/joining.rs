@@ -72,9 +72,17 @@ pub async fn join(data_dir: &Path, peers: &[Node; 3], load: &Load) -> Result<Nod
 /// How long until a node holds a transaction.
 async fn arrival(client: Client, id: TransactionId) -> Result<Duration> {
     let began = Instant::now();
-    while client.transaction(&id).await?.is_none() {
+    while !holds(&client, &id).await? {
         ensure!(began.elapsed() < PATIENCE, "{id} did not arrive");
         sleep(POLL_INTERVAL).await;
     }
     Ok(began.elapsed())
+}
+
+async fn holds(client: &Client, id: &TransactionId) -> Result<bool> {
+    match client.transaction(id).await {
+        // That is how a node that is still catching up says no.
+        Err(tidewire_client::Error::Refused { status: 503, .. }) => Ok(false),
+        found => Ok(found?.is_some()),
+    }
 }

@@ -40,7 +40,7 @@ impl Ledger {
     pub async fn check(&self, node: &Node) -> Result<u64> {
         let mut checked = 0;
         for (stamps, expected) in &self.0 {
-            let found = node.client.digest(stamps.start, stamps.end).await?;
+            let found = node.client.partial_digest(stamps.start, stamps.end).await?;
             if stamps.start >= node.lifetime.oldest_alive_ms(now_ms()) {
                 ensure!(found == *expected, "of {stamps:?}, {node} holds {found:?} and not {expected:?}");
                 checked += found.count;

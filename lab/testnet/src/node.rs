@@ -174,8 +174,10 @@ impl Node {
         query: &AdmissionsQuery,
         mut wants_more: impl FnMut(Admission) -> bool,
     ) -> Result<()> {
+        // The checker must see what a node holds before its peers can make up for a loss.
+        let query = AdmissionsQuery { partial: true, ..query.clone() };
         let listing = async {
-            let mut stream = timeout(LISTING_TIMEOUT, self.client.admissions(query)).await??;
+            let mut stream = timeout(LISTING_TIMEOUT, self.client.admissions(&query)).await??;
             while let Some(admissions) = timeout(LISTING_TIMEOUT, stream.next()).await?? {
                 if !admissions.into_iter().all(&mut wants_more) {
                     break;

@@ -29,8 +29,10 @@ const REMEMBERED_MAX: usize = 500_000;
 pub struct FollowOptions {
     /// Start after the arrival with this position.
     pub after: Option<Position>,
-    /// End on reaching the end of a node's pool.
+    /// End on reaching the end of the pool of a node that has caught up.
     pub stop_at_end: bool,
+    /// With `stop_at_end`: do not wait for a node that has caught up, though the end may then come too soon.
+    pub partial: bool,
     /// Include the transactions themselves.
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
@@ -76,13 +78,13 @@ pub struct Follower {
 impl Network {
     /// Follows what the nodes admit. Nothing is asked of them until [`Follower::next`].
     pub fn follow(&self, options: FollowOptions) -> Follower {
-        let FollowOptions { after, stop_at_end, bodies, sample } = options;
+        let FollowOptions { after, stop_at_end, partial, bodies, sample } = options;
         let nodes = &self.shared.nodes;
         // A node that is handed another's cursor starts from its beginning, so a wrong guess skips nothing.
         let owner = after.as_ref().and_then(|after| nodes.iter().position(|node| node.client.address() == after.node));
         let (node, mut cursors) = (owner.unwrap_or(0), vec![None; nodes.len()]);
         cursors[node] = after.map(|after| after.cursor);
-        let query = AdmissionsQuery { after: None, follow: !stop_at_end, bodies, sample };
+        let query = AdmissionsQuery { after: None, follow: !stop_at_end, partial, bodies, sample };
         Follower { network: self.clone(), query, node, stream: None, cursors, delivered: Delivered::default() }
     }
 }

@@ -65,6 +65,8 @@ impl Network {
     }
 
     /// The transaction with this ID, checked against it, or `None` if none of the nodes that answer holds it.
+    ///
+    /// A node that has not caught up since it started gives no answer unless it does.
     pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Unavailable> {
         let mut tries = Tries::new(self.patience);
         loop {

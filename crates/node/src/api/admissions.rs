@@ -40,6 +40,9 @@ pub(super) struct Options {
     /// Go on with new admissions as they come.
     #[param(default = true)]
     follow: Option<bool>,
+    /// With `follow=false`: answer even if the node has not caught up since it started.
+    #[param(default = false)]
+    partial: Option<bool>,
     /// Add each transaction's bytes.
     #[param(default = false)]
     bodies: Option<bool>,
@@ -70,6 +73,7 @@ struct Line {
 #[utoipa::path(get, path = "/v1/admissions", operation_id = "admissions", tag = "Reading", params(Options), responses(
     (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
     (status = 400, description = "`invalid`: a parameter is malformed"),
+    (status = 503, description = "`not_ready`: with `follow=false`, the node has not caught up since it started"),
 ))]
 pub(super) async fn stream(
     State(api): Shared,
@@ -77,13 +81,16 @@ pub(super) async fn stream(
     Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
     let after = options.after.map(|cursor| cursor.parse()).transpose().map_err(Problem::invalid)?;
-    let sample = options.sample.unwrap_or(NonZeroU64::MIN);
+    let (sample, follow) = (options.sample.unwrap_or(NonZeroU64::MIN), options.follow.unwrap_or(true));
+    if !follow {
+        api.require_whole_pool(options.partial)?;
+    }
     let stream = Stream {
         log: api.pool.admissions(after, sample),
         api,
         sample,
         progress: Progress::More,
-        follow: options.follow.unwrap_or(true),
+        follow,
         bodies: options.bodies.unwrap_or(false),
         client,
     };

@@ -94,6 +94,10 @@ impl Problem {
         Self::new(Code::NotFound, StatusCode::NOT_FOUND, detail)
     }
 
+    pub fn not_ready(detail: impl Display) -> Self {
+        Self::new(Code::NotReady, StatusCode::SERVICE_UNAVAILABLE, detail)
+    }
+
     pub fn busy(reason: impl Display) -> Self {
         Self::new(Code::Busy, StatusCode::SERVICE_UNAVAILABLE, format_args!("{reason}; try again later, or elsewhere"))
     }
@@ -138,7 +142,7 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = respond(PROBLEM_JSON, to_json(&self));
         *response.status_mut() = StatusCode::from_u16(self.status).expect("it was made from a status");
-        if self.code == Code::Busy {
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         // The rest of such a request may be unread, and then the connection cannot carry another.

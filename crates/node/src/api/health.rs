@@ -1,12 +1,11 @@
 //! `GET /v1/status`, `GET /healthz` and `GET /readyz`.
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::Response;
 use data_encoding::HEXLOWER;
 
 use super::Shared;
-use super::answer::{Code, JSON, Problem, respond, to_json};
+use super::answer::{JSON, Problem, respond, to_json};
 use crate::driver::Request;
 use crate::status::{PeerCounts, Report};
 
@@ -37,6 +36,7 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         known_addresses: status.known_addresses,
         backlog: status.backlog,
         caught_up: status.caught_up,
+        partial: !api.has_caught_up.is_set(),
         catch_up: snapshot.catch_up,
         downloads: status.downloads,
         parked_bytes: status.parked_bytes,
@@ -60,7 +60,7 @@ pub(super) async fn alive() -> &'static str {
 ))]
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     match api.ask(Request::Inspect).await?.not_ready {
-        Some(reason) => Err(Problem::new(Code::NotReady, StatusCode::SERVICE_UNAVAILABLE, reason)),
+        Some(reason) => Err(Problem::not_ready(reason)),
         None => Ok("ready\n"),
     }
 }

@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Request;
 use crate::errands::Errands;
+use crate::latch::Latch;
 use crate::link::Meter;
 use crate::pace::Pace;
 use crate::validator::Checker;
@@ -45,10 +46,14 @@ const BUFFER_SIZE: usize = 16 << 10;
 /// How long the unread rest of a refused request is swallowed.
 const LINGER: Duration = Duration::from_secs(2);
 
+const NOT_CAUGHT_UP: &str = "this node has not caught up since it started";
+
 /// What the handlers share.
 pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
     pub pace: Arc<Pace>,
+    /// To be read before the pool is, or the node could catch up between the two and deny what it now holds.
+    pub has_caught_up: Latch,
     pub pool: Reader,
     pub reads: Errands,
     pub clock: Arc<dyn WallClock>,
@@ -88,6 +93,14 @@ impl Api {
         self.driver.send(request(reply)).await.map_err(|_| stopping())?;
         self.pace.interrupt();
         replied.await.map_err(|_| stopping())
+    }
+
+    /// Refuses to sum up a pool that may be incomplete, unless the client has asked for just that.
+    fn require_whole_pool(&self, partial: Option<bool>) -> Result<(), Problem> {
+        if partial == Some(true) || self.has_caught_up.is_set() {
+            return Ok(());
+        }
+        Err(Problem::not_ready(format_args!("{NOT_CAUGHT_UP}; ask again later, elsewhere, or with partial=true")))
     }
 
     /// Runs something that may wait for the disk, without holding up other clients.

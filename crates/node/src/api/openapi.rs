@@ -73,7 +73,7 @@ fn describe_problems(operation: &mut Operation) {
         response.content.insert(PROBLEM_JSON.into(), problem.into());
         if status == "503" {
             let mut header = Header::default();
-            header.description = Some("With `busy`: the seconds to wait before asking this node again".into());
+            header.description = Some("The seconds to wait before asking this node again".into());
             response.headers.insert("Retry-After".into(), header.into());
         }
     }

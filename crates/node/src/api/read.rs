@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::answer::{Hex, JSON, Problem, respond, to_json};
 use super::crowd::{Client, Purpose};
 use super::openapi::Binary;
-use super::{Query, Shared};
+use super::{NOT_CAUGHT_UP, Query, Shared};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;
@@ -23,7 +23,7 @@ const DIGEST_STEP: usize = 32_768;
     (status = 200, description = "Its bytes", body = inline(Binary), content_type = "application/octet-stream"),
     (status = 400, description = "`invalid`: that is not an ID"),
     (status = 404, description = "`not_found`: it has not reached this node, or has expired"),
-    (status = 503, description = "`busy`: the node is stopping"),
+    (status = 503, description = "`not_ready`: the node lacks it, and has not caught up since it started"),
 ))]
 pub(super) async fn transaction(
     State(api): Shared,
@@ -33,9 +33,12 @@ pub(super) async fn transaction(
     let id: TransactionId = id.map_err(Problem::invalid)?.parse().map_err(Problem::invalid)?;
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
-    let pool = api.pool.clone();
+    let (pool, has_caught_up) = (api.pool.clone(), api.has_caught_up.is_set());
     let found = api.off_thread(move || pool.get(&id)).await?;
-    let found = found.ok_or_else(|| Problem::not_found("this node does not hold it, or not any more"))?;
+    let found = found.ok_or_else(|| match has_caught_up {
+        true => Problem::not_found("this node does not hold it, or not any more"),
+        false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
+    })?;
     Ok(respond("application/octet-stream", client.lend_until_sent(Purpose::Reading, found.bytes().to_vec())))
 }
 
@@ -46,6 +49,9 @@ pub(super) struct Stretch {
     from_ms: Option<u64>,
     /// The earliest stamp not to count. At least `from_ms`.
     to_ms: Option<u64>,
+    /// Answer even if the node has not caught up since it started.
+    #[param(default = false)]
+    partial: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -63,13 +69,14 @@ struct Summary {
 #[utoipa::path(get, path = "/v1/digest", tag = "Reading", params(Stretch), responses(
     (status = 200, description = "What the node holds", body = Summary),
     (status = 400, description = "`invalid`: a bound is malformed, or they are the wrong way round"),
-    (status = 503, description = "`busy`: the node is stopping"),
+    (status = 503, description = "`not_ready`: the node has not caught up since it started"),
 ))]
 pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -> Result<Response, Problem> {
     let (from_ms, to_ms) = (stretch.from_ms.unwrap_or(0), stretch.to_ms.unwrap_or(u64::MAX));
     if from_ms > to_ms {
         return Err(Problem::invalid("from_ms is later than to_ms"));
     }
+    api.require_whole_pool(stretch.partial)?;
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
         let step = move || {

@@ -20,7 +20,7 @@ use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::crowd::{Client, Loan, Purpose};
 use super::openapi::Binary;
-use super::{Api, Shared};
+use super::{Api, NOT_CAUGHT_UP, Shared};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE, Synced};
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
@@ -107,7 +107,7 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let (in_queue, queued) = oneshot::channel();
+        let (has_caught_up, (in_queue, queued)) = (self.has_caught_up.is_set(), oneshot::channel());
         let judgement = self.ask(|reply| Request::Submit { transactions, for_bodies, for_answers, queued, reply });
         let Judgement { verdicts, synced, repeats, loan: _loan } = unless_left_in_queue(judgement, in_queue).await?;
         let durable = match synced {
@@ -118,6 +118,10 @@ impl Api {
         let unreadable = self.unreadable(repeats).await;
         let mut judged = verdicts.into_iter().map(|(id, verdict)| match verdict {
             Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
+            // `clock` would tell the wallet to pay again.
+            Verdict::Clock(time_ms) if id.created_ms < time_ms && !has_caught_up => {
+                Problem::busy(format_args!("{NOT_CAUGHT_UP}, so it cannot tell whether this is a repeat")).into()
+            }
             verdict => self.answer(id, verdict, &durable),
         });
         Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| judged.next())).collect())

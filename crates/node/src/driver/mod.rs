@@ -32,7 +32,7 @@ use pool::DiskPool;
 pub(crate) use pool::{SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
 pub use vitals::CLOCK_TOLERANCE_MS;
-use vitals::Vitals;
+pub(crate) use vitals::Vitals;
 
 /// News from links that may wait for the driver. It is also the most that one turn takes.
 pub(crate) const INBOX_SIZE: usize = 32;
@@ -81,7 +81,7 @@ impl Driver {
         network: Network,
         addresses: AddressFile,
         wall: Arc<dyn WallClock>,
-        stands_alone: bool,
+        vitals: Vitals,
     ) -> Self {
         let clocks = Clocks { start: Instant::now(), wall };
         Self {
@@ -93,7 +93,7 @@ impl Driver {
             next_link: 0,
             batches: Batches::default(),
             clocks,
-            vitals: Vitals::new(stands_alone),
+            vitals,
         }
     }
 
@@ -176,6 +176,7 @@ impl Driver {
             Request::Inspect(reply) => {
                 // A process that has just been woken must not answer with what it knew before.
                 self.handle(now, Input::Tick);
+                self.note_catching_up();
                 let _ = reply.send(self.snapshot());
             }
         }
@@ -191,6 +192,7 @@ impl Driver {
         let damaged = pool.store.take_damaged_slices();
         damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
         self.handle(now, Input::Tick);
+        self.note_catching_up();
         self.check_vitals();
         self.addresses.save_if_due(|| self.relay.remembered());
         Ok(())

@@ -37,6 +37,12 @@ impl Driver {
         }
     }
 
+    pub(super) fn note_catching_up(&self) {
+        if !self.vitals.has_caught_up.is_set() && self.relay.status().caught_up {
+            self.vitals.has_caught_up.set();
+        }
+    }
+
     pub(super) fn check_vitals(&mut self) {
         if self.vitals.is_due() {
             self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());

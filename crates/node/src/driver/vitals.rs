@@ -7,6 +7,7 @@ use tidewire_store::Shortage;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
+use crate::latch::Latch;
 use crate::status::{CatchUp, Recent};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +29,9 @@ pub(crate) struct Totals {
     pub sent_bytes: u64,
 }
 
-pub(super) struct Vitals {
+pub(crate) struct Vitals {
+    /// Whether the node has caught up at any time since it started. Until then its pool may be any part of the whole.
+    pub has_caught_up: Latch,
     /// With no seed and no listener the node is a network of one, which has no peer to wait for.
     stands_alone: bool,
     /// Why the last dial or outbound link came to nothing, since the node last had a peer.
@@ -43,9 +46,18 @@ pub(super) struct Vitals {
 }
 
 impl Vitals {
-    pub fn new(stands_alone: bool) -> Self {
+    /// A node that knows of no other is the first of its network, and has nothing to catch up on.
+    pub fn new(is_first: bool, listens: bool) -> Self {
+        let (has_caught_up, stands_alone) = (Latch::default(), is_first && !listens);
+        if is_first {
+            has_caught_up.set();
+        }
+        if stands_alone {
+            warn!("this node has no seed and does not listen, so what it accepts will reach no other");
+        }
         let start = (Instant::now(), Totals::default());
         Self {
+            has_caught_up,
             stands_alone,
             last_failure: None,
             samples: [start].into(),

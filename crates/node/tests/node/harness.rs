@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
@@ -86,6 +86,18 @@ pub fn payment(payload_size: usize) -> Transaction {
 /// As a member of a batch.
 pub fn framed(transaction: &Transaction) -> Vec<u8> {
     [&(transaction.size() as u32).to_be_bytes()[..], transaction.bytes()].concat()
+}
+
+/// From now on, joins whoever connects to this port to that address.
+pub fn forward(port: TcpListener, to: SocketAddr) {
+    std::thread::spawn(move || {
+        for near in port.incoming().map(Result::unwrap) {
+            let Ok(far) = TcpStream::connect(to) else { return };
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                std::thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+            }
+        }
+    });
 }
 
 #[track_caller]

@@ -1,5 +1,6 @@
 //! Whole nodes, over real sockets.
 
+mod absence;
 mod discovery;
 mod harness;
 mod operating;

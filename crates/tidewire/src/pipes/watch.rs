@@ -19,9 +19,12 @@ pub struct Flags {
     /// Resume after the line of --json that had this position
     #[arg(long, value_name = "POSITION")]
     after: Option<Position>,
-    /// Stop at the end of what the node holds now
+    /// Stop at the end of what the node holds, once it has caught up
     #[arg(long)]
     no_follow: bool,
+    /// Do not wait for the node to catch up, though it may lack much
+    #[arg(long, requires = "no_follow")]
+    partial: bool,
     /// Show one transaction in about N. Every node shows the same ones
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     sample: Option<u32>,
@@ -35,10 +38,10 @@ pub fn run(flags: Flags) -> ExitCode {
     Outcome::of_reading(watch(flags)).into()
 }
 
-fn watch(Flags { after, no_follow, sample, output, network }: Flags) -> Result<Outcome> {
+fn watch(Flags { after, no_follow, partial, sample, output, network }: Flags) -> Result<Outcome> {
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
-    let follower = network.follow(FollowOptions { after, stop_at_end: no_follow, bodies, sample });
+    let follower = network.follow(FollowOptions { after, stop_at_end: no_follow, partial, bodies, sample });
     runtime.block_on(async {
         tokio::select! {
             printed = print(follower, &output) => printed.map(|()| Outcome::Done),

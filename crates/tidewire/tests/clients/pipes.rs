@@ -106,3 +106,15 @@ fn the_exit_status_says_whether_to_try_again() {
     let (status, _, errors) = shell(&absent.api(), "tidewire submit -f lines --patience 0s < <(yes)");
     assert_eq!(status, 3, "{errors}");
 }
+
+#[test]
+fn a_node_that_has_not_caught_up_passes_off_no_part_as_the_whole() {
+    let node = Node::start("--seed 127.0.0.1:1");
+    let id = succeed(&node, "printf payment | tidewire submit");
+    for command in ["watch --no-follow", &format!("get {}", "0".repeat(80))] {
+        let (status, output, errors) = shell(&node.api(), &format!("tidewire {command} --patience 0s"));
+        assert!(status == 3 && output.is_empty() && errors.contains("not caught up"), "{command}: {status}, {errors}");
+    }
+    assert_eq!(succeed(&node, &format!("tidewire get {id}")), "payment");
+    assert_eq!(succeed(&node, "tidewire watch --no-follow --partial"), id);
+}

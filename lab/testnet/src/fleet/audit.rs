@@ -61,7 +61,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> Holdings {
 }
 
 async fn digest(node: &Node) -> Result<Digest> {
-    let digest = async { anyhow::Ok(timeout(DIGEST_TIMEOUT, node.client.digest(0, u64::MAX)).await??) };
+    let digest = async { anyhow::Ok(timeout(DIGEST_TIMEOUT, node.client.partial_digest(0, u64::MAX)).await??) };
     digest.await.context("gave no digest")
 }
 

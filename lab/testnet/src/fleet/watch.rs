@@ -36,7 +36,8 @@ pub(super) async fn follow(member: Arc<Member>, node: Arc<Node>) {
 
 async fn read(member: &Member, node: &Node) -> Result<(), Error> {
     let (run, after) = (&member.run, member.seen_of(node.index).cursor.clone());
-    let query = AdmissionsQuery { after, follow: true, bodies: true, sample: Some(member.fleet.sample()) };
+    let sample = Some(member.fleet.sample());
+    let query = AdmissionsQuery { after, follow: true, bodies: true, sample, ..AdmissionsQuery::default() };
     let mut stream = node.client.admissions(&query).await?;
     while let Some(admissions) = stream.next().await? {
         let (now, mut seen) = (run.now(), member.seen_of(node.index));
