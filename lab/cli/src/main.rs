@@ -4,6 +4,7 @@ mod experiment;
 mod fleet;
 mod report;
 mod sim;
+mod sweep;
 mod testnet;
 
 use anyhow::Result;
@@ -29,6 +30,8 @@ enum Command {
     Fleet(fleet::Command),
     /// Do the same in virtual time, with the node's own protocol code, on a network of any size
     Sim(Box<sim::Flags>),
+    /// Simulate every scenario over many seeds, shrunk to a small size, and print a table
+    Sweep(sweep::Flags),
     /// Measure real nodes with a full pool, or one node's intake
     Scale(tidewire_scale::Flags),
     /// Make an HTML page from the JSON report of a run. Several runs are set side by side
@@ -55,6 +58,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
         Command::Fleet(command) => Ok(command.run()),
         Command::Sim(flags) => sim::run(*flags),
+        Command::Sweep(flags) => sweep::run(flags).or_else(|error| Ok(experiment::exit_status(Err(error)))),
         Command::Scale(flags) => tidewire_scale::measure(flags).map(|()| ExitCode::SUCCESS),
         Command::Report(flags) => report::run(flags),
         Command::Charts => tidewire_charts::draw_for_readme().map(|()| ExitCode::SUCCESS),

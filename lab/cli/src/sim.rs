@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tidewire_sim::Machines;
 
 use crate::experiment::Experiment;
+pub use search::parse_range;
 
 #[derive(Args)]
 #[command(
@@ -80,7 +81,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
 }
 
 /// On a terminal, one line that is rewritten. In a log, a line now and then.
-struct Progress {
+pub struct Progress {
     started_at: Instant,
     logged_at: Instant,
 }
@@ -88,11 +89,11 @@ struct Progress {
 impl Progress {
     const LOG_EVERY: Duration = Duration::from_secs(10);
 
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { started_at: Instant::now(), logged_at: Instant::now() }
     }
 
-    fn show(&mut self, line: &str) {
+    pub fn show(&mut self, line: &str) {
         let (mut log, elapsed) = (std::io::stderr(), self.started_at.elapsed().as_secs());
         if log.is_terminal() {
             _ = write!(log, "\r\x1b[K{line}  ({elapsed} s so far)");
@@ -109,7 +110,7 @@ impl Progress {
         }
     }
 
-    fn finish(self) {
+    pub fn finish(self) {
         self.clear();
         eprintln!("Simulated in {:.1} s.", self.started_at.elapsed().as_secs_f64());
     }

@@ -1,5 +1,6 @@
 //! Reading a scenario, and saying where it is wrong.
 
+use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
@@ -53,6 +54,12 @@ impl Override {
         // A shell eats quotes, so whatever is not a TOML value is taken for a string.
         *item = Item::Value(self.value.parse().unwrap_or_else(|_| Value::from(&self.value)));
         Ok(())
+    }
+}
+
+impl fmt::Display for Override {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}={}", self.key, self.value)
     }
 }
 

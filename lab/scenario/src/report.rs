@@ -176,7 +176,8 @@ impl Answers {
         }
     }
 
-    pub(crate) fn total(&self) -> u64 {
+    /// Of every kind.
+    pub fn total(&self) -> u64 {
         self.accepted + self.busy + self.missing_parents + self.refused + self.none
     }
 }

@@ -72,6 +72,11 @@ impl Scenario {
         self.load_end() + self.drain
     }
 
+    /// Whether it has neither faults nor attackers.
+    pub fn is_calm(&self) -> bool {
+        self.faults.is_empty() && !self.hostile.is_present()
+    }
+
     /// Whether so many links are near enough to all that the nodes are told to dial. If a network cannot hold that
     /// many, a run says nothing about what they cost.
     pub fn has_room(&self, links_possible: usize) -> bool {

@@ -29,6 +29,7 @@ mod processor;
 mod protocol;
 mod run;
 pub mod search;
+pub mod sweep;
 mod world;
 
 use std::time::Duration;
@@ -84,8 +85,15 @@ impl Default for Machines {
 pub fn run(plan: Plan, machines: Machines, baseline: Option<&Baseline>, progress: impl FnMut(Backlog)) -> Report {
     let (world, threads) = (world::World::new(plan, machines), rayon::current_num_threads());
     match baseline {
-        None if world.plan.scenario.hostile.is_present() => run::run::<hostile::Either>(&world, &(), threads, progress),
-        None => run::run::<protocol::Tidewire>(&world, &(), threads, progress),
+        None => run_tidewire(&world, threads, progress),
         Some(baseline) => run::run::<baseline::Node>(&world, baseline, threads, progress),
+    }
+}
+
+fn run_tidewire(world: &world::World, threads: usize, progress: impl FnMut(Backlog)) -> Report {
+    if world.plan.scenario.hostile.is_present() {
+        run::run::<hostile::Either>(world, &(), threads, progress)
+    } else {
+        run::run::<protocol::Tidewire>(world, &(), threads, progress)
     }
 }

@@ -75,7 +75,7 @@ fn replay_command(seed: u64) -> String {
     format!("tidewire-lab sim search --seed {seed}")
 }
 
-fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+pub fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
     let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     range.filter(|range: &Range<u64>| !range.is_empty()).ok_or("write it like 0..10000, the lower number first")
 }

@@ -125,8 +125,7 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     let unaccepted = share(report.made - report.accepted, report.made);
     judge("accepted", "of transactions were never accepted", Unit::Percent, unaccepted, Some(limits.unaccepted));
     let missing = share(report.links_possible.saturating_sub(report.links_held) as u64, report.links_possible as u64);
-    let is_calm = scenario.faults.is_empty() && !scenario.hostile.is_present();
-    let missing_max = is_calm.then_some(limits.missing_links);
+    let missing_max = scenario.is_calm().then_some(limits.missing_links);
     judge("links", "of the possible links were missing", Unit::Percent, missing, missing_max);
     judge("overhead", "per transaction for listeners", Unit::Bytes, costs.listeners.overhead, limits.overhead);
     judge("overhead", "per transaction for dial-only nodes", Unit::Bytes, costs.dial_only.overhead, limits.overhead);
