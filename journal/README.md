@@ -34,6 +34,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
+| [spam](spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
 | [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
 | [cpu](cpu.md) | Where the time goes |
 | [scale](scale.md) | A full pool and ten times the peak, on real nodes |

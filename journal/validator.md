@@ -36,6 +36,7 @@ passed it in a batch would be dropped by one that checked it alone. Under ZIP 21
 
 ## What it costs
 
+These are for the first example, which had one signature. [The present one](spam.md) has two.
 All on an AMD EPYC with a load of 50 or more on 32 cores, at idle priority, so read them as upper bounds.
 
 `cargo bench -p tidewire-payments`, in µs for each payment of 400 bytes, each from another payer:

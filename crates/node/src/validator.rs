@@ -29,6 +29,8 @@ const CLIENT_PATIENCE: Duration = Duration::from_millis(400);
 ///
 /// Nodes that disagree about one transaction hang up on each other. So the verdict must depend on the transaction's
 /// bytes alone: not on a clock, a ledger or what else is held. Those bytes come from anyone, and a panic stops the node.
+///
+/// In particular it must not count. To limit each payer, demand the signature of someone who does: `docs/validator.md`.
 pub trait Validator: Debug + Send + Sync {
     /// Names the rule, like `payments-1`, as part of the network's name. Nodes link only if they have the same, so it
     /// must change if any verdict does.

@@ -1,78 +1,161 @@
 //! The example's own programs, as real processes, among peers that do not keep its rule.
 
+use data_encoding::HEXLOWER as HEX;
 use serde_json::Value;
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
-use tidewire::{Refusal, Transaction, Validator};
+use tidewire::{Refusal, Transaction, TransactionId, Validator};
 use tidewire_client::{Answer, Client};
 use tidewire_node::{Config, Node, RelayConfig, SystemClock, WallClock};
-use tidewire_payments::{Payment, SignedPayments};
+use tidewire_payments::{Payment, SponsoredPayments, keys};
 
 const NODE: &str = env!("CARGO_BIN_EXE_payments-node");
 const WALLET: &str = env!("CARGO_BIN_EXE_payments-wallet");
+const SPONSOR: &str = env!("CARGO_BIN_EXE_payments-sponsor");
+const SPONSOR_KEY: [u8; 32] = [9; 32];
 /// Only ends a test that would otherwise hang.
 const DEADLINE: Duration = Duration::from_secs(60);
 
 #[tokio::test]
 async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_not() {
-    let first = Process::start(&[]);
+    let (first, bank) = (Process::start(&[]), Bank::start(60));
     let second = Process::start(&[&first.listen]);
-    let folder = tempfile::tempdir().unwrap();
-    let shell = |script| {
-        let mut command = Command::new("sh");
-        command.args(["-ec", script]).current_dir(&folder).env("TIDEWIRE_API", first.client.address());
-        command.env("node", NODE).env("wallet", WALLET).output().unwrap()
-    };
-    let paid = shell(
-        r#""$wallet" new-key alice >/dev/null
-        "$wallet" pay --key alice --to $("$wallet" new-key bob) --amount 5 --memo rent >payment
-        "$node" submit payment"#,
-    );
-    let id = String::from_utf8(paid.stdout).unwrap().trim().parse().unwrap();
-    eventually("it arrives", async || matches!(second.client.transaction(&id).await, Ok(Some(_)))).await;
+    let payment = bank.pay("alice").unwrap();
+    let id = submit_whole(&first, payment.bytes()).unwrap().trim().parse().unwrap();
+    eventually("it arrives", async || second.client.transaction(&id).await.is_ok_and(|it| it.is_some())).await;
 
-    let altered = shell(r#"(cat payment; echo " and more") | "$node" submit"#);
-    assert!(!altered.status.success());
-    assert!(String::from_utf8(altered.stderr).unwrap().contains("the signature is not the payer's"));
+    let complaint = submit_whole(&first, restamped(&payment, 1).bytes()).unwrap_err();
+    assert!(complaint.contains("is for another transaction"), "{complaint}");
+}
+
+#[tokio::test]
+async fn an_overheard_payment_cannot_be_wrapped_anew_by_a_client_or_by_a_peer() {
+    let (victim, overheard) = (Process::start(&[]), sample(&[]));
+    accept(&victim.client, &overheard).await;
+    let mut copies: Vec<_> = (1..1000).map(|later_ms| restamped(&overheard, later_ms)).collect();
+    copies.push(Transaction::new(overheard.id().created_ms, &[*overheard.id()], overheard.payload()).unwrap());
+
+    let answers = submit_batch(&victim.client, &copies).await;
+    assert_eq!(answers.iter().filter(|answer| matches!(answer, Answer::Invalid { .. })).count(), copies.len());
+
+    let spammer = Stranger::start(Some(Arc::new(Lax(rule()))), &[&victim.listen]);
+    accept(&spammer.client, &overheard).await;
+    submit_batch(&spammer.client, &copies).await;
+    victim.logs("the validity rule refuses");
+    assert_eq!(victim.client.status().await.unwrap().transactions, 1);
+}
+
+#[tokio::test]
+async fn a_payer_who_spams_every_node_at_once_is_held_to_the_limit_and_the_nodes_still_agree() {
+    const PER_MINUTE: usize = 3;
+    let (first, bank, began_ms) = (Process::start(&[]), Bank::start(PER_MINUTE), SystemClock.unix_ms());
+    let nodes = [Process::start(&[&first.listen]), Process::start(&[&first.listen]), first];
+
+    let (spam, denials): (Vec<_>, Vec<_>) = (0..30).map(|_| bank.pay("mallory")).partition(Result::is_ok);
+    let minutes = (SystemClock.unix_ms() / 60_000 - began_ms / 60_000 + 1) as usize;
+    assert!((PER_MINUTE..=PER_MINUTE * minutes).contains(&spam.len()), "{denials:?}");
+    assert!(denials.iter().all(|denial| denial.as_ref().unwrap_err().contains("has reached the limit")));
+
+    // New keys do not help, with the sponsor or without.
+    assert!(bank.pay("stranger").unwrap_err().contains("does not know the payer"));
+    let self_endorsed = Payment::sample(began_ms, &[7; 32].into());
+    assert!(submit_whole(&nodes[0], self_endorsed.bytes()).unwrap_err().contains("none of this network's sponsors"));
+
+    let payments: Vec<_> = spam.into_iter().chain([bank.pay("alice")]).map(Result::unwrap).collect();
+    for (payment, node) in payments.iter().zip(nodes.iter().cycle()) {
+        accept(&node.client, payment).await;
+    }
+    for node in &nodes {
+        let held = async || node.client.status().await.unwrap().transactions;
+        eventually("all arrive", async || held().await == payments.len() as u64).await;
+        assert!(!node.log.try_iter().any(|line| line.contains("the validity rule refuses")));
+    }
 }
 
 #[tokio::test]
 async fn a_peer_that_only_claims_the_rule_gets_nothing_past_it_and_loses_its_link() {
-    let (liar, forged) = (Stranger::start(Some(Arc::new(Lax))), forged());
-    let child = Transaction::new(forged.id().created_ms, &[*forged.id()], &Payment::sample()).unwrap();
+    let (liar, forged) = (Stranger::start(Some(Arc::new(Lax(rule()))), &[]), forged());
     accept(&liar.client, &forged).await;
-    accept(&liar.client, &child).await;
+    accept(&liar.client, &sample(&[*forged.id()])).await;
 
     let honest = Process::start(&[]);
     let victim = Process::start(&[&honest.listen, &liar.listen()]);
     victim.logs("the validity rule refuses");
-    let good = wrap(&Payment::sample());
+    let good = sample(&[]);
     accept(&honest.client, &good).await;
-    eventually("relay goes on", async || matches!(victim.client.transaction(good.id()).await, Ok(Some(_)))).await;
+    eventually("relay goes on", async || victim.client.transaction(good.id()).await.is_ok_and(|it| it.is_some())).await;
     for node in [&honest, &victim] {
         assert_eq!(node.client.status().await.unwrap().transactions, 1);
     }
 }
 
 #[tokio::test]
-async fn a_peer_without_the_rule_is_turned_away_before_it_sends_anything() {
-    let plain = Stranger::start(None);
-    accept(&plain.client, &forged()).await;
-    let node = Process::start(&[&plain.listen()]);
-    node.logs("the peer belongs to another network");
-    assert!(node.client.metrics().await.unwrap().contains("\ntidewire_validator_transactions_total 0\n"));
-    assert_eq!(node.client.status().await.unwrap().transactions, 0);
+async fn a_peer_without_the_rule_or_with_other_sponsors_is_turned_away_before_it_sends_anything() {
+    let other_sponsors: Arc<dyn Validator> = Arc::new(Lax(SponsoredPayments::new([[7; 32]])));
+    for validator in [None, Some(other_sponsors)] {
+        let stranger = Stranger::start(validator, &[]);
+        accept(&stranger.client, &forged()).await;
+        let node = Process::start(&[&stranger.listen()]);
+        node.logs("the peer belongs to another network");
+        assert!(node.client.metrics().await.unwrap().contains("\ntidewire_validator_transactions_total 0\n"));
+        assert_eq!(node.client.status().await.unwrap().transactions, 0);
+    }
 }
 
-fn wrap(payload: &[u8]) -> Transaction {
-    Transaction::new(SystemClock.unix_ms(), &[], payload).unwrap()
+#[test]
+fn a_node_does_not_start_without_its_sponsors() {
+    for (flags, reason) in [(&[][..], "needs --rule-file"), (&["--rule-file=/dev/null"], "names no sponsor")] {
+        let complaint = output(Command::new(NODE).arg("node").args(flags)).unwrap_err();
+        assert!(complaint.contains(reason), "{complaint}");
+    }
+}
+
+fn rule() -> SponsoredPayments {
+    SponsoredPayments::new([keys::public(&SPONSOR_KEY.into())])
+}
+
+fn sample(parents: &[TransactionId]) -> Transaction {
+    let payment = Payment { payee: [2; 32], amount: 1, serial: rand::random(), memo: b"" };
+    let created_ms = parents.iter().map(|parent| parent.created_ms).fold(SystemClock.unix_ms(), u64::max);
+    payment.sign(created_ms, parents, &[1; 32].into()).unwrap().endorsed_by(&SPONSOR_KEY.into())
+}
+
+fn restamped(transaction: &Transaction, later_ms: u64) -> Transaction {
+    Transaction::new(transaction.id().created_ms + later_ms, &[], transaction.payload()).unwrap()
 }
 
 fn forged() -> Transaction {
-    wrap(&[&Payment::sample()[..], b"!"].concat())
+    restamped(&sample(&[]), 1)
+}
+
+/// What a program prints if it succeeds, or else its complaint.
+fn output(command: &mut Command) -> Result<Vec<u8>, String> {
+    let output = command.output().unwrap();
+    if output.status.success() { Ok(output.stdout) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+fn submit_whole(node: &Process, bytes: &[u8]) -> Result<String, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, bytes).unwrap();
+    let id = output(Command::new(NODE).args(["submit", "--whole", "--api", node.client.address()]).arg(file.path()))?;
+    Ok(String::from_utf8(id).unwrap())
+}
+
+/// The first answers of which none is `busy`.
+async fn submit_batch(node: &Client, transactions: &[Transaction]) -> Vec<Answer> {
+    let start = Instant::now();
+    loop {
+        let answers = node.submit_batch(transactions).await.unwrap();
+        if !answers.iter().any(|answer| matches!(answer, Answer::Busy { .. })) {
+            return answers;
+        }
+        assert!(start.elapsed() < DEADLINE, "the node stays busy");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// A node on a busy machine may be busy at any time.
@@ -100,8 +183,11 @@ struct Process {
 impl Process {
     fn start(seeds: &[&str]) -> Self {
         let (folder, mut command) = (tempfile::tempdir().unwrap(), Command::new(NODE));
+        let sponsors = folder.path().join("sponsors");
+        fs::write(&sponsors, HEX.encode(&keys::public(&SPONSOR_KEY.into()))).unwrap();
         command.args("node --api 127.0.0.1:0 --listen 127.0.0.1:0 --log-format json --data-dir".split(' '));
-        command.arg(folder.path()).args(seeds.iter().flat_map(|seed| ["--seed", seed]));
+        command.arg(folder.path().join("data")).arg("--rule-file").arg(sponsors);
+        command.args(seeds.iter().flat_map(|seed| ["--seed", seed]));
         let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
         let (stderr, (lines, log)) = (BufReader::new(child.stderr.take().unwrap()), mpsc::channel());
         std::thread::spawn(move || stderr.lines().map_while(Result::ok).try_for_each(|line| lines.send(line)));
@@ -127,6 +213,41 @@ impl Drop for Process {
     }
 }
 
+/// A `payments-sponsor` that knows `alice` and `mallory` but not `stranger`, and a wallet for each of the three.
+struct Bank {
+    child: Child,
+    address: String,
+    folder: TempDir,
+}
+
+impl Bank {
+    fn start(per_minute: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let new_key = |name| output(Command::new(WALLET).current_dir(&folder).args(["new-key", name])).unwrap();
+        let [alice, mallory, _] = ["alice", "mallory", "stranger"].map(new_key);
+        fs::write(folder.path().join("payers"), [alice, mallory].concat()).unwrap();
+        fs::write(folder.path().join("key"), HEX.encode(&SPONSOR_KEY)).unwrap();
+
+        let flags = format!("--key key --payers payers --listen 127.0.0.1:0 --per-minute {per_minute}");
+        let mut command = Command::new(SPONSOR);
+        let mut child = command.current_dir(&folder).args(flags.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
+        let address = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self { child, address, folder }
+    }
+
+    fn pay(&self, payer: &str) -> Result<Transaction, String> {
+        let flags = format!("pay --key {payer} --to {} --amount 5 --sponsor {}", "02".repeat(32), self.address);
+        let bytes = output(Command::new(WALLET).current_dir(&self.folder).args(flags.split(' ')))?;
+        Ok(Transaction::parse(bytes.into()).unwrap())
+    }
+}
+
+impl Drop for Bank {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
 /// A node that takes anything.
 struct Stranger {
     node: Node,
@@ -135,9 +256,11 @@ struct Stranger {
 }
 
 impl Stranger {
-    fn start(validator: Option<Arc<dyn Validator>>) -> Self {
-        let (folder, relay) = (tempfile::tempdir().unwrap(), RelayConfig { outbound: 0, ..RelayConfig::default() });
-        let node = Node::start(Config { relay, validator, ..Config::local(folder.path()) }).unwrap();
+    fn start(validator: Option<Arc<dyn Validator>>, seeds: &[&str]) -> Self {
+        let (folder, relay) =
+            (tempfile::tempdir().unwrap(), RelayConfig { outbound: seeds.len(), ..RelayConfig::default() });
+        let seeds = seeds.iter().map(|seed| seed.parse().unwrap()).collect();
+        let node = Node::start(Config { relay, seeds, validator, ..Config::local(folder.path()) }).unwrap();
         Self { client: Client::new(&node.api_address().to_string()).unwrap(), node, _folder: folder }
     }
 
@@ -146,12 +269,13 @@ impl Stranger {
     }
 }
 
+/// Takes a rule's name, and passes anything.
 #[derive(Debug)]
-struct Lax;
+struct Lax(SponsoredPayments);
 
 impl Validator for Lax {
     fn name(&self) -> &str {
-        SignedPayments.name()
+        self.0.name()
     }
 
     fn check(&self, _: &Transaction) -> Result<(), Refusal> {

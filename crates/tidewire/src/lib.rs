@@ -30,16 +30,17 @@ mod settings;
 mod status;
 mod verify;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, Parser, Subcommand};
 use std::io::Write;
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 use tidewire_node::{Config, Node};
 
 pub use settings::Listing;
 pub use tidewire_node::{Refusal, Validator};
-pub use tidewire_transaction::Transaction;
+pub use tidewire_transaction::{Transaction, TransactionId};
 
 /// The transaction relay for Kestrel Pay.
 #[derive(Parser)]
@@ -80,7 +81,23 @@ enum Command {
 
 /// Does what the process's command line says. A node that it starts applies `validator`.
 pub fn main(validator: Option<Arc<dyn Validator>>) -> ExitCode {
-    run_command(|Arguments { command }, listing| run(command, listing, validator))
+    let rule = |file: Option<&Path>| {
+        ensure!(file.is_none(), "this build has no validity rule that reads a --rule-file");
+        Ok(validator)
+    };
+    run_command(|Arguments { command }, listing| run(command, listing, rule))
+}
+
+/// As [`main`], for a rule that needs data of the network's, such as keys. `parse` is given the text of `--rule-file`.
+///
+/// That data decides verdicts, so a hash of it belongs in the [validator's name](Validator::name).
+pub fn main_with_rule_file<V: Validator + 'static>(parse: impl FnOnce(&str) -> Result<V>) -> ExitCode {
+    let rule = |file: Option<&Path>| {
+        let file = file.context("this build's validity rule needs --rule-file")?;
+        let validator = std::fs::read_to_string(file).map_err(Into::into).and_then(|text| parse(&text));
+        Ok(Some(Arc::new(validator.with_context(|| format!("cannot use the rule file {}", file.display()))?) as _))
+    };
+    run_command(|Arguments { command }, listing| run(command, listing, rule))
 }
 
 /// What any program that runs nodes does around its work: reads its command line and settings, and reports an error.
@@ -97,13 +114,23 @@ pub fn run_command<A: Parser>(work: impl FnOnce(A, Listing) -> Result<ExitCode>)
     })
 }
 
-fn run(command: Command, listing: Listing, validator: Option<Arc<dyn Validator>>) -> Result<ExitCode> {
+fn run(
+    command: Command,
+    listing: Listing,
+    rule: impl FnOnce(Option<&Path>) -> Result<Option<Arc<dyn Validator>>>,
+) -> Result<ExitCode> {
     match command {
-        Command::Node(flags) => node::run(*flags, |config| Ok(Node::start(Config { validator, ..config })?)),
+        Command::Node(flags) => {
+            let validator = rule(flags.rule_file())?;
+            node::run(*flags, |config| Ok(Node::start(Config { validator, ..config })?))
+        }
         Command::Status(flags) => status::status(flags),
         Command::Peers(flags) => status::peers(flags),
         Command::Verify(flags) => verify::run(flags),
-        Command::Config(flags) => flags.into_config().and_then(|_| print(listing.to_string())),
+        Command::Config(flags) => {
+            flags.rule_file().map(|file| rule(Some(file))).transpose()?;
+            flags.into_config().and_then(|_| print(listing.to_string()))
+        }
         Command::Submit(flags) => pipes::submit::run(flags),
         Command::Get(flags) => Ok(pipes::get::run(flags)),
         Command::Watch(flags) => Ok(pipes::watch::run(flags)),

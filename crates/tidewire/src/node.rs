@@ -92,6 +92,9 @@ struct NetworkFlags {
     /// How far a submission's stamp may be from this node's clock
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_time)]
     max_clock_error: Duration,
+    /// What the validity rule must know, such as keys, in a build whose rule needs that
+    #[arg(long, value_name = "FILE")]
+    rule_file: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -159,6 +162,10 @@ fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 }
 
 impl Flags {
+    pub(crate) fn rule_file(&self) -> Option<&Path> {
+        self.network.rule_file.as_deref()
+    }
+
     /// Checks them, and reads the files that they name.
     pub fn into_config(self) -> Result<Config> {
         let Self { links, network, tuning, .. } = self;

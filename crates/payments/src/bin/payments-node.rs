@@ -1,8 +1,13 @@
-//! The whole `tidewire` command, for a network of signed payments.
+//! The whole `tidewire` command, for a network of sponsored payments. Its `--rule-file` lists the sponsors' keys.
 
+use anyhow::ensure;
 use std::process::ExitCode;
-use std::sync::Arc;
+use tidewire_payments::{SponsoredPayments, keys};
 
 fn main() -> ExitCode {
-    tidewire::main(Some(Arc::new(tidewire_payments::SignedPayments)))
+    tidewire::main_with_rule_file(|text| {
+        let sponsors = keys::parse_list(text)?;
+        ensure!(!sponsors.is_empty(), "it names no sponsor");
+        Ok(SponsoredPayments::new(sponsors))
+    })
 }

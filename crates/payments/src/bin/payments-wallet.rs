@@ -1,75 +1,93 @@
-//! Makes keys, and signs payments with them.
+//! Makes keys, signs payments with them, and has those endorsed.
 
-use anyhow::{Context, Result, anyhow, ensure};
-use clap::Parser;
-use data_encoding::HEXLOWER_PERMISSIVE as HEX;
-use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use anyhow::{Context, Result, ensure};
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::Request;
+use clap::{Args, Parser};
+use data_encoding::HEXLOWER as HEX;
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use std::io::Write;
-use std::num::NonZeroU64;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use tidewire_payments::{MEMO_SIZE_MAX, Payment};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+use tidewire::{Transaction, TransactionId};
+use tidewire_payments::keys::{self, PublicKey};
+use tidewire_payments::{Draft, Payment};
 
-/// A wallet for the example network of signed payments.
+const SPONSOR_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A wallet for the example network of sponsored payments.
 #[derive(Parser)]
 enum Command {
     /// Write a secret key to a new file, and print its public key
     NewKey { file: PathBuf },
-    /// Write a signed payment to standard output, as the payload of a transaction
-    Pay {
-        /// The payer's secret key
+    /// Write an endorsed payment to standard output, for `payments-node submit --whole`
+    Pay(PayFlags),
+    /// Print payments between strangers, as hex, one a line. Each is a transaction of 400 bytes, for trying a network
+    Sample {
+        count: usize,
+        /// A sponsor's secret key
         #[arg(long, value_name = "FILE")]
-        key: PathBuf,
-        /// The payee's public key
-        #[arg(long, value_name = "HEX", value_parser = parse_key)]
-        to: [u8; 32],
-        /// How much
-        #[arg(long)]
-        amount: NonZeroU64,
-        /// Tells this payment from an equal one [default: at random]
-        #[arg(long)]
-        serial: Option<u64>,
-        /// A note for the payee
-        #[arg(long, default_value = "")]
-        memo: String,
+        sponsor_key: PathBuf,
     },
-    /// Print payments between strangers, as hex, one a line. Each makes a transaction of 400 bytes, for trying a network
-    Sample { count: usize },
 }
 
-fn main() -> Result<()> {
+#[derive(Args)]
+struct PayFlags {
+    /// The payer's secret key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The payee's public key
+    #[arg(long, value_name = "HEX", value_parser = keys::parse)]
+    to: PublicKey,
+    /// How much
+    #[arg(long)]
+    amount: u64,
+    /// Tells this payment from an equal one. Keep it when paying again for want of an OK [default: at random]
+    #[arg(long)]
+    serial: Option<u64>,
+    /// A note for the payee
+    #[arg(long, default_value = "")]
+    memo: String,
+    /// A transaction that must be admitted first. May be repeated
+    #[arg(long, value_name = "ID")]
+    parent: Vec<TransactionId>,
+    /// The payer's sponsor
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7410")]
+    sponsor: String,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
     let mut out = std::io::stdout().lock();
     match Command::parse() {
-        Command::NewKey { file } => {
-            let public = new_key(&file).with_context(|| format!("cannot create {}", file.display()))?;
-            writeln!(out, "{}", HEX.encode(public.as_ref()))?;
-        }
-        Command::Pay { key, to, amount, serial, memo } => {
-            ensure!(memo.len() <= MEMO_SIZE_MAX, "a memo may be at most {MEMO_SIZE_MAX} bytes long");
-            let payer = read_key(&key).with_context(|| format!("cannot read a key from {}", key.display()))?;
-            let serial = serial.unwrap_or_else(rand::random);
-            out.write_all(&Payment { payee: to, amount: amount.get(), serial, memo: memo.as_bytes() }.sign(&payer))?;
-        }
-        Command::Sample { count } => {
-            (0..count).try_for_each(|_| writeln!(out, "{}", HEX.encode(&Payment::sample())))?
+        Command::NewKey { file } => writeln!(out, "{}", HEX.encode(&keys::public(&keys::create_secret(&file)?)))?,
+        Command::Pay(flags) => out.write_all(&pay(flags).await?)?,
+        Command::Sample { count, sponsor_key } => {
+            let sponsor = keys::read_secret(&sponsor_key)?;
+            (0..count).try_for_each(|_| writeln!(out, "{}", HEX.encode(Payment::sample(now_ms(), &sponsor).bytes())))?
         }
     }
     Ok(out.flush()?)
 }
 
-fn new_key(path: &Path) -> Result<VerificationKeyBytes> {
-    let secret = SigningKey::new(rand::thread_rng());
-    let mut file = std::fs::File::options().mode(0o600).write(true).create_new(true).open(path)?;
-    writeln!(file, "{}", HEX.encode(secret.as_ref()))?;
-    file.sync_all()?;
-    Ok((&secret).into())
+async fn pay(PayFlags { key, to, amount, serial, memo, parent, sponsor }: PayFlags) -> Result<Bytes> {
+    let payment = Payment { payee: to, amount, serial: serial.unwrap_or_else(rand::random), memo: memo.as_bytes() };
+    let created_ms = parent.iter().map(|parent| parent.created_ms).fold(now_ms(), u64::max);
+    let draft = payment.sign(created_ms, &parent, &keys::read_secret(&key)?)?;
+    let answer = tokio::time::timeout(SPONSOR_TIMEOUT, request_endorsement(&sponsor, &draft)).await;
+    answer.unwrap_or_else(|late| Err(late.into())).with_context(|| format!("no endorsement from {sponsor}"))
 }
 
-fn read_key(path: &Path) -> Result<SigningKey> {
-    Ok(parse_key(std::fs::read_to_string(path)?.trim())?.into())
+async fn request_endorsement(sponsor: &str, draft: &Draft) -> Result<Bytes> {
+    let draft = draft.transaction().bytes();
+    let request = Request::post(format!("http://{sponsor}/v1/endorsements")).body(Body::from(draft.clone()))?;
+    let (head, body) = Client::builder(TokioExecutor::new()).build_http().request(request).await?.into_parts();
+    let body = to_bytes(Body::new(body), Transaction::SIZE_MAX).await?;
+    ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body));
+    ensure!(body.starts_with(draft), "it answered with another payment");
+    Ok(body)
 }
 
-fn parse_key(text: &str) -> Result<[u8; 32]> {
-    let bytes = HEX.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-    bytes.ok_or_else(|| anyhow!("a key is 64 hex digits"))
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
