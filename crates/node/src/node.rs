@@ -147,7 +147,7 @@ impl Node {
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
-        api_runtime.spawn(api.serve(api_listener, config.api_token));
+        api_runtime.spawn(api.serve(api_listener, api_address, config.api_token));
         let mut driver = Driver::new(relay, store, network, addresses, clock, vitals);
         driver.go_between = go_between;
 

@@ -56,6 +56,7 @@ pub(super) enum Code {
     NotFound,
     NotReady,
     Unauthorized,
+    Forbidden,
 }
 
 /// A transaction's full ID: its stamp's 8 bytes and then its SHA-256, in hex.
@@ -170,6 +171,7 @@ impl From<Code> for &'static str {
             Code::NotFound => "not_found",
             Code::NotReady => "not_ready",
             Code::Unauthorized => "unauthorized",
+            Code::Forbidden => "forbidden",
         }
     }
 }

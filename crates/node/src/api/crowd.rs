@@ -15,6 +15,8 @@ use tokio::sync::Notify;
 
 /// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
 const CONNECTIONS_MAX: usize = 2048;
+/// From this many on, a connection ends with its answer.
+const CROWDED: usize = 1792;
 /// How long a client may take over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -33,7 +35,19 @@ impl Purpose {
             Self::Reading => 8 << 20,
         }
     }
+
+    const fn reservations_max(self) -> usize {
+        match self {
+            Self::Submitting => 1536,
+            Self::Reading => 256,
+        }
+    }
 }
+
+const _: () = assert!(
+    Purpose::Submitting.reservations_max() + Purpose::Reading.reservations_max() < CONNECTIONS_MAX,
+    "a newcomer must find a seat that it can take"
+);
 
 /// Everyone who is connected.
 #[derive(Clone, Default)]
@@ -47,10 +61,14 @@ struct Ledger {
     loans: BTreeMap<u64, Debt>,
     /// By purpose.
     lent: [usize; 2],
+    /// By purpose.
+    reserved: [usize; 2],
 }
 
 struct Seat {
     last_active: u64,
+    at: Instant,
+    is_reserved: bool,
     hang_up: Arc<Notify>,
 }
 
@@ -76,17 +94,40 @@ pub(crate) struct Loan {
     size: usize,
 }
 
+/// Keeps a client's seat while it waits for the node, until this is dropped.
+pub(super) struct Reservation {
+    client: Client,
+    purpose: Purpose,
+}
+
 impl Crowd {
+    pub async fn vacancy(&self) {
+        loop {
+            {
+                let ledger = self.lock();
+                if ledger.seats.len() < CONNECTIONS_MAX
+                    || ledger.seats.values().any(|seat| !seat.is_reserved && seat.at.elapsed() >= GRACE)
+                {
+                    return;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
     pub fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
         if ledger.seats.len() >= CONNECTIONS_MAX {
-            let quietest = ledger.seats.iter().min_by_key(|(_, seat)| seat.last_active).map(|(&seat, _)| seat);
+            let unreserved = ledger.seats.iter().filter(|(_, seat)| !seat.is_reserved);
+            let quietest = unreserved.min_by_key(|(_, seat)| seat.last_active).map(|(&seat, _)| seat);
             quietest.into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
-        ledger.seats.insert(seat, Seat { last_active: seat, hang_up: hang_up.clone() });
+        ledger
+            .seats
+            .insert(seat, Seat { last_active: seat, at: Instant::now(), is_reserved: false, hang_up: hang_up.clone() });
         let crowd = self.clone();
         async move {
             tokio::select! {
@@ -135,7 +176,22 @@ impl Client {
     pub fn note_activity(&self) {
         let mut ledger = self.crowd.lock();
         let number = ledger.next_number();
-        ledger.seats.entry(self.seat).and_modify(|seat| seat.last_active = number);
+        ledger.seats.entry(self.seat).and_modify(|seat| (seat.last_active, seat.at) = (number, Instant::now()));
+    }
+
+    /// Whether newcomers are about to take the seats of others.
+    pub fn is_crowded(&self) -> bool {
+        self.crowd.lock().seats.len() >= CROWDED
+    }
+
+    /// The client has done its part, and waits for an answer. `None` if too many others do.
+    pub fn reserve_seat(&self, purpose: Purpose) -> Option<Reservation> {
+        let ledger = &mut *self.crowd.lock();
+        let reserved = &mut ledger.reserved[purpose as usize];
+        let seat = ledger.seats.get_mut(&self.seat).filter(|_| *reserved < purpose.reservations_max())?;
+        seat.is_reserved = true;
+        *reserved += 1;
+        Some(Reservation { client: self.clone(), purpose })
     }
 
     /// Accounts for memory that is held until the client has sent, or read, something more.
@@ -150,6 +206,16 @@ impl Client {
     /// Accounts for part of an answer, until it has been written to the socket.
     pub fn lend_until_sent(&self, purpose: Purpose, body: Vec<u8>) -> Bytes {
         Bytes::from_owner(Unsent { _loan: self.lend(purpose, body.capacity()), body })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        // The time that it waited for the node is not held against it.
+        self.client.note_activity();
+        let mut ledger = self.client.crowd.lock();
+        ledger.reserved[self.purpose as usize] -= 1;
+        ledger.seats.entry(self.client.seat).and_modify(|seat| seat.is_reserved = false);
     }
 }
 

@@ -3,6 +3,7 @@
 mod admissions;
 mod answer;
 mod batch;
+mod browsers;
 mod crowd;
 mod exposition;
 mod health;
@@ -14,11 +15,14 @@ mod token;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
-use axum::http::{Method, StatusCode, Uri, request::Parts};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header, request::Parts};
+use axum::middleware::from_fn_with_state;
+use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::de::DeserializeOwned;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::NodeKey;
@@ -36,7 +40,7 @@ use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use crowd::Loan;
-use crowd::{Client, Crowd};
+use crowd::{Client, Crowd, Purpose};
 pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -69,30 +73,39 @@ pub(crate) struct Api {
 type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    /// Serves everyone who connects, or if there is a token, those who show it.
-    pub async fn serve(self, listener: TcpListener, token: Option<ApiToken>) {
-        let mut routes = openapi::routes()
+    /// Serves those who show the token, or if there is none, everyone but web pages.
+    pub async fn serve(self, listener: TcpListener, address: SocketAddr, token: Option<ApiToken>) {
+        let routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
             .method_not_allowed_fallback(async |method: Method| {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
             })
             .with_state(Arc::new(self));
-        if let Some(token) = token {
-            routes = routes.layer(axum::middleware::from_fn_with_state(token, token::require));
-        }
+        let routes = match token {
+            Some(token) => routes.layer(from_fn_with_state(token, token::require)),
+            None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
+        };
         let crowd = Crowd::default();
         loop {
             let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
+            crowd.vacancy().await;
             tokio::spawn(crowd.seat(|client| converse(stream, client, routes)));
+            // Those who are in get their turn between any two newcomers.
+            tokio::task::yield_now().await;
         }
     }
 
     /// Sends the driver a request, and waits for its reply.
     async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Result<T, Problem> {
         let (reply, replied) = oneshot::channel();
-        self.driver.send(request(reply)).await.map_err(|_| stopping())?;
-        self.pace.interrupt();
+        self.tell(request(reply)).await?;
         replied.await.map_err(|_| stopping())
+    }
+
+    async fn tell(&self, request: Request) -> Result<(), Problem> {
+        self.driver.send(request).await.map_err(|_| stopping())?;
+        self.pace.interrupt();
+        Ok(())
     }
 
     /// Refuses to sum up a pool that may be incomplete, unless the client has asked for just that.
@@ -114,7 +127,15 @@ async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         client.note_activity();
         request.extensions_mut().insert(client.clone());
-        routes.call(request)
+        // A submission makes its own reservation, once its body has come.
+        let reservation = (request.method() == Method::GET).then(|| client.reserve_seat(Purpose::Reading));
+        routes.call(request).map_ok(|mut response| {
+            drop(reservation);
+            if client.is_crowded() {
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE);

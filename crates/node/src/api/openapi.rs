@@ -51,6 +51,8 @@ pub(super) fn routes() -> Router<Arc<Api>> {
             if !super::token::is_open(path) {
                 describe_token(operation);
             }
+            let refusal = Response::new("`forbidden`: this node has no token, and the request may be a web page's");
+            operation.responses.responses.insert("403".into(), refusal.into());
             describe_problems(operation);
         }
     }

@@ -20,8 +20,8 @@ use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::crowd::{Client, Loan, Purpose};
 use super::openapi::Binary;
-use super::{Api, NOT_CAUGHT_UP, Shared};
-use crate::driver::{Judgement, Request, SYNC_PATIENCE, Synced};
+use super::{Api, NOT_CAUGHT_UP, Shared, stopping};
+use crate::driver::{Judgement, Request, SYNC_PATIENCE, Submission, Synced};
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
 /// About what a member takes in memory beside its bytes: its ID, its verdict and its answer.
@@ -98,8 +98,9 @@ pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Clien
 }
 
 impl Api {
-    /// One answer for each member, in order. By then all that are accepted are on the disk.
+    /// One answer for each member, in order, or else none is taken. By then all that are accepted are on the disk.
     async fn submit(&self, client: &Client, members: Vec<Bytes>, for_bodies: Loan) -> Result<Vec<Answer>, Problem> {
+        let _reservation = client.reserve_seat(Purpose::Submitting).ok_or_else(too_many)?;
         let for_answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
         let mut transactions = Vec::with_capacity(members.len());
         let parse = |bytes| Transaction::parse(bytes).map(|transaction| transactions.push(transaction));
@@ -107,16 +108,47 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let (has_caught_up, (in_queue, queued)) = (self.has_caught_up.is_set(), oneshot::channel());
-        let judgement = self.ask(|reply| Request::Submit { transactions, for_bodies, for_answers, queued, reply });
-        let Judgement { verdicts, synced, repeats, loan: _loan } = unless_left_in_queue(judgement, in_queue).await?;
+        let has_caught_up = self.has_caught_up.is_set();
+        let (reply, judgement) = oneshot::channel();
+        let submission = Submission { transactions, for_bodies, for_answers, reply };
+        let answers = match self.hand_over(submission, judgement).await? {
+            Some(judgement) => self.answers(judgement, has_caught_up).await,
+            None => Vec::new(),
+        };
+        // A driver that stopped before it answered may have taken some, so the batch cannot be refused as a whole.
+        let mut answers = answers.into_iter().chain(std::iter::repeat_with(|| stopping().into()));
+        Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| answers.next())).collect())
+    }
+
+    /// Waits for the driver's judgement, which is `None` if it has stopped. An error means that it never saw the batch.
+    async fn hand_over(
+        &self,
+        submission: Submission,
+        judgement: oneshot::Receiver<Judgement>,
+    ) -> Result<Option<Judgement>, Problem> {
+        let [ours, theirs] = submission.into_claims();
+        let judged = async {
+            self.tell(Request::Submit(theirs)).await?;
+            Ok(judgement.await.ok())
+        };
+        let mut judged = pin!(judged);
+        match timeout(QUEUE_PATIENCE, &mut judged).await {
+            Ok(judged) => judged,
+            Err(_) if ours.take().is_some() => Err(Problem::busy("the node is short of processor time")),
+            // The driver has limits of its own, of which that for a parent is much longer.
+            Err(_) => judged.await,
+        }
+    }
+
+    async fn answers(&self, judgement: Judgement, has_caught_up: bool) -> Vec<Answer> {
+        let Judgement { verdicts, synced, repeats, loan: _loan } = judgement;
         let durable = match synced {
             Synced::Done => Ok(()),
             Synced::Failed(error) => Err(Problem::busy(error)),
             Synced::Overdue => Err(Problem::busy(Shortage::DiskSlow)),
         };
         let unreadable = self.unreadable(repeats).await;
-        let mut judged = verdicts.into_iter().map(|(id, verdict)| match verdict {
+        let answers = verdicts.into_iter().map(|(id, verdict)| match verdict {
             Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
             // `clock` would tell the wallet to pay again.
             Verdict::Clock(time_ms) if id.created_ms < time_ms && !has_caught_up => {
@@ -124,7 +156,7 @@ impl Api {
             }
             verdict => self.answer(id, verdict, &durable),
         });
-        Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| judged.next())).collect())
+        answers.collect()
     }
 
     /// Takes out the transactions that the network's rule refuses, and fills in their gaps among the refusals.
@@ -171,17 +203,8 @@ impl Api {
     }
 }
 
-/// Once the driver has come to a request it keeps limits of its own, of which that for a parent is much longer.
-async fn unless_left_in_queue<T>(
-    reply: impl Future<Output = Result<T, Problem>>,
-    in_queue: oneshot::Sender<()>,
-) -> Result<T, Problem> {
-    let mut reply = pin!(reply);
-    match timeout(QUEUE_PATIENCE, &mut reply).await {
-        Ok(reply) => reply,
-        Err(_) if in_queue.is_closed() => reply.await,
-        Err(_) => Err(Problem::busy("the node is short of processor time")),
-    }
+fn too_many() -> Problem {
+    Problem::busy("too many submissions are under way")
 }
 
 /// Reads a body, borrowing memory as it comes: a length that is only promised costs nothing.
@@ -210,7 +233,7 @@ async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -
     };
     // Not `invalid`, which is final: the delay may be this node's own.
     timeout(BODY_TIMEOUT, read).await.map_err(|_| Problem::busy("the body did not arrive in time"))??;
-    let (bytes, loan) = kept.ok_or_else(|| Problem::busy("too many submissions are under way"))?;
+    let (bytes, loan) = kept.ok_or_else(too_many)?;
     Ok((bytes.into(), loan.secure()))
 }
 
@@ -219,18 +242,6 @@ mod tests {
     use super::*;
     use crate::api::answer::Code;
     use crate::api::crowd::Crowd;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_late_reply_is_awaited_only_if_the_driver_has_come_to_the_request() {
-        let late = async || {
-            tokio::time::sleep(5 * QUEUE_PATIENCE).await;
-            Ok(())
-        };
-        let (in_queue, _queued) = oneshot::channel();
-        assert_eq!(unless_left_in_queue(late(), in_queue).await.err().map(|why| why.code()), Some(Code::Busy));
-        let (in_queue, _) = oneshot::channel();
-        assert!(unless_left_in_queue(late(), in_queue).await.is_ok());
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_comes_may_be_sent_again() {

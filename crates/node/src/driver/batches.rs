@@ -1,7 +1,7 @@
 //! Gathers the verdicts on a batch, which the protocol gives one at a time and in any order.
 //!
-//! One child that waits for its parent keeps its whole batch open, on memory that all submitters share. So the batches
-//! that wait may have only a part of that, and beyond it the largest stops waiting.
+//! One child that waits for its parent keeps its whole batch open, on memory and a seat that all submitters share. So the
+//! batches that wait may have only a part of each, and beyond it the largest stops waiting.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,8 @@ use crate::api::Loan;
 
 /// The loans of all the batches that wait: a third of what the API lends to submitters.
 const WAITING_BYTES_MAX: usize = 8 << 20;
+/// How many they may be: two thirds of the submissions that the API lets be under way.
+const WAITING_BATCHES_MAX: usize = 1024;
 
 /// What became of a batch.
 pub(crate) struct Judgement {
@@ -72,9 +74,13 @@ impl Batches {
         {
             self.waiting_bytes += batch.loan.size();
         }
-        while let Some(&(_, largest)) = self.waiting.first().filter(|_| self.waiting_bytes > WAITING_BYTES_MAX) {
+        while let Some(&(_, largest)) = self.waiting.first().filter(|_| self.are_too_many_waiting()) {
             self.close(largest, pool);
         }
+    }
+
+    fn are_too_many_waiting(&self) -> bool {
+        self.waiting_bytes > WAITING_BYTES_MAX || self.waiting.len() > WAITING_BATCHES_MAX
     }
 
     /// Records a verdict, and replies if it was the last of its batch. That may have been cut short already.

@@ -7,6 +7,7 @@ mod batches;
 mod go_between;
 mod pool;
 mod snapshot;
+mod submission;
 mod vitals;
 
 use std::collections::BTreeMap;
@@ -15,13 +16,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay};
 use tidewire_store::{DiskError, Store};
-use tidewire_transaction::Transaction;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::{debug, info, warn};
 
 use crate::address_file::AddressFile;
-use crate::api::Loan;
 use crate::identity::Identity;
 use crate::link::{Channel, Facts, Network, News, Outbox, Outgoing};
 use crate::{RelayConfig, WallClock};
@@ -31,6 +30,7 @@ pub use go_between::GoBetween;
 use pool::DiskPool;
 pub(crate) use pool::{SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
+pub(crate) use submission::{Claim, Submission};
 pub use vitals::CLOCK_TOLERANCE_MS;
 pub(crate) use vitals::Vitals;
 
@@ -41,17 +41,8 @@ const SUBMISSIONS_PER_TURN: usize = 256;
 
 /// What the API asks of the driver.
 pub(crate) enum Request {
-    /// Submit these. The driver holds their loans, since its work goes on even if the client hangs up.
-    Submit {
-        transactions: Vec<Transaction>,
-        /// Ends once the protocol has seen them.
-        for_bodies: Loan,
-        /// Comes back with the judgement.
-        for_answers: Loan,
-        /// Dropped when the driver comes to the request.
-        queued: oneshot::Receiver<()>,
-        reply: oneshot::Sender<Judgement>,
-    },
+    /// Judge a batch, unless the API has withdrawn it.
+    Submit(Claim),
     /// Describe the node.
     Inspect(oneshot::Sender<Snapshot>),
 }
@@ -154,32 +145,34 @@ impl Driver {
     fn serve_waiting(&mut self, first: Request, others: &mut mpsc::Receiver<Request>) {
         let (mut next, mut work) = (Some(first), 0);
         while let Some(request) = next {
-            work += if let Request::Submit { transactions, .. } = &request { transactions.len().max(1) } else { 1 };
-            self.serve(request);
+            work += 1;
+            match request {
+                Request::Submit(claim) => work += claim.take().map_or(0, |submission| self.submit(submission)),
+                Request::Inspect(reply) => drop(reply.send(self.inspect())),
+            }
             next = if work < SUBMISSIONS_PER_TURN { others.try_recv().ok() } else { None };
         }
     }
 
-    fn serve(&mut self, request: Request) {
-        let now = self.clocks.now();
+    /// Returns how many transactions it had.
+    fn submit(&mut self, Submission { transactions, for_bodies, for_answers, reply }: Submission) -> usize {
+        let (now, count) = (self.clocks.now(), transactions.len());
         self.relay.pool_mut().check_syncs();
-        match request {
-            Request::Submit { transactions, for_bodies, for_answers, queued, reply } => {
-                drop(queued);
-                let tickets = self.batches.open(&transactions, for_answers, reply);
-                for (ticket, transaction) in tickets.zip(transactions) {
-                    self.handle(now, Input::Submitted { ticket, transaction });
-                }
-                drop(for_bodies);
-                self.batches.submitted(self.relay.pool_mut());
-            }
-            Request::Inspect(reply) => {
-                // A process that has just been woken must not answer with what it knew before.
-                self.handle(now, Input::Tick);
-                self.note_catching_up();
-                let _ = reply.send(self.snapshot());
-            }
+        let tickets = self.batches.open(&transactions, for_answers, reply);
+        for (ticket, transaction) in tickets.zip(transactions) {
+            self.handle(now, Input::Submitted { ticket, transaction });
         }
+        drop(for_bodies);
+        self.batches.submitted(self.relay.pool_mut());
+        count
+    }
+
+    fn inspect(&mut self) -> Snapshot {
+        // A process that has just been woken must not answer with what it knew before.
+        self.relay.pool_mut().check_syncs();
+        self.handle(self.clocks.now(), Input::Tick);
+        self.note_catching_up();
+        self.snapshot()
     }
 
     fn tick(&mut self) -> Result<(), DiskError> {

@@ -1,13 +1,16 @@
 //! Nodes on loopback, with a disk and a clock that a test can tamper with.
 
 use serde_json::Value;
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
-use tidewire_node::{Config, Directory, Disk, File, Node, SystemClock, WallClock};
+use tidewire_node::{Config, Directory, Disk, File, GoBetween, Node, SystemClock, WallClock};
+use tidewire_protocol::wire::Hello;
+use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
 /// Only ends a test that would otherwise hang.
@@ -21,11 +24,20 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn start(adjust: impl FnOnce(&mut Config)) -> Self {
+        Self::start_behind(None, adjust)
+    }
+
+    pub fn start_tapped(tap: &Tap, adjust: impl FnOnce(&mut Config)) -> Self {
+        Self::start_behind(Some(Box::new(Tapped { tap: tap.clone(), outputs: VecDeque::new() })), adjust)
+    }
+
+    fn start_behind(go_between: Option<Box<dyn GoBetween>>, adjust: impl FnOnce(&mut Config)) -> Self {
         let (folder, faults) = (tempfile::tempdir().unwrap(), Arc::<Faults>::default());
         let mut config = Config::local(folder.path());
         adjust(&mut config);
         let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
-        Self { node: Node::start_on(config, Box::new(disk), faults.clone()).unwrap(), faults, _folder: folder }
+        let node = Node::start_behind(go_between, config, Box::new(disk), faults.clone()).unwrap();
+        Self { node, faults, _folder: folder }
     }
 
     /// A node that dials this one by the name `localhost`.
@@ -44,11 +56,9 @@ impl TestNode {
 
     /// The status and the body of the answer.
     pub fn request(&self, method: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
-        let (mut stream, mut reply) = (self.begin(method, path, body.len()), Vec::new());
+        let mut stream = self.begin(method, path, body.len());
         stream.write_all(body).unwrap();
-        stream.read_to_end(&mut reply).unwrap();
-        let head_size = reply.windows(4).position(|window| window == b"\r\n\r\n").unwrap() + 4;
-        (str::from_utf8(&reply[9..12]).unwrap().parse().unwrap(), reply.split_off(head_size))
+        answer(stream).expect("the node hung up")
     }
 
     pub fn json(&self, method: &str, path: &str, body: &[u8]) -> Value {
@@ -76,6 +86,14 @@ impl TestNode {
         let samples = text.lines().filter(|line| line.starts_with(prefix));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }
+}
+
+/// The status and the body that a client is answered with, unless it is hung up on.
+pub fn answer(mut client: TcpStream) -> Option<(u16, Vec<u8>)> {
+    let mut reply = Vec::new();
+    client.read_to_end(&mut reply).ok()?;
+    let head_size = reply.windows(4).position(|window| window == b"\r\n\r\n")? + 4;
+    Some((str::from_utf8(&reply[9..12]).unwrap().parse().unwrap(), reply.split_off(head_size)))
 }
 
 pub fn payment(payload_size: usize) -> Transaction {
@@ -106,6 +124,49 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     while !holds() {
         assert!(start.elapsed() < DEADLINE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Listens in on what a node's protocol is told, and can hold its thread up.
+#[derive(Clone, Default)]
+pub struct Tap {
+    gate: Arc<Mutex<()>>,
+    is_at_gate: Arc<AtomicBool>,
+    last_hello: Arc<Mutex<Option<Hello>>>,
+}
+
+impl Tap {
+    /// Starves the relay's thread, from when this returns until the guard is dropped.
+    pub fn stall(&self) -> MutexGuard<'_, ()> {
+        let gate = self.gate.lock().unwrap();
+        eventually("the relay has stalled", || self.is_at_gate.load(SeqCst));
+        gate
+    }
+
+    pub fn last_hello(&self) -> Hello {
+        self.last_hello.lock().unwrap().clone().unwrap()
+    }
+}
+
+struct Tapped {
+    tap: Tap,
+    outputs: VecDeque<Output>,
+}
+
+impl GoBetween for Tapped {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        self.tap.is_at_gate.store(true, SeqCst);
+        let gate = self.tap.gate.lock();
+        self.tap.is_at_gate.store(false, SeqCst);
+        drop(gate);
+        if let Input::Received { message: Message::Hello(hello), .. } = &input {
+            *self.tap.last_hello.lock().unwrap() = Some(Hello::clone(hello));
+        }
+        self.outputs.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
     }
 }
 

@@ -4,6 +4,8 @@ mod absence;
 mod discovery;
 mod harness;
 mod operating;
+mod overload;
+mod secrets;
 mod validator;
 
 use std::io::{Read, Write};

@@ -1,0 +1,37 @@
+//! Keeps web pages away from an API that has no token.
+//!
+//! Loopback keeps strangers out, but not the pages that a browser on the same machine has open. A page has two ways in:
+//!
+//! - It can post to any address without asking first. The browser then sends `Origin`. The node serves no page of its
+//!   own, so every request with that header is a stranger's.
+//! - Its owner can point its name at 127.0.0.1 (DNS rebinding). To the browser the node is then of the page's own origin,
+//!   so the page may read the answers, and its reads carry no `Origin`. But `Host` still has the page's name.
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use std::net::{IpAddr, Ipv4Addr};
+
+use super::answer::{Code, Problem};
+
+/// Refuses what may come from a page. An API that is not on loopback is meant to be reached by name, so any will do there.
+pub(super) async fn refuse(State(bound_to): State<IpAddr>, request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    let detail = if headers.contains_key(header::ORIGIN) {
+        "a web page may use this API only if the node has a token"
+    } else if bound_to.is_loopback() && headers.get(header::HOST).is_some_and(is_public_name) {
+        "a node without a token must be addressed as `localhost` or by its IP address, so have a proxy set `Host` to that"
+    } else {
+        return next.run(request).await;
+    };
+    ([(header::CONNECTION, "close")], Problem::new(Code::Forbidden, StatusCode::FORBIDDEN, detail)).into_response()
+}
+
+/// Whether a stranger could own this host's name. Nobody can register an IP address, one label, or part of `localhost`.
+fn is_public_name(host: &HeaderValue) -> bool {
+    let host = String::from_utf8_lossy(host.as_bytes());
+    // Of an IPv6 address this leaves the bracket and the first group, which have no dot.
+    let name = host.split_once(':').map_or(&*host, |(name, _port)| name);
+    name.contains('.') && !name.ends_with(".localhost") && name.parse::<Ipv4Addr>().is_err()
+}

@@ -1,0 +1,65 @@
+//! More clients than a node can serve. Each is owed an answer, and a true one.
+
+use std::io::Write;
+use std::net::TcpStream;
+use tidewire_transaction::Transaction;
+
+use crate::harness::{Tap, TestNode, answer, eventually, framed, payment};
+
+/// More than the API has seats for.
+const CROWD: usize = 3000;
+
+fn send(node: &TestNode, transaction: &Transaction) -> TcpStream {
+    let mut client = node.begin("POST", "/v1/transactions", transaction.size());
+    client.write_all(transaction.bytes()).unwrap();
+    client
+}
+
+fn child_of(parent: &Transaction, payload: &[u8]) -> Transaction {
+    Transaction::new(parent.id().created_ms, &[*parent.id()], payload).unwrap()
+}
+
+#[test]
+fn none_of_a_batch_is_taken_once_the_whole_has_been_refused() {
+    let tap = Tap::default();
+    let node = TestNode::start_tapped(&tap, |_| {});
+    let stall = tap.stall();
+    let batch: Vec<u8> = (0..100).flat_map(|_| framed(&payment(100))).collect();
+    assert_eq!(node.request("POST", "/v1/batches", &batch).0, 503);
+    assert_eq!(node.submit(&payment(100)), "busy");
+    drop(stall);
+    // The driver serves requests in order, so it has come to those before this one.
+    node.accept(&payment(100));
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 1);
+}
+
+#[test]
+fn every_client_in_a_storm_gets_an_answer() {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let tap = Tap::default();
+    let node = TestNode::start_tapped(&tap, |_| {});
+    let stall = tap.stall();
+    let clients: Vec<_> = (0..CROWD).map(|_| send(&node, &payment(100))).collect();
+    let unanswered = clients.into_iter().map(answer).filter(Option::is_none).count();
+    assert_eq!(unanswered, 0);
+    drop(stall);
+    node.accept(&payment(100));
+}
+
+#[test]
+fn children_that_wait_for_parents_do_not_take_every_seat() {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let (node, parent) = (TestNode::start(|_| {}), payment(100));
+    let clients: Vec<_> = (0..CROWD).map(|serial| send(&node, &child_of(&parent, &serial.to_be_bytes()))).collect();
+    node.accept(&parent);
+    let statuses: Vec<_> = clients.into_iter().map(|client| answer(client).unwrap().0).collect();
+    assert!(statuses.contains(&200), "the parent got in only when all its children had given up");
+}
+
+#[test]
+fn idle_connections_do_not_lock_out_a_client() {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let node = TestNode::start(|_| {});
+    let _idle: Vec<_> = (0..CROWD).map(|_| TcpStream::connect(node.node.api_address()).unwrap()).collect();
+    eventually("it is accepted", || node.submit(&payment(100)) == "accepted");
+}

@@ -1,0 +1,73 @@
+//! What strangers must not be able to guess, or to reach.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::TcpStream;
+use tidewire_node::{Config, Node};
+
+use crate::harness::{Tap, TestNode, answer, eventually, payment};
+
+/// Whoever knew a node's salts beforehand could grind collisions for them at leisure.
+#[test]
+fn each_start_draws_new_salts() {
+    let (tap, folder) = (Tap::default(), tempfile::tempdir().unwrap());
+    let peer = TestNode::start_tapped(&tap, |_| {});
+    let seeds = vec![peer.node.listen_address().unwrap().into()];
+    let config = Config { seeds, listen: None, ..Config::local(folder.path()) };
+    let salts = [(); 3].map(|()| {
+        let node = Node::start(config.clone()).unwrap();
+        eventually("it has greeted", || peer.json("GET", "/v1/status", b"")["peers"]["inbound"] == 1);
+        let salt = tap.last_hello().naming.salt.0;
+        drop(node);
+        eventually("it has gone", || peer.json("GET", "/v1/status", b"")["peers"]["inbound"] == 0);
+        salt
+    });
+    assert_eq!(BTreeSet::from(salts).len(), 3);
+}
+
+/// The statuses of a submission and of a listing, each with these headers.
+fn statuses(node: &TestNode, headers: &str) -> [u16; 2] {
+    [("POST /v1/transactions", payment(100).bytes().to_vec()), ("GET /v1/digest", vec![])].map(|(request, body)| {
+        let mut status = 503;
+        eventually("the node is not busy", || {
+            let mut client = TcpStream::connect(node.node.api_address()).unwrap();
+            write!(client, "{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n", body.len()).unwrap();
+            client.write_all(&body).unwrap();
+            status = answer(client).unwrap().0;
+            status != 503
+        });
+        status
+    })
+}
+
+#[test]
+fn a_web_page_can_neither_submit_nor_read() {
+    let node = TestNode::start(|_| {});
+    for page in [
+        "Host: 127.0.0.1:7401\r\nOrigin: https://evil.example\r\nContent-Type: text/plain",
+        "Host: localhost:7401\r\nOrigin: null",
+        // Its name has been pointed at loopback, so to the browser the node is of the page's own origin.
+        "Host: evil.example:7401",
+        "Host: localhost.evil.example",
+        "Host: 127.0.0.1.evil.example:7401",
+        "Host: evil.:7401",
+        "Host: evil{}.example:7401",
+    ] {
+        assert_eq!(statuses(&node, page), [403, 403], "{page}");
+    }
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 0);
+    for host in
+        ["127.0.0.1:7401", "127.0.0.1", "[::1]:7401", "[::ffff:127.0.0.1]", "localhost", "a.localhost:1", "relay"]
+    {
+        assert_eq!(statuses(&node, &format!("Host: {host}")), [200, 200], "{host}");
+    }
+}
+
+#[test]
+fn with_the_token_a_web_page_is_a_client_like_any_other() {
+    const TOKEN: &str = "correct-horse-battery-staple";
+    let node = TestNode::start(|config| config.api_token = TOKEN.parse().ok());
+    let page = "Host: relay.example\r\nOrigin: https://relay.example";
+    assert_eq!(statuses(&node, page), [401, 401]);
+    assert_eq!(statuses(&node, &format!("{page}\r\nAuthorization: Bearer {TOKEN}")), [200, 200]);
+}
