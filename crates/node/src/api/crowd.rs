@@ -4,6 +4,9 @@
 //! nothing is, whoever has been making the node wait is hung up on.
 //!
 //! - A new connection always gets in, at the expense of the one that has been quiet longest.
+//! - A client that waits for the node's answer is not quiet, and has a [`Reservation`]. Hanging up on it would waste the
+//!   work and bring it back as a newcomer, so that a storm of retries would never end. Only so many can have one: beyond
+//!   that, submitters hear `busy` and readers take their chances.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
 //!   after a short grace. If that frees too little, submitters hear `busy` and streams slow down.
 
@@ -15,8 +18,6 @@ use tokio::sync::Notify;
 
 /// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
 const CONNECTIONS_MAX: usize = 2048;
-/// From this many on, a connection ends with its answer.
-const CROWDED: usize = 1792;
 /// How long a client may take over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -67,7 +68,6 @@ struct Ledger {
 
 struct Seat {
     last_active: u64,
-    at: Instant,
     is_reserved: bool,
     hang_up: Arc<Notify>,
 }
@@ -101,20 +101,6 @@ pub(super) struct Reservation {
 }
 
 impl Crowd {
-    pub async fn vacancy(&self) {
-        loop {
-            {
-                let ledger = self.lock();
-                if ledger.seats.len() < CONNECTIONS_MAX
-                    || ledger.seats.values().any(|seat| !seat.is_reserved && seat.at.elapsed() >= GRACE)
-                {
-                    return;
-                }
-            }
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    }
-
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
     pub fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
@@ -125,9 +111,7 @@ impl Crowd {
             quietest.into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
-        ledger
-            .seats
-            .insert(seat, Seat { last_active: seat, at: Instant::now(), is_reserved: false, hang_up: hang_up.clone() });
+        ledger.seats.insert(seat, Seat { last_active: seat, is_reserved: false, hang_up: hang_up.clone() });
         let crowd = self.clone();
         async move {
             tokio::select! {
@@ -176,12 +160,7 @@ impl Client {
     pub fn note_activity(&self) {
         let mut ledger = self.crowd.lock();
         let number = ledger.next_number();
-        ledger.seats.entry(self.seat).and_modify(|seat| (seat.last_active, seat.at) = (number, Instant::now()));
-    }
-
-    /// Whether newcomers are about to take the seats of others.
-    pub fn is_crowded(&self) -> bool {
-        self.crowd.lock().seats.len() >= CROWDED
+        ledger.seats.entry(self.seat).and_modify(|seat| seat.last_active = number);
     }
 
     /// The client has done its part, and waits for an answer. `None` if too many others do.
@@ -272,14 +251,40 @@ mod tests {
         (Client { crowd: crowd.clone(), seat: crowd.lock().sequence }, || connection.now_or_never().is_some())
     }
 
+    fn hung_up_on(connections: Vec<(Client, impl FnOnce() -> bool)>) -> Vec<usize> {
+        (0..).zip(connections).filter_map(|(at, (_, is_gone))| is_gone().then_some(at)).collect()
+    }
+
     #[test]
     fn a_newcomer_takes_the_seat_of_the_quietest() {
         let crowd = Crowd::default();
         let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd)).collect();
         connections[0].0.note_activity();
         connections.push(connect(&crowd));
-        let gone: Vec<_> = (0..).zip(connections).filter_map(|(at, (_, is_gone))| is_gone().then_some(at)).collect();
-        assert_eq!(gone, [1]);
+        assert_eq!(hung_up_on(connections), [1]);
+    }
+
+    #[test]
+    fn a_client_that_waits_for_the_node_keeps_its_seat_and_is_then_the_last_to_lose_it() {
+        let crowd = Crowd::default();
+        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd)).collect();
+        let _waits = connections[0].0.reserve_seat(Submitting);
+        drop(connections[1].0.reserve_seat(Reading));
+        connections.push(connect(&crowd));
+        assert_eq!(hung_up_on(connections), [2]);
+    }
+
+    #[test]
+    fn reservations_run_out_for_each_purpose_apart_and_come_back() {
+        let crowd = Crowd::default();
+        let clients: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd).0).collect();
+        let (last, others) = clients.split_last().unwrap();
+        let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
+        assert_eq!(readers.len(), Reading.reservations_max());
+        assert!(last.reserve_seat(Submitting).is_some());
+        drop(readers);
+        assert_eq!(crowd.lock().reserved, [0, 0]);
+        assert!(crowd.lock().seats.values().all(|seat| !seat.is_reserved));
     }
 
     #[test]

@@ -15,9 +15,9 @@ mod token;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
-use axum::http::{HeaderValue, Method, StatusCode, Uri, header, request::Parts};
+use axum::http::{Method, StatusCode, Uri, request::Parts};
 use axum::middleware::from_fn_with_state;
-use futures_util::TryFutureExt;
+use futures_util::FutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -88,9 +88,8 @@ impl Api {
         let crowd = Crowd::default();
         loop {
             let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
-            crowd.vacancy().await;
             tokio::spawn(crowd.seat(|client| converse(stream, client, routes)));
-            // Those who are in get their turn between any two newcomers.
+            // Those who are in get their turn between any two newcomers, or a request could lose its seat unread.
             tokio::task::yield_now().await;
         }
     }
@@ -129,13 +128,7 @@ async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
         request.extensions_mut().insert(client.clone());
         // A submission makes its own reservation, once its body has come.
         let reservation = (request.method() == Method::GET).then(|| client.reserve_seat(Purpose::Reading));
-        routes.call(request).map_ok(|mut response| {
-            drop(reservation);
-            if client.is_crowded() {
-                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            response
-        })
+        routes.call(request).inspect(|_| drop(reservation))
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE);
