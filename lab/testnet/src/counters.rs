@@ -1,16 +1,8 @@
 //! The nodes' own counters. They explain a run; the figures that are judged come from outside.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 use tidewire_scenario::{Measurements, Traffic};
-use tokio::task::JoinSet;
-use tokio::time::timeout;
 
-use crate::node::Node;
-
-/// A node that takes longer is paused, and what it said last will do.
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECEIVED_BY_KIND: &str = "peer_received_bytes ";
 
 /// One node's counters, as each of its processes last gave them.
@@ -45,15 +37,6 @@ impl Counters {
 pub(crate) struct Sums(BTreeMap<String, u64>);
 
 impl Sums {
-    /// Asks all nodes at once.
-    pub async fn take(nodes: Vec<Arc<Node>>) -> Self {
-        let scrapes = nodes.iter().cloned().map(|node| async move { timeout(SCRAPE_TIMEOUT, node.scrape()).await });
-        scrapes.collect::<JoinSet<_>>().join_all().await;
-        let mut sums = Self::default();
-        nodes.iter().for_each(|node| sums.add(&node.counters.lock()));
-        sums
-    }
-
     /// Puts into `measurements` how much each counter has risen since `earlier`.
     pub fn note_rise_since(self, earlier: &Self, measurements: &mut Measurements) {
         for (name, value) in self.0 {
@@ -65,7 +48,7 @@ impl Sums {
         }
     }
 
-    fn add(&mut self, counters: &Counters) {
+    pub fn add(&mut self, counters: &Counters) {
         for (name, value) in counters.by_process.values().flatten() {
             *self.0.entry(name.clone()).or_default() += value;
         }

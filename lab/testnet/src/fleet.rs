@@ -11,11 +11,12 @@ mod audit;
 mod clock;
 mod heals;
 mod journal;
+mod member;
 mod meters;
 mod watch;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -30,12 +31,13 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
 use crate::node::Site;
-use crate::ports::Ports;
-use crate::run::{self, Run};
-use crate::{Options, load, machine, progress};
+use crate::ports::{Ports, bindable};
+use crate::run::Run;
+use crate::setup::{self, Options};
+use crate::{load, progress};
 use journal::Journal;
 pub use journal::read_result;
-use watch::Seen;
+use member::Member;
 
 /// A machine that has no nodes by this long after the load began has spoilt the run.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
@@ -73,7 +75,7 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
     let hosts = resolve(part)?;
     if !notes.exists() {
         ensure!(began_at.elapsed() < part.fleet.scenario.load_end(), "the load ended before this machine began");
-        machine::check_room(&part.fleet.plan([]), part.fleet.nodes_of(part.machine).len(), &options.data_dir)?;
+        setup::check_room(&part.fleet.plan([]), part.fleet.nodes_of(part.machine).len(), &options.data_dir)?;
     }
     for folder in [&folder, &part.results] {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
@@ -83,7 +85,7 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
     let site = Site { programs: &options.programs, folder: &folder, network: Some(network_name(&part.fleet)) };
     let setting = Setting { part, hosts, site, began_at };
     let outcome =
-        crate::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));
+        setup::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));
     _ = fs::remove_file(notes);
     if !options.keep {
         _ = fs::remove_dir_all(folder);
@@ -116,17 +118,6 @@ struct Setting<'a> {
     began_at: Instant,
 }
 
-/// What the tasks of this machine share.
-struct Member {
-    run: Arc<Run>,
-    fleet: Fleet,
-    journal: Journal,
-    /// When this process began to watch.
-    present_since: Duration,
-    /// For each of its nodes.
-    seen: Vec<Mutex<Seen>>,
-}
-
 impl Setting<'_> {
     async fn run(&self, journal: Journal, earlier: Vec<Note>, wires: &Handle) -> Result<Record> {
         let Part { ref fleet, machine, lead, has_gates, .. } = *self.part;
@@ -138,21 +129,21 @@ impl Setting<'_> {
 
         let mut ports = Ports::default();
         let listeners = self.listeners(&plan);
-        let wan = run::wire(&plan, &listeners, self.site.folder)?;
+        let wan = setup::wire(&plan, &listeners, self.site.folder)?;
         for (&node, &address) in listeners.iter().filter(|(node, _)| has_gates && nodes.contains(node)) {
             let gate = wan.open_gate(node, bindable(address), ports.take()?, wires);
             gate.with_context(|| format!("cannot listen at {address}"))?;
         }
-        let own = run::lay_out(&wan, nodes.clone(), &listeners, self.site, &mut ports, wires)?;
+        let own = setup::lay_out(&wan, nodes.clone(), &listeners, self.site, &mut ports, wires)?;
         let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
-        let run = Arc::new(Run::new(plan, checker, wan, own, self.began_at));
+        let run = Arc::new(Run::new(plan, checker, wan, own, Vec::new(), self.began_at));
         let seen = nodes.clone().map(|_| Mutex::default()).collect();
         let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, seen });
         let run = &member.run;
 
         sleep_until(self.began_at - lead).await;
         let mut clients = Clients::new(run.checker.clone()).only_of(nodes);
-        run::start(&run.wan, &run.nodes).await?;
+        setup::start(&run.wan, &run.nodes).await?;
         let lateness = if outages.is_empty() { run.now() } else { Duration::ZERO };
         if !outages.is_empty() {
             clients = member.resume(clients, earlier).await?;
@@ -229,21 +220,4 @@ impl Member {
         // A machine that has fallen behind must still know the whole load.
         clients.resume(self.fleet.scenario.load_end(), &[]);
     }
-
-    fn seen_of(&self, node: usize) -> MutexGuard<'_, Seen> {
-        self.seen[node - self.run.nodes[0].index].lock()
-    }
-
-    fn note_findings(&self) {
-        self.run.checker.take_findings().into_iter().for_each(|finding| self.journal.note(Note::Finding(finding)));
-    }
-
-    fn blame(&self, node: usize, error: &anyhow::Error) {
-        self.run.checker.failed(self.run.now(), node, format!("{error:#}"));
-    }
-}
-
-/// The address to bind for a host. One behind a router does not have the address that the others know it by.
-pub(crate) fn bindable(address: SocketAddr) -> SocketAddr {
-    if address.ip().is_loopback() { address } else { (std::net::Ipv4Addr::UNSPECIFIED, address.port()).into() }
 }

@@ -1,59 +1,22 @@
-//! This machine: whether a run will fit, what the nodes use of it, and whether it kept up.
+//! This machine: what the nodes use of it, and whether it kept up.
 
-use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tidewire_scenario::report::Spread;
-use tidewire_scenario::{FaultKind, Footprint, Measurements, Plan, Usage};
+use tidewire_scenario::{Footprint, Measurements, Usage};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::node::Node;
+use crate::node::{NODE_NICENESS, Node};
 
-/// What a node's folder takes for each byte of transactions.
-const DISK_FACTOR: f64 = 1.2;
 /// Timers that are later than this at p99 add to every hop about what the distance does.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
 /// If the cores are busier than this for [`BUSY_READINGS`] in a row, the nodes are waiting for each other's.
 const BUSY_PERCENT_MAX: f64 = 92.0;
 const BUSY_READINGS: usize = 5;
 const PULSE: Duration = Duration::from_millis(10);
-
-/// Refuses a run for which there is too little disk, or there are too few file descriptors, for this many of its nodes.
-pub(crate) fn check_room(plan: &Plan, nodes: usize, data_dir: &Path) -> Result<()> {
-    let scenario = &plan.scenario;
-    let share_alive =
-        (scenario.node.ttl + scenario.node.max_clock_error).div_duration_f64(scenario.load_end()).min(1.0);
-    let pool = scenario.expected_transactions() * share_alive * scenario.load.mean_size as f64 * DISK_FACTOR;
-    let pool = (pool as u64).min(scenario.node.max_pool_size.map_or(u64::MAX, |size| size.as_u64()));
-    let needed = ByteSize(pool.saturating_mul(nodes as u64));
-    let disk = rustix::fs::statvfs(data_dir).with_context(|| format!("cannot use {}", data_dir.display()))?;
-    let free = ByteSize(disk.f_bavail.saturating_mul(disk.f_frsize));
-    ensure!(
-        needed <= free,
-        "the nodes will store about {needed}, and {} has {free} free. Choose another place with --data-dir, \
-         or lower the nodes, the rate or the duration",
-        data_dir.display()
-    );
-
-    let requests = (scenario.load.rate as usize).min(crate::load::REQUESTS_MAX);
-    let abuses = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::AbusiveClients);
-    let abusers = abuses.map(|episode| episode.nodes.len() * episode.degree as usize).max().unwrap_or(0);
-    let links = plan.links_possible() * nodes / plan.topology.nodes();
-    let needed = (2 * links + 8 * nodes + requests + abusers) as u64;
-    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    ensure!(needed <= allowed, "this run needs {needed} open files, and `ulimit -n` allows {allowed}");
-    Ok(())
-}
-
-/// How much nicer the nodes are than the harness. The system shares the cores by thread, so hundreds of busy nodes
-/// would otherwise starve the few threads that carry and time everything.
-pub(crate) const NODE_NICENESS: i32 = 10;
 
 /// Where it is allowed, raises the harness by as much as it lowers the nodes, so that they compete with other programs
 /// as usual. Call it before starting threads.

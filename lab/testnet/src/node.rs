@@ -9,22 +9,28 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Client};
 use tidewire_hostile::Role;
 use tidewire_node::{NetworkName, POOL_FOLDER};
 use tidewire_scenario::{Conditions, NodeSettings, Plan};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::counters::Counters;
+use crate::counters::{Counters, Sums};
 use crate::faulty::Order;
-use crate::machine::NODE_NICENESS;
 
 /// Long enough to recover a large pool on a machine that is starting a hundred others.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a listing may stall before the node counts as not serving it.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that takes longer is paused, and what it said last will do.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 const LOG_LINES_SHOWN: usize = 5;
+/// How much nicer the nodes are than the harness. The system shares the cores by thread, so hundreds of busy nodes
+/// would otherwise starve the few threads that carry and time everything.
+pub(crate) const NODE_NICENESS: i32 = 10;
 
 /// The programs that nodes run.
 #[derive(Debug, Clone, Default)]
@@ -257,6 +263,15 @@ fn tell(process: &mut Option<Child>, order: &impl serde::Serialize) {
     if let Some(orders) = process.as_mut().and_then(|process| process.stdin.as_mut()) {
         _ = writeln!(orders, "{}", serde_json::json!(order));
     }
+}
+
+/// Asks all nodes for their counters at once.
+pub(crate) async fn scrape_all(nodes: Vec<Arc<Node>>) -> Sums {
+    let scrapes = nodes.iter().cloned().map(|node| async move { timeout(SCRAPE_TIMEOUT, node.scrape()).await });
+    scrapes.collect::<JoinSet<_>>().join_all().await;
+    let mut sums = Sums::default();
+    nodes.iter().for_each(|node| sums.add(&node.counters.lock()));
+    sums
 }
 
 /// Where the nodes of a run find the listeners' addresses.

@@ -33,6 +33,11 @@ impl Ports {
     }
 }
 
+/// The address to bind for a host. One behind a router does not have the address that the others know it by.
+pub(crate) fn bindable(address: SocketAddr) -> SocketAddr {
+    if address.ip().is_loopback() { address } else { (std::net::Ipv4Addr::UNSPECIFIED, address.port()).into() }
+}
+
 fn listen(port: u16) -> Option<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()
 }

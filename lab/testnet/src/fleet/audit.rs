@@ -15,7 +15,7 @@ use tidewire_transaction::TransactionId;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout};
 
-use super::Member;
+use super::member::Member;
 use crate::node::Node;
 
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);

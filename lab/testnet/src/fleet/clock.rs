@@ -13,7 +13,7 @@ use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::bindable;
+use crate::ports::bindable;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 

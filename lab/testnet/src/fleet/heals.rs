@@ -11,7 +11,7 @@ use tidewire_client::AdmissionsQuery;
 use tidewire_scenario::fleet::Note;
 use tokio::task::JoinSet;
 
-use super::Member;
+use super::member::Member;
 use crate::node::Node;
 
 /// Notes where a node's log ends when the time for each heal is up.

@@ -12,10 +12,9 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::Member;
-use crate::counters::Sums;
+use super::member::Member;
 use crate::machine::Gauges;
-use crate::node::Node;
+use crate::node::{Node, scrape_all};
 use crate::progress;
 use crate::run::Run;
 
@@ -32,7 +31,7 @@ pub(super) async fn read_until_deadline(member: &Member, host: SocketAddr, wires
     let mut gauges = Gauges::new(run.nodes.len(), [("wires", wires), ("clients", &Handle::current())]);
     let mut networks = Networks::new_with_refreshed_list();
     let traffic_before = traffic(run);
-    let counters_before = Sums::take(run.nodes.clone()).await;
+    let counters_before = scrape_all(run.nodes.clone()).await;
     let caps = tokio::spawn(watch_listeners(run.clone()));
     let (mut held, mut links_held) = (vec![0; run.nodes.len()], 0);
     gauges = run.read(gauges, false).await?;
@@ -56,7 +55,7 @@ pub(super) async fn read_until_deadline(member: &Member, host: SocketAddr, wires
     }
 
     let mut measurements = Measurements { links_held, ..gauges.finish() };
-    Sums::take(run.nodes.clone()).await.note_rise_since(&counters_before, &mut measurements);
+    scrape_all(run.nodes.clone()).await.note_rise_since(&counters_before, &mut measurements);
     run.note_failed_dials(&mut measurements);
     if let Some(share) = caps.await? {
         measurements.driver.insert("a listener's cap used, %".into(), 100.0 * share);
@@ -108,7 +107,7 @@ async fn watch_listeners(run: Arc<Run>) -> Option<f64> {
     while before_at + SCRAPE_EVERY < run.plan.scenario.deadline() {
         run.sleep_until(before_at + SCRAPE_EVERY).await;
         let asked_at = run.now();
-        Sums::take(run.nodes.clone()).await;
+        scrape_all(run.nodes.clone()).await;
         let (after, seconds) = (moved(), (run.now() - before_at).as_secs_f64());
         for (before, after) in before.iter().zip(&after) {
             let bytes = (after.sent - before.sent).max(after.received - before.received);

@@ -1,28 +1,17 @@
 //! What goes on beside the load: timing a sample of each node's admissions, and the faults.
 
 use anyhow::Context;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{AdmissionsQuery, Error};
-use tidewire_transaction::TransactionId;
 use tokio::time::sleep;
 
-use super::Member;
+use super::member::Member;
 use crate::faults::hold_down;
 use crate::node::Node;
 use crate::run::Run;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-
-/// What has been read of one node's log.
-#[derive(Default)]
-pub(super) struct Seen {
-    /// When it admitted each transaction that is timed.
-    pub arrivals: HashMap<TransactionId, Duration>,
-    /// That of the last of those.
-    pub cursor: Option<String>,
-}
 
 /// Notes when a node admits each transaction that is timed, and checks its body. Runs until it is dropped.
 pub(super) async fn follow(member: Arc<Member>, node: Arc<Node>) {
