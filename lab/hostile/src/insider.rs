@@ -42,6 +42,7 @@ impl Insider {
             (_, Message::Unsubscribe) if self.pushed_to.contains(&link) => return,
             // They are made for a greeting that the puppet did not send.
             (_, Message::Probe(_)) if stage.is_own(link) => message = Message::Confirm,
+            _ if !stage.has_turned() => {}
             // The puppet must not learn what it lacks.
             (Way::Selective, Message::Probe(_)) => message = Message::Confirm,
             (Way::Selective, Message::Bodies { transactions, .. }) => transactions.retain(|it| !self.holds_back(it)),
@@ -56,6 +57,7 @@ impl Insider {
 
     pub fn serve(&mut self, stage: &mut Stage, link: LinkId, parcel: Parcel) {
         let transactions = match stage.role.way {
+            _ if !stage.has_turned() => return stage.act(Output::Serve { link, parcel }),
             Way::Trickling => {
                 let (last_at, parcels) = self.trickling.entry(link).or_default();
                 *last_at = stage.now.instant.max(*last_at) + TRICKLE_INTERVAL;

@@ -17,7 +17,7 @@ mod stage;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewire_protocol::wire::{ADDRESSES_MAX, Audience};
-use tidewire_protocol::{Config, Input, Message, Now, Output};
+use tidewire_protocol::{Config, Input, Instant, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
 use insider::Insider;
@@ -39,6 +39,8 @@ pub struct Role {
     interval: Duration,
     /// Whom it opens its links to.
     targets: Vec<String>,
+    /// How long it relays faithfully first, from the start of its clock.
+    faithful_for: Duration,
 }
 
 impl Role {
@@ -54,7 +56,13 @@ impl Role {
             (scenario.node.outbound, honest.map(address).collect())
         };
         let links = if way == Way::Slots { links * SLOTS_FACTOR } else { links };
-        Some(Self { way, links, interval: Duration::from_secs_f64(1.0 / scenario.hostile.pace), targets })
+        let (interval, faithful_for) = (Duration::from_secs_f64(1.0 / scenario.hostile.pace), Duration::ZERO);
+        Some(Self { way, links, interval, targets, faithful_for })
+    }
+
+    /// Makes it relay faithfully until this moment.
+    pub fn turning_at(self, moment: Instant) -> Self {
+        Self { faithful_for: moment.since_start(), ..self }
     }
 
     /// The settings for its puppet, given those of an honest node.

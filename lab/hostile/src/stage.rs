@@ -54,6 +54,11 @@ impl Stage {
         Self { role, now, random, inputs, outputs, links, hello: None, dialling, dial_at: instant }
     }
 
+    /// Whether it has begun to misbehave.
+    pub fn has_turned(&self) -> bool {
+        self.now.instant.since_start() >= self.role.faithful_for
+    }
+
     pub fn tell(&mut self, input: Input) {
         self.inputs.push_back(input);
     }
@@ -153,7 +158,7 @@ impl Stage {
     }
 
     fn hang_up(&mut self) {
-        if self.role.way.delivers() || matches!(self.role.way, Way::Silent | Way::Slots) {
+        if !self.has_turned() || self.role.way.delivers() || matches!(self.role.way, Way::Silent | Way::Slots) {
             return;
         }
         let is_due = |link: &Link| link.opener != Opener::Puppet && link.hang_up_at <= self.now.instant;

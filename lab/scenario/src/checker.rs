@@ -15,7 +15,9 @@ mod delivery;
 mod index;
 mod judge;
 mod merge;
+mod recovery;
 mod service;
+mod strain;
 mod targets;
 mod testimony;
 #[cfg(test)]
@@ -76,6 +78,7 @@ struct Entry {
     family_made_at: Duration,
     accepted: OnceLock<Acceptance>,
     ordinary_arrival: Latest,
+    backlog_arrival: Latest,
     freed: OnceLock<Freeing>,
     /// The latest fresh arrival after each episode. Only the end of the run shows which of those were still healing.
     fresh_arrivals: Mutex<Vec<(usize, Duration)>>,
@@ -274,6 +277,7 @@ impl Checker {
             parents,
             accepted: OnceLock::new(),
             ordinary_arrival: Latest::default(),
+            backlog_arrival: Latest::default(),
             freed: OnceLock::new(),
             fresh_arrivals: Mutex::default(),
         });

@@ -18,6 +18,8 @@ pub struct Conditions {
     pub uplink: Option<f64>,
     /// How fast it can receive.
     pub downlink: Option<f64>,
+    /// How fast its processor gets through what it has received.
+    pub read_rate: Option<f64>,
 }
 
 impl Plan {
@@ -25,15 +27,17 @@ impl Plan {
     pub fn conditions(&self, node: usize, now: Duration) -> Conditions {
         let (clock_error_ms, cap) = (self.topology.clock_error_ms(node), self.topology.bandwidth(node));
         let mut conditions = Conditions { clock_error_ms, uplink: cap, downlink: cap, ..Conditions::default() };
-        let Conditions { clock_error_ms, disk_rate, is_disk_full, uplink, downlink } = &mut conditions;
+        let Conditions { clock_error_ms, disk_rate, is_disk_full, uplink, downlink, read_rate } = &mut conditions;
+        let load = self.scenario.load.rate * self.scenario.load.mean_size as f64;
         for (_, episode) in self.episodes_ending_after(now).filter(|(_, it)| it.from <= now && it.strikes(node)) {
-            let rate = episode.degree * 1e6 / 8.0;
+            let rate = episode.degree * if episode.kind == FaultKind::SlowCpu { load } else { 1e6 / 8.0 };
             let tighten = |cap: &mut Option<f64>| *cap = Some(cap.map_or(rate, |cap| cap.min(rate)));
             match episode.kind {
                 FaultKind::ClockJump => *clock_error_ms += (episode.degree * 1e3) as i64,
                 FaultKind::SlowDisk => tighten(disk_rate),
                 FaultKind::FullDisk => *is_disk_full = true,
                 FaultKind::ThinUplink => tighten(uplink),
+                FaultKind::SlowCpu => tighten(read_rate),
                 FaultKind::SlowLine => [&mut *uplink, &mut *downlink].into_iter().for_each(tighten),
                 _ => {}
             }

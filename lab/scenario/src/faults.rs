@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
 use crate::{Fault, FaultKind, Scenario};
@@ -46,6 +47,11 @@ impl Episode {
         match self.kind {
             FaultKind::Partition => self.strikes(from) != self.strikes(to),
             FaultKind::OneWayPartition => self.strikes(from) && !self.strikes(to),
+            FaultKind::PartialPartition => {
+                // Steps of the golden ratio choose evenly, and in step with neither regions nor listeners.
+                let is_chosen = ((from + to) as f64 * GOLDEN_RATIO).fract() < self.degree;
+                is_chosen && self.strikes(from) != self.strikes(to)
+            }
             _ => false,
         }
     }
@@ -55,6 +61,7 @@ impl Episode {
         let (origin, node) = (self.strikes(origin), self.strikes(node));
         match self.kind {
             FaultKind::SlowDisk | FaultKind::FullDisk => node,
+            FaultKind::PartialPartition => false,
             kind if kind.is_partition() => origin != node,
             kind => (kind.is_stop() || kind.is_handicap()) && (origin || node),
         }

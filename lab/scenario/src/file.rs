@@ -102,6 +102,10 @@ impl Scenario {
         within("network.seeds", network.seeds.map(|seeds| seeds as f64), 1.0..=1e6)?;
         within("network.listener_mbit", network.listener_mbit, 0.1..=1e6)?;
         within("network.dial_only_mbit", network.dial_only_mbit, 0.1..=1e6)?;
+        within("network.line_spread", network.line_spread, 1.0..=1000.0)?;
+        within("network.cores", network.cores, 0.001..=1e6)?;
+        within("network.transaction_cost", network.transaction_cost, 0.0..=1e6)?;
+        require("network.start_spread", network.start_spread <= self.warm_up, "must not be longer than `warm_up`")?;
         share("network.wrong_clocks", network.wrong_clocks)?;
         lasts("network.clock_error", network.clock_error, Duration::ZERO)?;
         within("node.outbound", node.outbound as f64, 1.0..=1000.0)?;
@@ -117,6 +121,11 @@ impl Scenario {
         within("limits.growth", limits.growth, 0.0..=100.0)?;
         within("limits.bodies_per_transaction", limits.bodies_per_transaction, 1.0..=1000.0)?;
         within("limits.storm", limits.storm, 1.0..=1000.0)?;
+        within("limits.slowdown", limits.slowdown, 0.0..=100.0)?;
+        share("limits.pace", limits.pace)?;
+        within("limits.throughput", limits.throughput, 0.0..=1000.0)?;
+        within("limits.line", limits.line, 1.0..=1000.0)?;
+        within("limits.copies", limits.copies, 1.0..=1000.0)?;
         lasts("limits.heal", limits.heal, Duration::ZERO)?;
         lasts("limits.resume", limits.resume, Duration::ZERO)?;
         within("limits.drift", limits.drift, 0.0..=100.0)?;
@@ -167,6 +176,8 @@ impl Scenario {
         share("hostile.stuffing", hostile.stuffing)?;
         require("hostile.ways", !hostile.ways.is_empty(), "must name at least one")?;
         require("hostile.share", !hostile.siege || hostile.share == 0.0, "and `siege` exclude each other")?;
+        let can_turn = hostile.ways.iter().all(|way| way.can_turn());
+        require("hostile.turn", !hostile.turn || can_turn, "needs ways that relay real transactions")?;
         let has_way_out = self.network.listening * self.network.nodes as f64 >= 2.0;
         require("hostile.siege", !hostile.siege || has_way_out, "needs a listener beside the victim")
     }
@@ -176,7 +187,9 @@ impl Scenario {
         lasts(&key("at"), fault.at, Duration::ZERO)?;
         lasts(&key("lasting"), fault.lasting, Duration::from_millis(100))?;
         fault.every.map_or(Ok(()), |every| lasts(&key("every"), every, Duration::from_millis(100)))?;
-        require(&key("lasting"), fault.at + fault.lasting <= self.duration, "takes the fault beyond `duration`")?;
+        // What a thin uplink holds back may still be leaving it when the load has stopped.
+        let end = self.duration + if fault.kind == FaultKind::ThinUplink { self.drain } else { Duration::ZERO };
+        require(&key("lasting"), fault.at + fault.lasting <= end, "takes the fault beyond `duration`")?;
         require(&key("count"), fault.share.is_none() || fault.count.is_none(), "and `share` exclude each other")?;
         let (kind, unit) = (fault.kind.name(), fault.kind.unit());
         let needed =
@@ -184,6 +197,8 @@ impl Scenario {
         require(&key("degree"), fault.degree.is_some() == unit.is_some(), &needed)?;
         let degrees = match fault.kind {
             FaultKind::ClockJump => -TIME_MAX.as_secs_f64()..=TIME_MAX.as_secs_f64(),
+            FaultKind::PartialPartition => 0.0..=1.0,
+            FaultKind::LongPaths => 0.0..=60.0,
             FaultKind::Surge => 1.0..=1000.0,
             FaultKind::AbusiveClients => 1.0..=10_000.0,
             _ => 0.1..=1e6,

@@ -141,6 +141,11 @@ impl Verdict {
         let detail = format!("{} {what} (limit {})", unit.show(value), unit.show(limit));
         Self { promise: promise.into(), kept: value <= limit, detail }
     }
+
+    pub(crate) fn at_least(promise: &str, what: &str, unit: Unit, value: f64, limit: f64) -> Self {
+        let detail = format!("{} {what} (at least {})", unit.show(value), unit.show(limit));
+        Self { promise: promise.into(), kept: value >= limit, detail }
+    }
 }
 
 /// How many of each [`Answer`] clients got.

@@ -77,6 +77,20 @@ impl Scenario {
         self.faults.is_empty() && !self.hostile.is_present()
     }
 
+    /// The first thing in it that only the simulator can do, if there is any.
+    pub fn simulated_only(&self) -> Option<&'static str> {
+        let Network { cores, transaction_cost, start_spread, .. } = self.network;
+        let keys = [
+            ("network.cores", cores != 1.0),
+            ("network.transaction_cost", transaction_cost != 1.0),
+            ("network.start_spread", !start_spread.is_zero()),
+            ("hostile.turn", self.hostile.turn),
+        ];
+        let is_simulated = |kind| matches!(kind, FaultKind::LongPaths | FaultKind::SlowCpu);
+        let faults = self.faults.iter().map(|fault| (fault.kind.name(), is_simulated(fault.kind)));
+        keys.into_iter().chain(faults).find_map(|(name, is_used)| is_used.then_some(name))
+    }
+
     /// Whether so many links are near enough to all that the nodes are told to dial. If a network cannot hold that
     /// many, a run says nothing about what they cost.
     pub fn has_room(&self, links_possible: usize) -> bool {
@@ -119,6 +133,15 @@ pub struct Network {
     pub listener_mbit: Option<f64>,
     /// A cap on each dial-only node, in Mbit/s each way.
     pub dial_only_mbit: Option<f64>,
+    /// Lines differ: each node's cap is from one to this many times that of its kind.
+    pub line_spread: f64,
+    /// How much of one core each node has.
+    pub cores: f64,
+    /// Each transaction takes this many times the usual CPU, so that a small load can stand for a large one.
+    pub transaction_cost: f64,
+    /// The nodes start one after another over this much of the warm-up, and not all before it.
+    #[serde(with = "humantime_serde")]
+    pub start_spread: Duration,
     /// The share of nodes whose clocks are wrong from the start. They are the first ones.
     pub wrong_clocks: f64,
     /// How wrong those are: ahead and behind by turns.
@@ -135,6 +158,10 @@ impl Default for Network {
             latency: Latency::Worldwide,
             listener_mbit: None,
             dial_only_mbit: None,
+            line_spread: 1.0,
+            cores: 1.0,
+            transaction_cost: 1.0,
+            start_spread: Duration::ZERO,
             wrong_clocks: 0.0,
             clock_error: Duration::from_secs(60),
         }
@@ -285,6 +312,18 @@ pub struct Limits {
     /// From the OK to the last connected node, at p99.
     #[serde(with = "humantime_serde")]
     pub delivery_p99: Duration,
+    /// The same for the slowest transaction of all.
+    #[serde(with = "humantime_serde")]
+    pub slowest: Option<Duration>,
+    /// The same at p99, for what the nodes that an overload spares accept while it lasts.
+    #[serde(with = "humantime_serde")]
+    pub others_p99: Option<Duration>,
+    /// How much longer that may be than the p99 before the first fault, as a share.
+    pub slowdown: Option<f64>,
+    /// The least that a node with a slow CPU must admit, as a share of what it could read.
+    pub pace: Option<f64>,
+    /// The least that the network must accept during a surge, in multiples of `load.rate`.
+    pub throughput: Option<f64>,
     /// From sending a transaction that has no parents to its OK, at p99.
     #[serde(with = "humantime_serde")]
     pub ok_p99: Duration,
@@ -309,6 +348,13 @@ pub struct Limits {
     /// From the end of a fault until what it held back is everywhere.
     #[serde(with = "humantime_serde")]
     pub heal: Duration,
+    /// After a partition, from when 99% of its backlog is everywhere until all of it is.
+    #[serde(with = "humantime_serde")]
+    pub tail: Option<Duration>,
+    /// A partition's heal may take this many times what the slowest line allows, and 5 s more.
+    pub line: Option<f64>,
+    /// During its heal, the bytes that the nodes that were cut off send, over those that they accepted meanwhile.
+    pub copies: Option<f64>,
     /// During the heal of a partition, the bytes that a node receives over those of the transactions it gains.
     pub storm: Option<f64>,
     /// The delivery time at p99 during that heal, of new transactions with no ancestor in the backlog.
@@ -324,6 +370,11 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             delivery_p99: Duration::from_secs(10),
+            slowest: None,
+            others_p99: None,
+            slowdown: None,
+            pace: None,
+            throughput: None,
             ok_p99: Duration::from_secs(1),
             busy: 0.001,
             refusal_p99: Duration::from_secs(1),
@@ -334,6 +385,9 @@ impl Default for Limits {
             growth: 0.3,
             bodies_per_transaction: None,
             heal: Duration::from_secs(30),
+            tail: None,
+            line: None,
+            copies: None,
             storm: None,
             fresh_p99: Duration::from_secs(10),
             memory: None,

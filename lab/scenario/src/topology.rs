@@ -125,7 +125,9 @@ impl Topology {
     /// The most bytes a second that a node can send, and that it can receive.
     pub fn bandwidth(&self, node: usize) -> Option<f64> {
         let mbit = if self.listens(node) { self.network.listener_mbit } else { self.network.dial_only_mbit };
-        mbit.filter(|_| node < self.nodes()).map(|mbit| mbit * 1e6 / 8.0)
+        // Steps of an irrational size again, and another one, so that no region has the thin lines.
+        let factor = self.network.line_spread.powf((node as f64 * std::f64::consts::E).fract());
+        mbit.filter(|_| node < self.nodes()).map(|mbit| mbit * factor * 1e6 / 8.0)
     }
 }
 

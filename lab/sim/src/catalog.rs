@@ -1,7 +1,7 @@
 //! Every transaction of a run, known before it starts.
 //!
 //! The load does not depend on how the network answers, so it can be made twice: once here, and once for real. That
-//! makes the catalog immutable, and lets every thread read it without a lock.
+//! makes the catalog immutable, and lets every thread read it without a lock. What is stamped anew goes to an `annex`.
 
 use foldhash::HashMap;
 use std::ops::Range;
@@ -57,7 +57,7 @@ impl Catalog {
         self.find(id).expect("only attackers know more than the load made")
     }
 
-    /// `None` for what an attacker has made up.
+    /// `None` for what a client has stamped anew, or an attacker has made up.
     pub fn find(&self, id: &TransactionId) -> Option<Place> {
         self.places.get(id).map(|&(shelf, number)| Place { shelf: shelf as usize, number: number as usize })
     }

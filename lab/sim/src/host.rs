@@ -7,16 +7,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_hostile::Role;
 use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Verdict};
-use tidewire_scenario::{Answer, FaultKind};
+use tidewire_scenario::{Answer, FaultKind, Network};
 use tidewire_transaction::Transaction;
 
 use crate::agenda::Agenda;
 use crate::linking::LinkCounts;
 use crate::network::{News, Stack};
 use crate::pool::LeanPool;
-use crate::processor::Processor;
+use crate::processor::{Processor, Work};
 use crate::protocol::{Action, Boot, Protocol, Tally};
-use crate::world::{World, address_of, key_of, scenario_time};
+use crate::world::{World, address_of, instant, key_of, scenario_time};
 
 /// Nodes start at random within this time, so that their timers are out of step.
 const START_SPREAD: Duration = Duration::from_secs(1);
@@ -57,6 +57,8 @@ struct Process<P> {
     tick_at: Instant,
     ticked_at: Instant,
     written_back_at: Instant,
+    /// Those that the processor has been charged for.
+    sketches_decoded: u64,
     unanswered: BTreeSet<Ticket>,
     /// If it is paused, what it will find when it wakes.
     put_off: Option<Vec<Event>>,
@@ -70,7 +72,7 @@ pub(crate) enum Event {
     Pause,
     Resume,
     ClockJump,
-    /// The plan changes its clock or its caps.
+    /// The plan changes its clock, its caps or its processor.
     Change,
     /// The disk starts or stops falling behind. A restart also stops it.
     Disk(Room),
@@ -103,7 +105,10 @@ impl<'w, P: Protocol> Host<'w, P> {
             tally: Tally::default(),
         };
         host.set_clock();
-        let start_at = host.now + START_SPREAD.mul_f64(host.random.random());
+        let Network { nodes, start_spread, .. } = world.plan.scenario.network;
+        let is_late = host.is_honest && !start_spread.is_zero() && node > 0;
+        let jitter = START_SPREAD.mul_f64(host.random.random());
+        let start_at = if is_late { instant(start_spread * node as u32 / nodes as u32) } else { host.now + jitter };
         host.schedule(start_at, Event::Start(None));
         host
     }
@@ -148,6 +153,7 @@ impl<'w, P: Protocol> Host<'w, P> {
     /// Adds its totals since the run began.
     pub fn count(&self, tally: &mut Tally) {
         tally.add(&self.tally);
+        tally.cpu.push(self.processor.used);
         tally.received.add("transport", self.stack.overhead);
         self.process.iter().for_each(|process| process.protocol.count(tally));
     }
@@ -159,6 +165,7 @@ impl<'w, P: Protocol> Host<'w, P> {
                 let conditions = self.world.plan.conditions(self.node, scenario_time(self.now));
                 self.planned_error_ms = conditions.clock_error_ms;
                 self.stack.set_caps(&conditions);
+                self.processor.set_conditions(&conditions);
             }
             (Event::Start(after), _) => self.start(after),
             (Event::Kill, _) => self.kill(),
@@ -214,11 +221,14 @@ impl<'w, P: Protocol> Host<'w, P> {
         let listeners = &listeners[..plan.topology.seeds().count()];
         self.stack.is_listening = config.listens;
         let role = Role::of(plan, self.node, |node| address_of(node).to_string());
+        let turns_at = if plan.scenario.hostile.turn { instant(plan.scenario.warm_up) } else { Instant::default() };
+        let role = role.map(|role| role.turning_at(turns_at));
         self.process = Some(Process {
             protocol: P::start(self.settings, Boot { config, role, key, seed: self.random.random(), pool, now }),
             tick_at: self.now,
             ticked_at: self.now,
             written_back_at: self.now,
+            sketches_decoded: 0,
             unanswered: BTreeSet::new(),
             put_off: None,
         });
@@ -260,7 +270,7 @@ impl<'w, P: Protocol> Host<'w, P> {
     }
 
     fn run_process(&mut self) {
-        if let Some(free_at) = self.processor.take_turn(self.now) {
+        if let Some(free_at) = self.processor.busy_until(self.now) {
             return self.wake_at(free_at);
         }
         let mut worn_out_until = self.read_network();
@@ -270,7 +280,10 @@ impl<'w, P: Protocol> Host<'w, P> {
             // What it sent may count as served already.
             worn_out_until = worn_out_until.or_else(|| self.read_network());
         }
-        worn_out_until.into_iter().for_each(|at| self.wake_at(at));
+        match worn_out_until {
+            Some(free_at) => self.wake_at(free_at),
+            None => self.processor.end_turn(self.now),
+        }
     }
 
     fn wake_at(&mut self, at: Instant) {
@@ -284,10 +297,11 @@ impl<'w, P: Protocol> Host<'w, P> {
                 News::Input(input) => self.handle(input),
                 News::Frame(link, messages, size) => {
                     messages.into_iter().for_each(|it| self.step(|protocol, now| protocol.receive(now, link, it)));
-                    if let Some(free_at) = self.processor.read(size) {
-                        return Some(free_at);
-                    }
+                    self.processor.charge(self.now, Work::FrameRead { bytes: size });
                 }
+            }
+            if let Some(free_at) = self.processor.busy_until(self.now) {
+                return Some(free_at);
             }
         }
     }
@@ -303,7 +317,13 @@ impl<'w, P: Protocol> Host<'w, P> {
         give(&mut process.protocol, now);
         process.tick_at = process.protocol.deadline().max(process.ticked_at + TIMER_RESOLUTION);
 
+        let decoded = process.protocol.sketches_decoded() - process.sketches_decoded;
+        process.sketches_decoded += decoded;
         let pool = process.protocol.pool();
+        let (admitted, scanned) = (pool.unreported.len(), std::mem::take(&mut pool.scanned));
+        for work in [Work::SketchesDecoded(decoded), Work::Admitted(admitted), Work::Scanned(scanned)] {
+            self.processor.charge(self.now, work);
+        }
         let end = pool.end();
         if self.now - process.written_back_at >= WRITE_BACK_EVERY {
             process.written_back_at = self.now;
@@ -323,7 +343,8 @@ impl<'w, P: Protocol> Host<'w, P> {
                 Action::Other(Output::Send { .. } | Output::Serve { .. }) => unreachable!("these are `Action::Send`"),
             }
         }
-        self.stack.flush();
+        let written = self.stack.flush();
+        self.processor.charge(self.now, written);
     }
 
     fn close(&mut self, link: LinkId, reason: CloseReason) {

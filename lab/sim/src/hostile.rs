@@ -68,6 +68,10 @@ impl Protocol for Either {
         self.relay.remembered()
     }
 
+    fn sketches_decoded(&self) -> u64 {
+        self.relay.sketches_decoded()
+    }
+
     fn count(&self, tally: &mut Tally) {
         self.relay.count(tally);
     }

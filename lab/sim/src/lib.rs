@@ -15,6 +15,7 @@
 #![warn(clippy::iter_over_hash_type)]
 
 mod agenda;
+mod annex;
 mod baseline;
 mod catalog;
 #[cfg(test)]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewire_protocol::{Pool, Room};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
+use crate::annex::Annex;
 use crate::catalog::{Catalog, Place};
 
 /// The share of the pool's size, in percent, beyond which clients are turned away.
@@ -22,6 +23,7 @@ pub(crate) struct LeanPool {
     stocked: Range<usize>,
     /// The last summary of each shelf that was incomplete. Between crashes, the same count means the same set.
     summaries: BTreeMap<usize, Summary>,
+    annex: Annex,
     admitted: u32,
     synced: u32,
     size: u64,
@@ -30,6 +32,8 @@ pub(crate) struct LeanPool {
     pub disk_room: Room,
     /// What has been admitted and the checker has yet to be told of, in order.
     pub unreported: Vec<TransactionId>,
+    /// The entries that have been listed or hashed, and the processor has yet to be charged for.
+    pub scanned: usize,
 }
 
 impl LeanPool {
@@ -41,12 +45,14 @@ impl LeanPool {
             counts,
             stocked: 0..0,
             summaries: BTreeMap::new(),
+            annex: Annex::default(),
             admitted: 0,
             synced: 0,
             size: 0,
             size_max,
             disk_room: Room::Plenty,
             unreported: Vec::new(),
+            scanned: 0,
         }
     }
 
@@ -61,13 +67,13 @@ impl LeanPool {
 
     /// A held transaction.
     pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
-        let number = self.catalog.find(id)?.number;
+        let Some(Place { number, .. }) = self.catalog.find(id) else { return self.annex.read(id) };
         self.positions[number].map(|_| &self.catalog.transactions[number])
     }
 
     /// Everything held, in no particular order.
     pub fn all(&self) -> impl Iterator<Item = Entry> {
-        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf)).map(entry)
+        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf)).chain(self.annex.from(Slice(0))).map(entry)
     }
 
     /// The end of the log.
@@ -84,6 +90,7 @@ impl LeanPool {
     pub fn crash(&mut self) {
         let synced = self.synced;
         self.remove(self.stocked.clone(), |position| position > synced);
+        self.size -= self.annex.remove_after(synced);
         self.stocked.start = 0;
         self.summaries.clear();
         self.disk_room = Room::Plenty;
@@ -119,38 +126,48 @@ impl Pool for LeanPool {
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
         self.unreported.push(*transaction.id());
-        // A forgery cannot be kept, and the checker fails the run when it hears of it.
+        assert!(self.room() != Room::Full, "{transaction:?} was admitted to a full pool");
+        self.admitted += 1;
+        self.size += transaction.size() as u64;
+        // It may also be a forgery, and then the checker fails the run when it hears of it.
         let Some(Place { shelf, number }) = self.catalog.find(transaction.id()) else {
+            self.annex.insert(transaction, self.admitted);
             return entry((transaction, self.admitted));
         };
         assert!(self.positions[number].is_none(), "{transaction:?} was admitted twice");
         assert!(shelf >= self.stocked.start, "{transaction:?} was admitted after its slice had expired");
-        assert!(self.room() != Room::Full, "{transaction:?} was admitted to a full pool");
-        self.admitted += 1;
         self.positions[number] = NonZeroU32::new(self.admitted);
         self.counts[shelf] += 1;
         self.stocked.end = self.stocked.end.max(shelf + 1);
-        self.size += transaction.size() as u64;
         entry((transaction, self.admitted))
     }
 
     fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
         if let Some(shelf) = self.catalog.shelf_of(slice) {
+            self.scanned += self.counts[shelf] as usize;
             entries.reserve(self.counts[shelf] as usize);
             entries.extend(self.on_shelf(shelf).map(entry));
         }
+        entries.extend(self.annex.of(slice).map(entry));
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
         let mut shelves = self.catalog.first_shelf_from(slice).max(self.stocked.start)..self.stocked.end;
-        shelves.find(|&shelf| self.counts[shelf] > 0).map(|shelf| self.catalog.shelves[shelf].slice)
+        let shelved = shelves.find(|&shelf| self.counts[shelf] > 0).map(|shelf| self.catalog.shelves[shelf].slice);
+        shelved.into_iter().chain(self.annex.from(slice).next().map(|(first, _)| first.id().slice())).min()
     }
 
     fn count(&mut self, slice: Slice) -> u64 {
-        self.catalog.shelf_of(slice).map_or(0, |shelf| self.counts[shelf].into())
+        self.catalog.shelf_of(slice).map_or(0, |shelf| self.counts[shelf].into()) + self.annex.of(slice).count() as u64
     }
 
     fn summary(&mut self, slice: Slice) -> Summary {
+        if self.annex.of(slice).next().is_some() {
+            let mut entries = Vec::new();
+            self.entries(slice, &mut entries);
+            entries.sort_by_key(|entry| entry.id.hash);
+            return Summary::of_slice(entries.iter().map(|entry| &entry.id.hash));
+        }
         let Some(shelf) = self.catalog.shelf_of(slice) else { return Summary::of_slice([]) };
         let mut known = std::iter::once(&self.catalog.shelves[shelf].summary).chain(self.summaries.get(&shelf));
         if let Some(&summary) = known.find(|summary| summary.count == u64::from(self.counts[shelf])) {
@@ -158,6 +175,7 @@ impl Pool for LeanPool {
         }
         let summary = Summary::of_slice(self.on_shelf(shelf).map(|(transaction, _)| &transaction.id().hash));
         self.summaries.insert(shelf, summary);
+        self.scanned += summary.count as usize;
         summary
     }
 
@@ -171,6 +189,7 @@ impl Pool for LeanPool {
             self.summaries.clear();
         }
         self.remove(self.stocked.start..start, |_| true);
+        self.size -= self.annex.remove_before(slice);
         self.stocked = start..self.stocked.end.max(start);
     }
 
@@ -196,11 +215,13 @@ mod tests {
     fn it_answers_as_the_simplest_pool_does_and_a_crash_takes_just_the_unsynced() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let made = (0..300_u32).map(|n| Transaction::new(random.random_range(0..6400), &[], &n.to_be_bytes()).unwrap());
-        let catalog = Arc::new(Catalog::new(made.collect()));
-        let (mut lean, mut simple) = (LeanPool::new(catalog.clone(), u64::MAX), MemoryPool::default());
+        let made: Vec<_> = made.collect();
+        // The rest go to the annex.
+        let catalog = Arc::new(Catalog::new(made[..250].into()));
+        let (mut lean, mut simple) = (LeanPool::new(catalog, u64::MAX), MemoryPool::default());
         let mut unsynced = Vec::new();
         for step in 0..3000 {
-            let (oldest, transaction) = (Slice(step / 40), catalog.transactions.choose(&mut random).unwrap());
+            let (oldest, transaction) = (Slice(step / 40), made.choose(&mut random).unwrap());
             lean.hide_before(oldest);
             simple.hide_before(oldest);
             assert_eq!(lean.contains(transaction.id()), simple.contains(transaction.id()));
@@ -217,6 +238,7 @@ mod tests {
             }
             let slice = Slice(random.random_range(0..110));
             assert_eq!(lean.summary(slice), simple.summary(slice));
+            assert_eq!(lean.count(slice), simple.count(slice));
             assert_eq!(lean.first_slice_from(slice), simple.first_slice_from(slice));
         }
         let mut entries: Vec<_> = lean.all().collect();

@@ -1,6 +1,7 @@
 //! What a host runs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewire_hostile::Role;
 use tidewire_protocol::{
     Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Remembered, Traffic,
@@ -14,6 +15,8 @@ pub(crate) trait Protocol: Send {
     type Message: Send;
     /// Its settings beside those of the scenario.
     type Settings: Sync;
+    /// Whether it names transactions by their numbers in the catalog, so that clients must keep to their first stamps.
+    const KNOWS_ONLY_THE_CATALOG: bool = false;
 
     fn start(settings: &Self::Settings, boot: Boot) -> Self;
     /// Takes anything but [`Input::Received`].
@@ -29,6 +32,10 @@ pub(crate) trait Protocol: Send {
     /// What it keeps of its address book.
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
+    }
+    /// How many it has tried to decode since it started. The processor's other work can be seen from outside.
+    fn sketches_decoded(&self) -> u64 {
+        0
     }
     /// Adds its totals since it started.
     fn count(&self, tally: &mut Tally);
@@ -73,6 +80,8 @@ pub(crate) struct Tally {
     /// Bytes by kind of message.
     pub received: Totals,
     pub events: Totals,
+    /// For each node.
+    pub cpu: Vec<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -140,6 +149,10 @@ impl Protocol for Tidewire {
 
     fn remembered(&self) -> Vec<Remembered> {
         Relay::remembered(self)
+    }
+
+    fn sketches_decoded(&self) -> u64 {
+        self.counters().events(Event::Trade) + self.counters().events(Event::DecodeFailed)
     }
 
     fn count(&self, tally: &mut Tally) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_protocol::{Instant, Room, Ticket};
 use tidewire_scenario::report::Backlog;
-use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, Episode, FaultKind, Measurements, Report, Submission};
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, Episode, FaultKind, Measurements, Report, Submission, Usage};
 
 use crate::engine::Engine;
 use crate::host::{Event, Host};
@@ -65,7 +65,10 @@ pub(crate) fn run<P: Protocol>(
     let received_by_kind = tally.received.since(&tally_before.received);
     let counters = tally.events.since(&tally_before.events);
     let linking = run.census.map(|census| census.finish(&world.plan, run.engine.hosts().map(Host::link_counts)));
-    checker.report(now, Measurements { received_by_kind, counters, links_held, linking, ..Measurements::default() })
+    let cpu = tally.cpu.iter().zip(&tally_before.cpu).map(|(&after, &before)| after - before);
+    let usage = cpu.map(|cpu| Usage { cpu, peak_memory: 0 }).collect();
+    checker
+        .report(now, Measurements { received_by_kind, counters, usage, links_held, linking, ..Measurements::default() })
 }
 
 impl<'w, P: Protocol> Run<'w, P> {
@@ -78,7 +81,7 @@ impl<'w, P: Protocol> Run<'w, P> {
                     // Every kill here loses what was not synced.
                     kind if kind.is_restart() => (Event::Kill, Event::Start(Some(kind))),
                     FaultKind::SlowDisk | FaultKind::FullDisk => (Event::Disk(Room::Full), Event::Disk(Room::Plenty)),
-                    FaultKind::ThinUplink | FaultKind::SlowLine | FaultKind::ClockJump => {
+                    FaultKind::ThinUplink | FaultKind::SlowLine | FaultKind::SlowCpu | FaultKind::ClockJump => {
                         (Event::Change, Event::Change)
                     }
                     _ => break,
@@ -91,7 +94,8 @@ impl<'w, P: Protocol> Run<'w, P> {
             engine.schedule(spell.node, instant(spell.from), Event::Disk(spell.room));
             engine.schedule(spell.node, instant(spell.until), Event::Disk(Room::Plenty));
         }
-        let clients = Clients::new(world.checker.clone()).without_restamping();
+        let clients = Clients::new(world.checker.clone());
+        let clients = if P::KNOWS_ONLY_THE_CATALOG { clients.without_restamping() } else { clients };
         let census = Census::new(&world.plan);
         let (now, unanswered, returned) = Default::default();
         Self { world, engine, now, clients, unanswered, tickets: 0, census, episodes: &world.plan.episodes, returned }

@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::{Address, Instant, NodeKey};
-use tidewire_scenario::{Checker, Episode, Plan};
+use tidewire_scenario::{Checker, Episode, FaultKind, Plan};
 
 use crate::Machines;
 use crate::catalog::Catalog;
@@ -29,18 +29,22 @@ pub(crate) struct World {
     pub catalog: Arc<Catalog>,
     pub listeners: Vec<Address>,
     partitions: Vec<Episode>,
+    long_paths: Vec<Episode>,
 }
 
 impl World {
     pub fn new(plan: Plan, machines: Machines) -> Self {
         let epoch_ms = EPOCH_MS + plan.seed.wrapping_mul(7919) % 3_600_000;
         let plan = Arc::new(plan);
+        let episodes =
+            |is_kind: fn(FaultKind) -> bool| plan.episodes.iter().filter(|it| is_kind(it.kind)).cloned().collect();
         Self {
             machines,
             checker: Arc::new(Checker::new(plan.clone(), epoch_ms)),
             catalog: Arc::new(Catalog::of_load(plan.clone(), epoch_ms)),
             listeners: plan.topology.listeners().map(address_of).collect(),
-            partitions: plan.episodes.iter().filter(|episode| episode.kind.is_partition()).cloned().collect(),
+            partitions: episodes(FaultKind::is_partition),
+            long_paths: episodes(|kind| kind == FaultKind::LongPaths),
             plan,
         }
     }
@@ -57,8 +61,20 @@ impl World {
         self.checker.epoch_ms() - LEAD_IN.as_millis() as u64 + now.since_start().as_millis() as u64
     }
 
+    /// One way, while no fault adds to it.
     pub fn latency(&self, from: usize, to: usize) -> Duration {
         self.plan.topology.round_trip(from, to) / 2
+    }
+
+    /// What faults add to that now.
+    pub fn detour(&self, from: usize, to: usize, now: Instant) -> Duration {
+        let lasting = self.long_paths.iter().filter(|it| (instant(it.from)..instant(it.until)).contains(&now));
+        let seconds = lasting.filter(|it| it.strikes(from) || it.strikes(to)).map(|it| it.degree / 2.0);
+        Duration::from_secs_f64(seconds.fold(0.0, f64::max))
+    }
+
+    pub fn round_trip(&self, from: usize, to: usize, now: Instant) -> Duration {
+        2 * (self.latency(from, to) + self.detour(from, to, now))
     }
 
     /// Whether what one node sends to another now is lost.

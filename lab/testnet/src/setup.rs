@@ -36,6 +36,9 @@ pub struct Options {
 /// Refuses a run for which there is too little disk, or there are too few file descriptors, for this many of its nodes.
 pub(crate) fn check_room(plan: &Plan, nodes: usize, data_dir: &Path) -> Result<()> {
     let scenario = &plan.scenario;
+    if let Some(name) = scenario.simulated_only() {
+        anyhow::bail!("only the simulator can run a scenario with `{name}`");
+    }
     let share_alive =
         (scenario.node.ttl + scenario.node.max_clock_error).div_duration_f64(scenario.load_end()).min(1.0);
     let pool = scenario.expected_transactions() * share_alive * scenario.load.mean_size as f64 * DISK_FACTOR;

@@ -28,6 +28,7 @@ impl Checker {
             return entry.include_fresh_arrival(last.0, now);
         }
         self.healed_at[last.0].include(now);
+        entry.backlog_arrival.include(now);
         // A fault does not excuse the time before it began, unless the node may have had the transaction and lost it.
         if !has_forgotten {
             entry.ordinary_arrival.include(began_at);
@@ -147,7 +148,7 @@ impl Checker {
     }
 
     /// From the end of an episode until the last of its backlog arrived.
-    fn heal_span(&self, index: usize) -> (Duration, Duration) {
+    pub(super) fn heal_span(&self, index: usize) -> (Duration, Duration) {
         let until = self.plan.episodes[index].until;
         (until, self.healed_at[index].get().max(until))
     }
@@ -174,6 +175,6 @@ impl Entry {
     }
 }
 
-fn seconds(from: Duration, until: Duration) -> f64 {
+pub(super) fn seconds(from: Duration, until: Duration) -> f64 {
     if until == Latest::NEVER { f64::INFINITY } else { until.saturating_sub(from).as_secs_f64() }
 }

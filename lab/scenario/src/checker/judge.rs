@@ -56,6 +56,8 @@ impl Checker {
     pub(super) fn judge(&self, mut report: Report, measurements: &Measurements) -> Report {
         let verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
         report.verdicts.splice(..0, verdicts);
+        report.verdicts.extend(self.recovery_verdicts());
+        report.verdicts.extend(self.strain_verdicts(&report.heals));
         report.verdicts.extend(self.target_verdicts());
         report.verdicts.extend(drift_verdicts(&measurements.footprints, self.plan.scenario.limits.drift));
         report.outcome = match Outcome::of(&report.verdicts) {
@@ -112,6 +114,14 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     };
     let [delivery_p99, ok_p99] = [limits.delivery_p99, limits.ok_p99].map(|limit| Some(limit.as_secs_f64()));
     judge("delivery", "from OK to the last node at p99", Unit::Seconds, report.time_to_last_node.p99(), delivery_p99);
+    let slowest = report.time_to_last_node.p99().map(|_| report.time_to_last_node.max);
+    judge(
+        "slowest",
+        "from OK to the last node at most",
+        Unit::Seconds,
+        slowest,
+        limits.slowest.map(|it| it.as_secs_f64()),
+    );
     judge("prompt", "to an OK at p99", Unit::Seconds, report.time_to_ok.p99(), ok_p99);
     let refusal_p99 = Some(limits.refusal_p99.as_secs_f64());
     judge("refusal", "to be turned away at p99", Unit::Seconds, report.time_to_refusal.p99(), refusal_p99);

@@ -1,6 +1,7 @@
 //! An imaginary network that keeps every promise, with one defect after another planted in it.
 
 mod hardships;
+mod optional;
 
 use bytes::Bytes;
 use std::sync::Arc;

@@ -53,7 +53,7 @@ pub struct Measurements {
 pub struct Usage {
     /// User and system time, in the measured time.
     pub cpu: Duration,
-    /// The most bytes that it ever had resident.
+    /// The most bytes that it ever had resident, which are none in the simulator.
     pub peak_memory: u64,
 }
 
@@ -159,7 +159,7 @@ impl Checker {
 }
 
 /// The first sample taken at or after `time`, or else the last.
-fn first_from(samples: &[Sample], time: Duration) -> Option<&Sample> {
+pub(super) fn first_from(samples: &[Sample], time: Duration) -> Option<&Sample> {
     samples.iter().find(|sample| sample.at >= time).or(samples.last())
 }
 
@@ -181,7 +181,7 @@ fn cost(nodes: &[usize], start: &Sample, end: &Sample, usage: &[Usage]) -> Cost 
         upload_mbit_worst: changes.iter().filter_map(|change| ratio(mbit(change.sent), seconds)).reduce(f64::max),
         cpu_microseconds: cpu_seconds.and_then(|cpu| ratio(cpu * 1e6, admitted)),
         cpu_percent: cpu_seconds.and_then(|cpu| ratio(cpu * 100.0, node_seconds)),
-        peak_memory_mb: usage.iter().map(|usage| usage.peak_memory as f64 / 1e6).reduce(f64::max),
+        peak_memory_mb: usage.iter().map(|it| it.peak_memory as f64 / 1e6).reduce(f64::max).filter(|&mb| mb > 0.0),
     }
 }
 

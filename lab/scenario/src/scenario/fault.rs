@@ -34,6 +34,12 @@ pub enum FaultKind {
     Partition,
     /// They hear the rest, but the rest do not hear them.
     OneWayPartition,
+    /// Nothing passes between them and this share of the others. The network stays in one piece, so it excuses nothing.
+    PartialPartition,
+    /// Every round trip to or from them takes this much longer, which excuses nothing either.
+    LongPaths,
+    /// They can read only this many times the load's bytes, which must slow nobody else.
+    SlowCpu,
     /// They are frozen, and then woken.
     Pause,
     /// They are killed, and then started on their old folders.
@@ -63,7 +69,7 @@ pub enum FaultKind {
 impl FaultKind {
     /// Whether it cuts the network, and leaves the nodes running.
     pub fn is_partition(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWayPartition)
+        matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition)
     }
 
     /// Whether the nodes are away while it lasts.
@@ -78,7 +84,7 @@ impl FaultKind {
 
     /// Whether the nodes run on, but cannot keep up with their peers.
     pub fn is_handicap(self) -> bool {
-        matches!(self, Self::SlowDisk | Self::FullDisk | Self::SlowLine)
+        matches!(self, Self::SlowDisk | Self::FullDisk | Self::SlowLine | Self::SlowCpu)
     }
 
     /// Whether it is a good reason to turn clients away.
@@ -90,8 +96,9 @@ impl FaultKind {
     pub fn unit(self) -> Option<&'static str> {
         match self {
             Self::SlowDisk | Self::ThinUplink | Self::SlowLine => Some("Mbit/s"),
-            Self::ClockJump => Some("seconds"),
-            Self::Surge => Some("times the rate"),
+            Self::ClockJump | Self::LongPaths => Some("seconds"),
+            Self::PartialPartition => Some("shares of the nodes"),
+            Self::Surge | Self::SlowCpu => Some("times the rate"),
             Self::AbusiveClients => Some("connections"),
             _ => None,
         }
@@ -102,6 +109,9 @@ impl FaultKind {
         match self {
             Self::Partition => "partition",
             Self::OneWayPartition => "one-way-partition",
+            Self::PartialPartition => "partial-partition",
+            Self::LongPaths => "long-paths",
+            Self::SlowCpu => "slow-cpu",
             Self::Pause => "pause",
             Self::Kill => "kill",
             Self::PowerLoss => "power-loss",

@@ -13,6 +13,8 @@ pub struct Hostile {
     pub siege: bool,
     /// How they attack. The ways are dealt out in turn, one to each.
     pub ways: Vec<Way>,
+    /// They relay faithfully through the warm-up, and all turn as it ends. Only for ways that [can](Way::can_turn).
+    pub turn: bool,
     /// How many times a second each does whatever it need not wait to be asked for.
     pub pace: f64,
     /// The share of the load that those who stuff slices make.
@@ -21,7 +23,7 @@ pub struct Hostile {
 
 impl Default for Hostile {
     fn default() -> Self {
-        Self { share: 0.0, siege: false, ways: Way::ALL.into(), pace: 10.0, stuffing: 0.1 }
+        Self { share: 0.0, siege: false, ways: Way::ALL.into(), turn: false, pace: 10.0, stuffing: 0.1 }
     }
 }
 
@@ -106,6 +108,11 @@ impl Way {
     /// attacker's bytes count as traffic, and then all of them do, so overhead among honest nodes is never understated.
     pub fn delivers(self) -> bool {
         self.stuffs() || matches!(self, Self::Selective | Self::Lagging | Self::Trickling | Self::Alarmist)
+    }
+
+    /// Whether such an attacker can pass for a good peer until its moment comes.
+    pub fn can_turn(self) -> bool {
+        matches!(self, Self::Withholding | Self::Trickling | Self::Selective | Self::Lagging | Self::Altering)
     }
 
     pub(crate) fn stuffs(self) -> bool {

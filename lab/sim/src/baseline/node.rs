@@ -38,6 +38,7 @@ pub(crate) struct Node {
 impl Protocol for Node {
     type Message = Message;
     type Settings = Baseline;
+    const KNOWS_ONLY_THE_CATALOG: bool = true;
 
     fn start(baseline: &Baseline, Boot { config, key, seed, pool, now, .. }: Boot) -> Self {
         Self {
@@ -204,7 +205,7 @@ impl Node {
     }
 
     fn count_received(&mut self, message: &Message) {
-        let (pool, Tally { received, events }) = (&self.intake.pool, &mut self.tally);
+        let (pool, Tally { received, events, .. }) = (&self.intake.pool, &mut self.tally);
         let mut size = message.size(self.baseline.id_bytes, pool.catalog());
         match message {
             Message::Bodies(numbers) => {

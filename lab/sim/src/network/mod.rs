@@ -17,6 +17,7 @@ use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkI
 use tidewire_scenario::{Conditions, Traffic, Way};
 
 use crate::agenda::Agenda;
+use crate::processor::Work;
 use crate::world::{World, ip_of, key_of, node_at};
 use shaper::{Shaper, Turn};
 use socket::{Segment, Socket, Stage};
@@ -41,8 +42,9 @@ pub(crate) struct Stack<'w, M> {
     timers: Agenda<Instant, Timer<M>>,
     uplink: Option<Shaper<Packet<M>>>,
     downlink: Option<Shaper<Packet<M>>>,
-    /// The links written to since the last flush.
+    /// The links written to since the last flush, and the bytes.
     unflushed: Vec<LinkId>,
+    unflushed_bytes: usize,
     unread: VecDeque<Unread<M>>,
     /// What has left, and when it will arrive.
     pub departed: Vec<(Instant, Packet<M>)>,
@@ -69,7 +71,9 @@ enum Content<M> {
 }
 
 enum Timer<M> {
+    /// When it would arrive on a path without faults.
     Arrival(Packet<M>),
+    LateArrival(Packet<M>),
     Retry(LinkId),
     /// A dial, in this life, to an address at which there is no machine gives up.
     Nobody(Address, u32),
@@ -112,14 +116,20 @@ impl<M> Stack<'_, M> {
     pub fn write(&mut self, link: LinkId, message: M, size: usize, is_parcel: bool) {
         if let Some(socket) = self.sockets.get_mut(&link) {
             socket.write(message, size, is_parcel);
-            self.unflushed.push(link);
+            self.unflushed_bytes += size;
+            if !self.unflushed.contains(&link) {
+                self.unflushed.push(link);
+            }
         }
     }
 
-    pub fn flush(&mut self) {
+    /// Returns what the writing has cost.
+    pub fn flush(&mut self) -> Work {
+        let work = Work::Written { frames: self.unflushed.len(), bytes: std::mem::take(&mut self.unflushed_bytes) };
         let mut links = std::mem::take(&mut self.unflushed);
         links.drain(..).for_each(|link| self.pump(link));
         self.unflushed = links;
+        work
     }
 
     /// Sends what can be sent at once, drops the rest, and tells the peer if it can.
@@ -169,7 +179,7 @@ impl<M> Stack<'_, M> {
             // Each end is done once it has read its last step.
             Content::Handshake(step) if step + 2 >= HANDSHAKE.len() => {
                 socket.stage = Stage::Open;
-                let (dialled, round_trip) = (socket.dialled.clone(), 2 * self.world.latency(self.node, peer));
+                let (dialled, round_trip) = (socket.dialled.clone(), self.world.round_trip(self.node, peer, self.now));
                 // An attacker dials under a new key each time.
                 let is_disguised = dialled.is_none() && topology.way(peer).is_some();
                 let key = key_of(if is_disguised { link.0 as usize } else { peer });
@@ -210,6 +220,7 @@ impl<'w, M> Stack<'w, M> {
             uplink: bandwidth.map(Shaper::new),
             downlink: bandwidth.map(Shaper::new),
             unflushed: Vec::new(),
+            unflushed_bytes: 0,
             unread: VecDeque::new(),
             departed: Vec::new(),
             traffic: Traffic::default(),
@@ -243,7 +254,8 @@ impl<'w, M> Stack<'w, M> {
         self.now = now;
         while self.timers.first_key().is_some_and(|at| at <= now) {
             match self.timers.pop().expect("it has a first key").1 {
-                Timer::Arrival(packet) => self.arrive(packet),
+                Timer::Arrival(packet) => self.arrive_in_order(packet),
+                Timer::LateArrival(packet) => self.arrive(packet),
                 Timer::Nobody(_, life) if life != self.life => {}
                 Timer::Nobody(address, _) => self.unread.push_back(Unread::Input(Input::DialFailed(address).into())),
                 Timer::Retry(link) => self.retry(link),
@@ -287,7 +299,7 @@ impl<'w, M> Stack<'w, M> {
         let Some(socket) = self.sockets.get_mut(&link) else { return };
         let (from, to, now) = (self.node, socket.peer, self.now);
         if socket.back_off.is_none() && socket.has_waiting() && self.world.is_cut(from, to, now) {
-            let round_trip = 2 * self.world.latency(from, to);
+            let round_trip = self.world.round_trip(from, to, now);
             let pause = if socket.stage == Stage::Open { RETRY_MIN + round_trip } else { SYN_RETRY };
             socket.back_off = Some(pause);
             self.timers.add(now + pause, Timer::Retry(link));
@@ -334,6 +346,24 @@ impl<'w, M> Stack<'w, M> {
     fn depart(&mut self, packet: Packet<M>) {
         self.traffic.sent += packet.segment.size as u64;
         self.departed.push((self.now + self.world.latency(packet.from, packet.to), packet));
+    }
+
+    /// Holds a packet back for a longer path, and behind any other of its stream that is late.
+    fn arrive_in_order(&mut self, mut packet: Packet<M>) {
+        let mut due = self.now + self.world.detour(packet.from, self.node, self.now);
+        let mut is_late = due > self.now;
+        if !matches!(packet.segment.content, Content::Acknowledgement(_))
+            && let Some(socket) = self.sockets.get_mut(&packet.link)
+            && (is_late || socket.held_until >= self.now)
+        {
+            due = due.max(socket.held_until);
+            (socket.held_until, is_late) = (due, true);
+        }
+        if !is_late {
+            return self.arrive(packet);
+        }
+        packet.segment.released_at += due - self.now;
+        self.timers.add(due, Timer::LateArrival(packet));
     }
 
     fn arrive(&mut self, packet: Packet<M>) {

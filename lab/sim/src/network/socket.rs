@@ -36,6 +36,8 @@ pub(super) struct Socket<M> {
     pub back_off: Option<Duration>,
     pub uplink_turn: Turn,
     pub downlink_turn: Turn,
+    /// What arrives waits until then behind something that is late.
+    pub held_until: Instant,
     /// Written, and held back by the window or by a partition.
     waiting: VecDeque<Segment<M>>,
     window: u64,
@@ -81,6 +83,7 @@ impl<M> Socket<M> {
             uplink_turn: Turn::default(),
             downlink_turn: Turn::default(),
             waiting: VecDeque::new(),
+            held_until: Instant::default(),
             window: WINDOW_MIN,
             round_trip_max: round_trip + passing_a_frame + QUEUE_TARGET,
             parcels: VecDeque::new(),

@@ -116,3 +116,19 @@ fn a_reader_that_is_paused_or_capped_holds_the_sender_back() {
     assert_eq!(last, "[99]");
     assert!((14_800..15_100).contains(last_at), "5 MB at 1 MB/s ended at {last_at}");
 }
+
+#[test]
+fn a_path_that_grows_shorter_reorders_nothing() {
+    let world = world("fault = [{ kind = 'long-paths', at = '1s', lasting = '1s', degree = 0.6 }]");
+    let (mut pair, link) = Pair::linked(&world);
+    let mut log = Vec::new();
+    for at in [1000, 1900, 2100, 2300] {
+        log.extend(pair.run_until(at));
+        pair.send(link, at as u32, 10, false);
+    }
+    log.extend(pair.run_until(3000));
+    assert_eq!(
+        log,
+        [line(1301, 0, "[1000]"), line(2201, 0, "[1900]"), line(2201, 0, "[2100]"), line(2301, 0, "[2300]")]
+    );
+}

@@ -41,6 +41,7 @@ pub(super) fn to_size(scenario: &Scenario, size: Size, links: usize) -> Vec<Over
     changes.set("load.submitters", load.submitters, ratios.submitters);
     changes.scale("network.listener_mbit", network.listener_mbit, rate);
     changes.scale("network.dial_only_mbit", network.dial_only_mbit, rate);
+    changes.scale("network.transaction_cost", network.transaction_cost, 1.0 / rate);
     for (key, bytes) in [("node.max_pool_size", node.max_pool_size), ("node.max_upload", node.max_upload)] {
         let Some(bytes) = bytes.map(|bytes| bytes.as_u64() as f64) else { continue };
         changes.set(key, bytes, (bytes * rate).round());
