@@ -33,7 +33,7 @@ const LOOKUPS_MAX: usize = 2;
 /// Requests that may wait for the driver. The rest wait in the API, which accounts for their memory.
 const REQUESTS_MAX: usize = 64;
 
-/// A running node. It has threads of its own, and needs no runtime from its caller. Dropping it stops it.
+/// A running node. It has threads of its own, and needs no runtime from its caller. Dropping it stops it at once.
 pub struct Node {
     api_address: SocketAddr,
     listen_address: Option<SocketAddr>,
@@ -42,11 +42,17 @@ pub struct Node {
     threads: Option<Threads>,
 }
 
-/// Without `keep_serving` the API's thread ends, and without the API the relay's does.
+/// The API's thread ends when it is told how, and without the API the relay's does.
 struct Threads {
-    keep_serving: oneshot::Sender<()>,
+    stop: oneshot::Sender<Stop>,
     api: JoinHandle<()>,
     relay: JoinHandle<Result<(), DiskError>>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stop {
+    AtOnce,
+    AfterHandingOver,
 }
 
 /// Why a node could not start.
@@ -125,8 +131,9 @@ impl Node {
         let addresses = AddressFile::new(&config.data_dir);
         let known = known_listeners(&config, &addresses);
         let vitals = Vitals::new(known.is_empty(), relay.listens);
-        let api = Api {
-            has_caught_up: vitals.has_caught_up.clone(),
+        let api = Arc::new(Api {
+            milestones: vitals.milestones.clone(),
+            crowd: Default::default(),
             driver: to_driver,
             pace: network.pace.clone(),
             pool: store.reader(),
@@ -139,7 +146,7 @@ impl Node {
             meter: network.meter.clone(),
             checker,
             submissions: Default::default(),
-        };
+        });
 
         if config.api_token.is_none() && !api_address.ip().is_loopback() {
             warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
@@ -147,12 +154,12 @@ impl Node {
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
-        api_runtime.spawn(api.serve(api_listener, api_address, config.api_token));
+        api_runtime.spawn(api.clone().serve(api_listener, api_address, config.api_token));
         let mut driver = Driver::new(relay, store, network, addresses, clock, vitals);
         driver.go_between = go_between;
 
         let (alive, relaying) = watch::channel(());
-        let threads = Threads::start(api_runtime, relay_runtime, async move {
+        let threads = Threads::start(api, api_runtime, relay_runtime, async move {
             let _alive = alive;
             driver.run(known, inbox, requests).await
         })?;
@@ -174,20 +181,22 @@ impl Node {
         let _ = self.relaying.clone().changed().await;
     }
 
-    /// Hangs up on clients and peers, syncs the pool, and unlocks the folder.
+    /// Refuses further submissions, and takes up to 5 s to hand on what only this node holds. Then it hangs up on clients
+    /// and peers, syncs the pool, and unlocks the folder.
     pub fn stop(mut self) -> Result<(), DiskError> {
-        self.threads.take().map_or(Ok(()), Threads::stop)
+        self.threads.take().map_or(Ok(()), |threads| threads.stop(Stop::AfterHandingOver))
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        let _ = self.threads.take().map(Threads::stop);
+        let _ = self.threads.take().map(|threads| threads.stop(Stop::AtOnce));
     }
 }
 
 impl Threads {
     fn start(
+        api: Arc<Api>,
         api_runtime: Runtime,
         relay_runtime: Runtime,
         drive: impl Future<Output = Result<(), DiskError>> + Send + 'static,
@@ -198,13 +207,18 @@ impl Threads {
             relay_runtime.shutdown_background();
             outcome
         })?;
-        let (keep_serving, stopped) = oneshot::channel();
-        let api = thread::Builder::new().name("api".into()).spawn(move || drop(api_runtime.block_on(stopped)))?;
-        Ok(Self { keep_serving, api, relay })
+        let (stop, told) = oneshot::channel();
+        let serve = async move {
+            if told.await == Ok(Stop::AfterHandingOver) {
+                api.wind_down().await;
+            }
+        };
+        let api = thread::Builder::new().name("api".into()).spawn(move || api_runtime.block_on(serve))?;
+        Ok(Self { stop, api, relay })
     }
 
-    fn stop(self) -> Result<(), DiskError> {
-        drop(self.keep_serving);
+    fn stop(self, how: Stop) -> Result<(), DiskError> {
+        let _ = self.stop.send(how);
         let outcome = self.api.join().and(self.relay.join());
         info!("stopped");
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))

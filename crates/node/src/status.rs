@@ -56,6 +56,9 @@ pub struct Report {
     pub catch_up: Option<CatchUp>,
     /// How many transactions are on their way to it.
     pub downloads: usize,
+    /// How many of its own clients' transactions no peer is known to hold yet.
+    #[serde(default)]
+    pub unbroadcast: usize,
     /// The memory of those that wait for a parent.
     pub parked_bytes: usize,
     /// How long it gives the flood before it reconciles.

@@ -21,6 +21,8 @@ pub struct Status {
     pub parked_bytes: usize,
     /// The transactions that have been requested and have not come yet.
     pub downloads: usize,
+    /// Its own clients' transactions that no peer is known to hold yet.
+    pub unbroadcast: usize,
     /// How long the flood is given before a slice is reconciled.
     pub settling_delay: Duration,
     /// How far its clock is ahead of most outbound peers', to a second or so. `None` until they have told it.

@@ -126,6 +126,14 @@ impl Uploads {
         oldest.map_or(Duration::ZERO, |&since| now - since)
     }
 
+    /// Whether all live traffic that a peer had requested by then has been handed to the network.
+    pub fn has_answered(&self, link: LinkId, by: Instant) -> bool {
+        self.links.get(&link).is_none_or(|upload| {
+            let queued = upload.lanes[Lane::Live as usize].front().map(|request| &request.since);
+            upload.leaving.iter().chain(queued).all(|&since| since > by)
+        })
+    }
+
     /// The link to close if too many are stuck: of those of the lowest rank, the one that has been for longest.
     pub fn deafest(&self, links: &Links, now: Instant) -> Option<LinkId> {
         let stuck = || self.links.keys().copied().filter(|&link| self.delay(link, now) > STUCK_AFTER);

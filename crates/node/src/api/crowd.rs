@@ -52,7 +52,7 @@ const _: () = assert!(
 
 /// Everyone who is connected.
 #[derive(Clone, Default)]
-pub(super) struct Crowd(Arc<Mutex<Ledger>>);
+pub(crate) struct Crowd(Arc<Mutex<Ledger>>);
 
 #[derive(Default)]
 struct Ledger {
@@ -102,7 +102,7 @@ pub(super) struct Reservation {
 
 impl Crowd {
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
-    pub fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
+    pub(super) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
         if ledger.seats.len() >= CONNECTIONS_MAX {
@@ -120,6 +120,10 @@ impl Crowd {
             }
             crowd.lock().seats.remove(&seat);
         }
+    }
+
+    pub fn is_submitter_waiting(&self) -> bool {
+        self.lock().reserved[Purpose::Submitting as usize] > 0
     }
 
     fn lock(&self) -> MutexGuard<'_, Ledger> {

@@ -97,6 +97,7 @@ impl Metrics {
         self.gauge("subscribers", "Peers that this node announces everything to", peers.subscribers as u64);
         self.gauge("backlog_transactions", "About how many settled ones the node lacks", status.backlog.unwrap_or(0));
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
+        self.gauge("unbroadcast_transactions", "Submissions that no peer is known to hold", status.unbroadcast as u64);
         self.gauge("parked_bytes", "Bytes of transactions that wait for a parent", status.parked_bytes as u64);
         let delay = status.settling_delay.as_secs_f64();
         self.gauge("settling_delay_seconds", "How long the flood is given before reconciliation", delay);

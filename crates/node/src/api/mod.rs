@@ -10,6 +10,7 @@ mod health;
 mod metrics;
 mod openapi;
 mod read;
+mod stopping;
 mod submit;
 mod token;
 
@@ -31,10 +32,10 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::driver::Request;
+use crate::driver::{Request, STOPPING};
 use crate::errands::Errands;
-use crate::latch::Latch;
 use crate::link::Meter;
+use crate::milestones::Milestones;
 use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
@@ -56,8 +57,8 @@ const NOT_CAUGHT_UP: &str = "this node has not caught up since it started";
 pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
     pub pace: Arc<Pace>,
-    /// To be read before the pool is, or the node could catch up between the two and deny what it now holds.
-    pub has_caught_up: Latch,
+    pub milestones: Arc<Milestones>,
+    pub crowd: Crowd,
     pub pool: Reader,
     pub reads: Errands,
     pub clock: Arc<dyn WallClock>,
@@ -74,21 +75,20 @@ type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
     /// Serves those who show the token, or if there is none, everyone but web pages.
-    pub async fn serve(self, listener: TcpListener, address: SocketAddr, token: Option<ApiToken>) {
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, address: SocketAddr, token: Option<ApiToken>) {
         let routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
             .method_not_allowed_fallback(async |method: Method| {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
             })
-            .with_state(Arc::new(self));
+            .with_state(self.clone());
         let routes = match token {
             Some(token) => routes.layer(from_fn_with_state(token, token::require)),
             None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
         };
-        let crowd = Crowd::default();
         loop {
             let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
-            tokio::spawn(crowd.seat(|client| converse(stream, client, routes)));
+            tokio::spawn(self.crowd.seat(|client| converse(stream, client, routes)));
             // Those who are in get their turn between any two newcomers, or a request could lose its seat unread.
             tokio::task::yield_now().await;
         }
@@ -109,7 +109,7 @@ impl Api {
 
     /// Refuses to sum up a pool that may be incomplete, unless the client has asked for just that.
     fn require_whole_pool(&self, partial: Option<bool>) -> Result<(), Problem> {
-        if partial == Some(true) || self.has_caught_up.is_set() {
+        if partial == Some(true) || self.milestones.has_caught_up() {
             return Ok(());
         }
         Err(Problem::not_ready(format_args!("{NOT_CAUGHT_UP}; ask again later, elsewhere, or with partial=true")))
@@ -140,7 +140,7 @@ async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
 }
 
 fn stopping() -> Problem {
-    Problem::busy("the node is stopping")
+    Problem::busy(STOPPING)
 }
 
 /// A query string. One that does not parse gets a problem document.

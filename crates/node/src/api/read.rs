@@ -33,7 +33,7 @@ pub(super) async fn transaction(
     let id: TransactionId = id.map_err(Problem::invalid)?.parse().map_err(Problem::invalid)?;
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
-    let (pool, has_caught_up) = (api.pool.clone(), api.has_caught_up.is_set());
+    let (pool, has_caught_up) = (api.pool.clone(), api.milestones.has_caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?;
     let found = found.ok_or_else(|| match has_caught_up {
         true => Problem::not_found("this node does not hold it, or not any more"),

@@ -100,6 +100,9 @@ pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Clien
 impl Api {
     /// One answer for each member, in order, or else none is taken. By then all that are accepted are on the disk.
     async fn submit(&self, client: &Client, members: Vec<Bytes>, for_bodies: Loan) -> Result<Vec<Answer>, Problem> {
+        if self.milestones.stops_by().is_some() {
+            return Err(stopping());
+        }
         let _reservation = client.reserve_seat(Purpose::Submitting).ok_or_else(too_many)?;
         let for_answers = client.lend(Purpose::Submitting, members.len() * MEMBER_COST).secure();
         let mut transactions = Vec::with_capacity(members.len());
@@ -108,7 +111,7 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let has_caught_up = self.has_caught_up.is_set();
+        let has_caught_up = self.milestones.has_caught_up();
         let (reply, judgement) = oneshot::channel();
         let submission = Submission { transactions, for_bodies, for_answers, reply };
         let answers = match self.hand_over(submission, judgement).await? {

@@ -32,7 +32,7 @@ pub(crate) use pool::{SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
 pub(crate) use submission::{Claim, Submission};
 pub use vitals::CLOCK_TOLERANCE_MS;
-pub(crate) use vitals::Vitals;
+pub(crate) use vitals::{STOPPING, Vitals};
 
 /// News from links that may wait for the driver. It is also the most that one turn takes.
 pub(crate) const INBOX_SIZE: usize = 32;
@@ -121,8 +121,34 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+        if let Some(deadline) = self.vitals.milestones.stops_by() {
+            self.take_leave(inbox, deadline).await;
+        }
         self.addresses.close(self.relay.remembered()).await;
         self.relay.into_pool().store.close()
+    }
+
+    /// Sends what is queued, and waits for each peer to hang up, which it does once it has read all of it.
+    ///
+    /// Leaving that to the kernel would not do. If a peer sends anything to a process that has exited, the kernel resets
+    /// the connection, and drops what it had not delivered.
+    async fn take_leave(&mut self, mut inbox: mpsc::Receiver<News>, deadline: Instant) {
+        let unbroadcast = self.relay.status().unbroadcast;
+        if unbroadcast > 0 {
+            warn!(
+                unbroadcast,
+                "no peer is known to hold some accepted transactions; start the node again to relay them"
+            );
+        }
+        let links = std::mem::take(&mut self.links).into_iter();
+        let mut open: BTreeMap<_, _> = links.map(|(id, link)| (id, link.outbox.finish())).collect();
+        while !open.is_empty() {
+            match tokio::time::timeout_at(deadline, inbox.recv()).await {
+                Ok(Some(News::OnLink(link, Input::Closed(_)))) => drop(open.remove(&link)),
+                Ok(Some(_)) if Instant::now() < deadline => {}
+                _ => return warn!(peers = open.len(), "some peers may not have read all that they were sent"),
+            }
+        }
     }
 
     fn hear(&mut self, news: News) {

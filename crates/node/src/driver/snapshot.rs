@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewire_protocol::{Counters, Event, PeerStatus, Status, Traffic};
 
 use super::Driver;
-use super::vitals::{Totals, why_busy};
+use super::vitals::Totals;
 use crate::status::{self, CatchUp, Recent};
 
 pub(crate) struct Snapshot {
@@ -17,6 +17,8 @@ pub(crate) struct Snapshot {
     pub recent: Recent,
     pub links: Vec<status::Link>,
     pub catch_up: Option<CatchUp>,
+    /// Whether it has something to hand on before it stops.
+    pub is_needed: bool,
     pub busy: Option<String>,
     pub not_ready: Option<String>,
 }
@@ -31,15 +33,16 @@ impl Driver {
             recent: self.vitals.recent(totals),
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
             catch_up: self.vitals.catch_up(&status, totals),
-            busy: why_busy(&status, shortage),
+            is_needed: self.vitals.is_needed(&status),
+            busy: self.vitals.why_busy(&status, shortage),
             not_ready: self.vitals.why_not_ready(&status, shortage),
             status,
         }
     }
 
     pub(super) fn note_catching_up(&self) {
-        if !self.vitals.has_caught_up.is_set() && self.relay.status().caught_up {
-            self.vitals.has_caught_up.set();
+        if !self.vitals.milestones.has_caught_up() && self.relay.status().caught_up {
+            self.vitals.milestones.note_caught_up();
         }
     }
 

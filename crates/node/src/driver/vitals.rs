@@ -1,13 +1,14 @@
 //! How the node is doing over time: its recent rates, how far it has caught up, and what is worth a line in the log.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::Status;
 use tidewire_store::Shortage;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
-use crate::latch::Latch;
+use crate::milestones::Milestones;
 use crate::status::{CatchUp, Recent};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +19,8 @@ const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 /// Peers' clocks are known only to a second or so, and links may lag by several.
 pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
+
+pub(crate) const STOPPING: &str = "the node is stopping";
 
 /// Sums since the node started.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +33,7 @@ pub(crate) struct Totals {
 }
 
 pub(crate) struct Vitals {
-    /// Whether the node has caught up at any time since it started. Until then its pool may be any part of the whole.
-    pub has_caught_up: Latch,
+    pub milestones: Arc<Milestones>,
     /// With no seed and no listener the node is a network of one, which has no peer to wait for.
     stands_alone: bool,
     /// Why the last dial or outbound link came to nothing, since the node last had a peer.
@@ -48,16 +50,16 @@ pub(crate) struct Vitals {
 impl Vitals {
     /// A node that knows of no other is the first of its network, and has nothing to catch up on.
     pub fn new(is_first: bool, listens: bool) -> Self {
-        let (has_caught_up, stands_alone) = (Latch::default(), is_first && !listens);
+        let (milestones, stands_alone) = (Arc::<Milestones>::default(), is_first && !listens);
         if is_first {
-            has_caught_up.set();
+            milestones.note_caught_up();
         }
         if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
         }
         let start = (Instant::now(), Totals::default());
         Self {
-            has_caught_up,
+            milestones,
             stands_alone,
             last_failure: None,
             samples: [start].into(),
@@ -102,8 +104,19 @@ impl Vitals {
         }
     }
 
+    /// The store knows better than the protocol why it has no room.
+    pub fn why_busy(&self, status: &Status, shortage: Option<Shortage>) -> Option<String> {
+        let stopping = self.milestones.stops_by().map(|_| STOPPING.into());
+        stopping.or(shortage.map(|reason| reason.to_string())).or(status.busy.map(|reason| reason.to_string()))
+    }
+
+    /// Whether the network would lose something if the node stopped now. A network of one loses it in any case.
+    pub fn is_needed(&self, status: &Status) -> bool {
+        status.unbroadcast > 0 && !self.stands_alone
+    }
+
     pub fn why_not_ready(&self, status: &Status, shortage: Option<Shortage>) -> Option<String> {
-        why_busy(status, shortage).or_else(|| match (status.backlog, &self.last_failure) {
+        self.why_busy(status, shortage).or_else(|| match (status.backlog, &self.last_failure) {
             _ if self.stands_alone => None,
             (_, Some(failure)) if status.peers.is_empty() => Some(format!("the node has no peer; {failure}")),
             _ if status.peers.is_empty() => Some("the node has no peer".into()),
@@ -132,11 +145,6 @@ impl Vitals {
         let lacking = status.backlog.filter(|&lacking| !status.caught_up && (lacking, fetched) != (0, 0))?;
         Some(CatchUp { duration_ms, fetched, lacking })
     }
-}
-
-/// The store knows better than the protocol why it has no room.
-pub(super) fn why_busy(status: &Status, shortage: Option<Shortage>) -> Option<String> {
-    shortage.map(|reason| reason.to_string()).or(status.busy.map(|reason| reason.to_string()))
 }
 
 /// Speaks of a trouble only once it has lasted, and of its end only if it spoke of it.

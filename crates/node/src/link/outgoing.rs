@@ -35,7 +35,7 @@ impl From<Message> for Outgoing {
 pub(crate) struct Outbox {
     items: mpsc::UnboundedSender<(Outgoing, usize)>,
     queued_bytes: Arc<AtomicUsize>,
-    _keep_open: oneshot::Sender<()>,
+    keep_open: oneshot::Sender<()>,
 }
 
 /// The link's end of its [`Outbox`].
@@ -49,7 +49,7 @@ pub(crate) struct Overflow;
 
 pub(super) fn queue(keep_open: oneshot::Sender<()>) -> (Outbox, Queue) {
     let ((sender, receiver), queued_bytes) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
-    let outbox = Outbox { items: sender, queued_bytes: queued_bytes.clone(), _keep_open: keep_open };
+    let outbox = Outbox { items: sender, queued_bytes: queued_bytes.clone(), keep_open };
     (outbox, Queue { items: receiver, queued_bytes })
 }
 
@@ -66,6 +66,11 @@ impl Outbox {
         // If the link has broken, the news is on its way to the driver.
         let _ = self.items.send((item, bytes));
         Ok(())
+    }
+
+    /// Has the link send what is queued, and then end its stream. It waits for the peer for as long as the result is kept.
+    pub fn finish(self) -> impl Sized {
+        self.keep_open
     }
 }
 

@@ -48,17 +48,12 @@ impl TestNode {
 
     /// Sends a request's head, and leaves the rest to the caller.
     pub fn begin(&self, method: &str, path: &str, length: usize) -> TcpStream {
-        let mut stream = TcpStream::connect(self.node.api_address()).unwrap();
-        stream.set_read_timeout(Some(DEADLINE)).unwrap();
-        write!(stream, "{method} {path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n").unwrap();
-        stream
+        begin(self.node.api_address(), method, path, length).unwrap()
     }
 
     /// The status and the body of the answer.
     pub fn request(&self, method: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
-        let mut stream = self.begin(method, path, body.len());
-        stream.write_all(body).unwrap();
-        answer(stream).expect("the node hung up")
+        request(self.node.api_address(), method, path, body).expect("the node hung up")
     }
 
     pub fn json(&self, method: &str, path: &str, body: &[u8]) -> Value {
@@ -86,6 +81,20 @@ impl TestNode {
         let samples = text.lines().filter(|line| line.starts_with(prefix));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }
+}
+
+fn begin(api: SocketAddr, method: &str, path: &str, length: usize) -> io::Result<TcpStream> {
+    let mut stream = TcpStream::connect(api)?;
+    stream.set_read_timeout(Some(DEADLINE))?;
+    write!(stream, "{method} {path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n")?;
+    Ok(stream)
+}
+
+/// [`TestNode::request`], for a node that may have gone.
+pub fn request(api: SocketAddr, method: &str, path: &str, body: &[u8]) -> Option<(u16, Vec<u8>)> {
+    let mut stream = begin(api, method, path, body.len()).ok()?;
+    stream.write_all(body).ok()?;
+    answer(stream)
 }
 
 /// The status and the body that a client is answered with, unless it is hung up on.

@@ -6,6 +6,7 @@ mod harness;
 mod operating;
 mod overload;
 mod secrets;
+mod stopping;
 mod validator;
 
 use std::io::{Read, Write};

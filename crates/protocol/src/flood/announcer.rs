@@ -196,6 +196,11 @@ impl Announcer {
         context.send(link, Message::Mention(entries.iter().map(|entry| entry.id).collect()));
     }
 
+    /// How many submissions have not been sent to a peer.
+    pub fn unbroadcast(&self, now: Instant, uploads: &Uploads) -> usize {
+        self.custody.unbroadcast(now, uploads)
+    }
+
     /// A peer has given up waiting for what it requested.
     pub fn cancelled(&mut self, link: LinkId) {
         self.custody.cancelled(link);

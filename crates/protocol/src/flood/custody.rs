@@ -91,6 +91,16 @@ impl Custody {
         self.complainers.insert(link);
     }
 
+    /// How many have not been sent. The first peer to request one may be hostile, so the others are given time to.
+    pub fn unbroadcast(&self, now: Instant, uploads: &Uploads) -> usize {
+        let is_unsent = |charge: &&Charge| match charge.stage {
+            Stage::Announced(_) | Stage::Stranded => true,
+            Stage::Requested(link, at) => now - at < REQUEST_WAIT || !uploads.has_answered(link, at),
+            Stage::Delivered => false,
+        };
+        self.charges.iter().filter(is_unsent).count()
+    }
+
     /// What is to be relaunched now, and to whom.
     pub fn review(
         &mut self,

@@ -149,6 +149,7 @@ impl<P: Pool> Relay<P> {
             busy: self.busy(),
             parked_bytes: self.node.holdings.parked.children().size(),
             downloads: self.node.downloads.len(),
+            unbroadcast: self.announcer.unbroadcast(self.node.context.now, &self.node.uploads),
             settling_delay: self.settling.delay(),
             clock_ahead_ms: self.node.clock.ahead_ms(),
         }

@@ -72,9 +72,7 @@ impl Node {
     }
 
     pub fn kill(&mut self) {
-        if let Some(node) = self.embedded.take() {
-            node.stop().unwrap();
-        }
+        self.embedded = None;
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
             process.wait().unwrap();
