@@ -31,6 +31,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
+| [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
+| [clean-stop](clean-stop.md) | What a stopping node waits for |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
