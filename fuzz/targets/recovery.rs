@@ -71,7 +71,7 @@ libfuzzer_sys::fuzz_target!(|injuries: [Option<(u8, Injury)>; 6]| {
     };
     look_at_everything(&store);
     store.tidy().unwrap();
-    let lost: Vec<_> = POOL.transactions.iter().filter(|it| !store.contains(it.id())).collect();
+    let lost: Vec<_> = POOL.transactions.iter().filter(|it| !store.contains(it.id()).unwrap()).collect();
     for transaction in lost {
         store.insert(transaction, NOW_MS);
     }
@@ -92,11 +92,11 @@ libfuzzer_sys::fuzz_target!(|injuries: [Option<(u8, Injury)>; 6]| {
 fn look_at_everything(store: &Store) -> Vec<Transaction> {
     let (entries, reader) = (all_entries(store), store.reader());
     for entry in &entries {
-        store.summary(entry.id.slice());
-        assert!(reader.get(&entry.id).is_none_or(|found| *found.id() == entry.id));
+        store.summary(entry.id.slice()).unwrap();
+        assert!(reader.get(&entry.id).unwrap().is_none_or(|found| *found.id() == entry.id));
     }
     assert!(reader.read(&entries).iter().all(|found| entries.iter().any(|entry| entry.id == *found.id())));
-    reader.ids(0..u64::MAX).for_each(drop);
+    reader.ids(0..u64::MAX).map(Result::unwrap).for_each(drop);
     reader.stats();
     admitted(store, None)
 }

@@ -10,7 +10,7 @@ use tidewire_transaction::{Entry, Transaction, TransactionId};
 use crate::context::Violation;
 use crate::holdings::{Note, Source, Waiting};
 use crate::node::Node;
-use crate::{Busy, Event, LinkId, Output, Pool, Room, Ticket, Verdict};
+use crate::{Busy, Event, LinkId, Output, Pool, Room, Ticket, Unreadable, Verdict};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
 const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
@@ -62,20 +62,21 @@ impl Intake {
         let (id, lifetime, now_ms) = (*transaction.id(), node.context.config.lifetime, node.clock.unix_ms());
         let verdict = if let Err(invalid) = lifetime.check(&transaction) {
             Verdict::Invalid(invalid)
-        } else if node.holdings.pool.contains(&id) {
-            Verdict::Held
+        } else if let Some(verdict) = node.verdict_on_repeat(&id) {
+            verdict
         } else if !node.is_timely(&id) {
             Verdict::Clock(now_ms)
         } else if let Some(busy) = busy {
             Verdict::Busy(busy)
-        } else if let Some(parent) = node.missing_for_client(&transaction).pop() {
+        } else if let Some(parent) = node.missing_for_client(&transaction).map(|mut all| all.pop()).transpose() {
             let has_room = self.submissions.size() < SUBMISSIONS_SIZE_MAX;
-            match self.submissions.get_mut(&id).map(|waiting| &mut waiting.note) {
-                Some(tickets) if tickets.len() < TICKETS_MAX => {
+            match (parent, self.submissions.get_mut(&id).map(|waiting| &mut waiting.note)) {
+                (Err(Unreadable), _) => Verdict::Busy(Busy::Unreadable),
+                (_, Some(tickets)) if tickets.len() < TICKETS_MAX => {
                     tickets.push(ticket);
                     return false;
                 }
-                None if has_room => {
+                (Ok(parent), None) if has_room => {
                     self.submissions.add(&transaction, parent, vec![ticket], node.context.now);
                     return true;
                 }
@@ -98,15 +99,23 @@ impl Intake {
         source: Source,
     ) -> Result<Receipt, Violation> {
         node.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
-        if !node.is_alive(transaction.id()) || node.holdings.is_full() || node.holdings.has(transaction.id()) {
+        if !node.is_alive(transaction.id())
+            || node.holdings.is_full()
+            || node.holdings.has(transaction.id()) != Ok(false)
+        {
             return Ok(Receipt::Useless);
         }
-        let Some(parent) = node.awaited_parent(transaction) else {
-            self.admit_with_descendants(node, transaction, source);
-            return Ok(Receipt::Admitted);
-        };
-        node.park(transaction, parent, source);
-        Ok(Receipt::Parked)
+        Ok(match node.awaited_parent(transaction) {
+            Ok(None) => {
+                self.admit_with_descendants(node, transaction, source);
+                Receipt::Admitted
+            }
+            Ok(Some(parent)) => {
+                node.park(transaction, parent, source);
+                Receipt::Parked
+            }
+            Err(Unreadable) => Receipt::Useless,
+        })
     }
 
     /// Answers the clients that have waited long enough, and frees the parked children whose parent has expired.
@@ -114,10 +123,10 @@ impl Intake {
         let now = node.context.now;
         for id in self.submissions.older_than(SUBMISSION_WAIT, now) {
             let Some(child) = self.submissions.remove(&id) else { continue };
-            let verdict = match node.holdings.pool.contains(&id) {
-                true => Verdict::Held,
-                false => Verdict::MissingParents(node.missing_for_client(&child.transaction)),
-            };
+            let verdict = node.verdict_on_repeat(&id).unwrap_or_else(|| {
+                let missing = node.missing_for_client(&child.transaction);
+                missing.map_or(Verdict::Busy(Busy::Unreadable), Verdict::MissingParents)
+            });
             node.answer(&child.note, &verdict);
         }
         let oldest_alive_ms = node.oldest_alive_ms();
@@ -153,13 +162,14 @@ impl Intake {
         let mut admitted = Vec::new();
         for child in node.holdings.parked.remove_children_of(parent) {
             let id = *child.transaction.id();
-            if let Some(other) = node.awaited_parent(&child.transaction) {
+            let awaited = node.awaited_parent(&child.transaction);
+            if let Ok(Some(other)) = awaited {
                 // It may have been put off for long, while it had no other trouble than this parent.
                 let due_at = if child.note.asked == 0 { node.context.now } else { child.note.due_at };
                 node.holdings.parked.add(&child.transaction, other, Note { due_at, ..child.note }, child.since);
-            } else if !node.is_alive(&id) || node.holdings.is_full() {
+            } else if awaited.is_err() || !node.is_alive(&id) || node.holdings.is_full() {
                 node.context.counters.count(Event::ParkedDropped, 1);
-            } else if !node.holdings.pool.contains(&id) {
+            } else if node.holdings.pool.contains(&id) == Ok(false) {
                 // The flood has long moved on, so to the node's subscribers this is no different from a repair.
                 let source = match child.note.source {
                     Source::Flood(link) if node.context.now - child.since > FLOOD_WAIT_MAX => Source::Repair(link),
@@ -177,10 +187,13 @@ impl Intake {
         let mut admitted = Vec::new();
         for child in self.submissions.remove_children_of(parent) {
             let id = *child.transaction.id();
-            if node.holdings.pool.contains(&id) {
-                node.answer(&child.note, &Verdict::Held);
-            } else if let Some(other) = node.missing_for_client(&child.transaction).pop() {
-                self.submissions.add(&child.transaction, other, child.note, child.since);
+            let missing = node.missing_for_client(&child.transaction);
+            if let Some(verdict) = node.verdict_on_repeat(&id) {
+                node.answer(&child.note, &verdict);
+            } else if let Ok([.., other]) = missing.as_deref() {
+                self.submissions.add(&child.transaction, *other, child.note, child.since);
+            } else if missing.is_err() {
+                node.answer(&child.note, &Verdict::Busy(Busy::Unreadable));
             } else if !node.is_timely(&id) {
                 node.answer(&child.note, &Verdict::Clock(node.clock.unix_ms()));
             } else if let Some(busy) = node.lack_of_room() {
@@ -216,18 +229,27 @@ impl<P: Pool> Node<P> {
             && id.slice() >= self.holdings.span().start
     }
 
-    fn missing_for_client(&mut self, child: &Transaction) -> Vec<TransactionId> {
-        child.parents().filter(|parent| !self.holdings.pool.contains(parent)).collect()
+    /// `None` if it is surely not held. One that may be must not hear `clock`, on which a wallet pays again.
+    fn verdict_on_repeat(&mut self, id: &TransactionId) -> Option<Verdict> {
+        self.holdings
+            .pool
+            .contains(id)
+            .map_or(Some(Verdict::Busy(Busy::Unreadable)), |held| held.then_some(Verdict::Held))
+    }
+
+    fn missing_for_client(&mut self, child: &Transaction) -> Result<Vec<TransactionId>, Unreadable> {
+        let missing = |parent| self.holdings.pool.contains(&parent).map(|held| (!held).then_some(parent)).transpose();
+        child.parents().filter_map(missing).collect()
     }
 
     /// A parent that has expired is not waited for, or a new node could never catch up.
-    pub fn is_awaited(&mut self, parent: &TransactionId) -> bool {
-        parent.created_ms >= self.oldest_alive_ms() && !self.holdings.pool.contains(parent)
+    pub fn is_awaited(&mut self, parent: &TransactionId) -> Result<bool, Unreadable> {
+        Ok(parent.created_ms >= self.oldest_alive_ms() && !self.holdings.pool.contains(parent)?)
     }
 
     /// The newest, since that is likely to come last.
-    fn awaited_parent(&mut self, child: &Transaction) -> Option<TransactionId> {
-        child.parents().filter(|parent| self.is_awaited(parent)).max()
+    fn awaited_parent(&mut self, child: &Transaction) -> Result<Option<TransactionId>, Unreadable> {
+        child.parents().try_fold(None, |newest, parent| Ok(newest.max(self.is_awaited(&parent)?.then_some(parent))))
     }
 
     fn answer(&mut self, tickets: &[Ticket], verdict: &Verdict) {

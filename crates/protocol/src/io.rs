@@ -133,6 +133,8 @@ pub enum Verdict {
 pub enum Busy {
     #[error("the pool is full, or its disk is falling behind")]
     NoRoom,
+    #[error("the disk cannot be read")]
+    Unreadable,
     #[error("too many submissions are waiting for their parents")]
     TooManyWaiting,
     #[error("earlier submissions are still waiting to leave this node")]

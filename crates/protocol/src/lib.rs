@@ -66,7 +66,7 @@ pub use io::{
 pub use links::{MalformedEntry, Remembered};
 pub use memory_pool::MemoryPool;
 pub use network_name::{MalformedNetworkName, NetworkName};
-pub use pool::{Pool, Room};
+pub use pool::{Pool, Room, Unreadable};
 pub use relay::Relay;
 pub use short_id::{Salt, ShortId};
 pub use status::{Counters, Event, PeerStatus, Status, Traffic};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
-use crate::{Pool, Room, Stretch};
+use crate::{Pool, Room, Stretch, Unreadable};
 
 /// A pool that keeps everything in memory, for tests and for trying things out.
 #[derive(Debug, Clone)]
@@ -45,8 +45,8 @@ impl MemoryPool {
 }
 
 impl Pool for MemoryPool {
-    fn contains(&mut self, id: &TransactionId) -> bool {
-        self.get(id).is_some()
+    fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
+        Ok(self.get(id).is_some())
     }
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
@@ -57,9 +57,10 @@ impl Pool for MemoryPool {
         entry
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
         let held = self.in_slice(slice);
         entries.extend(held.map(|(&id, (position, held))| Entry { id, position: *position, size: held.size() as u32 }));
+        Ok(())
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
@@ -70,10 +71,10 @@ impl Pool for MemoryPool {
         self.in_slice(slice).count() as u64
     }
 
-    fn summary(&mut self, slice: Slice) -> Summary {
+    fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable> {
         let mut hashes: Vec<_> = self.in_slice(slice).map(|(id, _)| &id.hash).collect();
         hashes.sort_unstable();
-        Summary::of_slice(hashes)
+        Ok(Summary::of_slice(hashes))
     }
 
     fn hide_before(&mut self, slice: Slice) {

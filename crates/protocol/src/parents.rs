@@ -64,7 +64,7 @@ fn lost_parents(node: &mut Node<impl Pool>, seeker: &Seeker, child: &Transaction
         !node.holdings.parked.children().contains(parent)
             && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent))
             && !seeker.is_about_to_bring(parent.slice())
-            && node.is_awaited(parent)
+            && node.is_awaited(parent) == Ok(true)
     };
     child.parents().filter(is_lost).collect()
 }

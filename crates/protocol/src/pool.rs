@@ -7,15 +7,18 @@ use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 /// The protocol asks only about IDs, and expects an answer from memory for recent slices. It never reads a body: it
 /// names the ones to send, and the driver fetches them at its own pace. Questions take `&mut self` so that a pool may
 /// cache.
+///
+/// A question may need a disk that cannot be read for now. [`Unreadable`] is neither a yes nor a no: admit nothing and
+/// cache nothing on it. The pool then has no [room](Pool::room) until it can answer again.
 pub trait Pool {
     /// Whether the transaction is held.
-    fn contains(&mut self, id: &TransactionId) -> bool;
+    fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable>;
 
     /// Admits a transaction that is not yet held, without waiting for a disk. Called only while there is some room.
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry;
 
     /// Appends everything held in one slice to `entries`, in any order.
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>);
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable>;
 
     /// The first slice, from this one on, that holds anything.
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice>;
@@ -24,7 +27,7 @@ pub trait Pool {
     fn count(&mut self, slice: Slice) -> u64;
 
     /// [`Summary::of_slice`] of everything held in one slice.
-    fn summary(&mut self, slice: Slice) -> Summary;
+    fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable>;
 
     /// Leaves everything stamped before this slice out of every answer. Called several times a second. The slice moves
     /// back when a clock that was ahead is put right, and what was hidden and has not been forgotten is
@@ -37,6 +40,10 @@ pub trait Pool {
     /// Whom the pool can take more from.
     fn room(&self) -> Room;
 }
+
+/// The pool cannot answer for now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Unreadable;
 
 /// A pool that is filling up, or whose disk is falling behind, turns clients away first and peers last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

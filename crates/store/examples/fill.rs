@@ -90,9 +90,9 @@ fn fill(store: &mut Store, lifetime: Lifetime, options: &Options) {
         let start = Instant::now();
         for (at, transaction) in batch.iter().enumerate() {
             // A third of them have a parent, admitted a second or so before.
-            let has_parent = at % 3 != 0 || recent.len() < 7000 || store.contains(&recent[at % 7000]);
+            let has_parent = at % 3 != 0 || recent.len() < 7000 || store.contains(&recent[at % 7000]).unwrap();
             assert!(has_parent || options.ttl_s < 300);
-            assert!(!store.contains(transaction.id()) && !matches!(store.room(), Room::Full(_)));
+            assert!(!store.contains(transaction.id()).unwrap() && !matches!(store.room(), Room::Full(_)));
             store.insert(transaction, now_ms);
         }
         store.expire_before(Slice::containing(lifetime.oldest_alive_ms(now_ms)));
@@ -104,7 +104,7 @@ fn fill(store: &mut Store, lifetime: Lifetime, options: &Options) {
         changed.extend(batch.iter().map(|transaction| transaction.id().slice()));
         if now_ms.is_multiple_of(1000) {
             let start = Instant::now();
-            std::mem::take(&mut changed).into_iter().for_each(|slice| _ = store.summary(slice));
+            std::mem::take(&mut changed).into_iter().for_each(|slice| _ = store.summary(slice).unwrap());
             summarising += start.elapsed();
             let stats = store.reader().stats();
             disk_ratio_max =
@@ -128,14 +128,14 @@ fn fill(store: &mut Store, lifetime: Lifetime, options: &Options) {
 fn read_back(store: &Store) {
     let began = Instant::now();
     let slices = std::iter::successors(store.first_slice_from(Slice(0)), |slice| store.first_slice_from(slice.next()));
-    let slices: Vec<_> = slices.filter(|slice| store.summary(*slice).count > 0).collect();
+    let slices: Vec<_> = slices.filter(|slice| store.summary(*slice).unwrap().count > 0).collect();
     println!("summarised {} slices in {:.2?}", slices.len(), began.elapsed());
 
     let (reader, mut times) = (store.reader(), Vec::new());
     for slice in slices.iter().step_by(slices.len().div_ceil(2000)) {
-        let id = reader.ids(slice.start_ms()..u64::MAX).next().expect("the slice holds something");
+        let id = reader.ids(slice.start_ms()..u64::MAX).map(Result::unwrap).next().expect("the slice holds something");
         let began = Instant::now();
-        assert!(reader.get(&id).is_some());
+        assert!(reader.get(&id).unwrap().is_some());
         times.push(began.elapsed());
     }
     times.sort_unstable();

@@ -104,14 +104,13 @@ impl Admissions {
         let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
         while scanner.offset() < offset + STEP_BYTES as u32 {
             let found = scanner.next();
-            let has_skipped = scanner.take_skipped() > 0;
-            if has_skipped && !scanner.unreadable.is_empty() {
+            if let Err(error) = scanner.check() {
                 // To go on might skip intact records. The disk will come back, or the janitor will give them up.
-                self.shared.report_damage(&segment);
+                self.shared.report_failed_read(&segment, &error);
                 self.bookmark = None;
                 return std::thread::sleep(RETRY_REST);
             }
-            if has_skipped && on_boundary {
+            if scanner.take_skipped() > 0 && on_boundary {
                 self.shared.report_damage(&segment);
             }
             let Some((_, record)) = found else {

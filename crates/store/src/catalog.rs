@@ -11,10 +11,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
-use crate::Stats;
 use crate::filter::Filter;
 use crate::segment::Segment;
 use crate::table::{Listing, Share};
+use crate::{ReadError, Stats};
 
 /// The newest segments keep their filters: enough for the four minutes that wrong clocks span, at 7,000 tx/s.
 const FILTER_BYTES_MAX: usize = 3 << 20;
@@ -29,6 +29,8 @@ pub(crate) struct Catalog {
     /// The segment that the writer is in. Those before it are complete and synced, and the janitor's to change.
     writing: u64,
     damaged_slices: BTreeSet<Slice>,
+    /// For each segment, the last read that failed and has not succeeded since.
+    failed_reads: BTreeMap<u64, ReadError>,
     unsealed_rows: u64,
     stats: Stats,
 }
@@ -37,7 +39,7 @@ pub(crate) struct Catalog {
 pub(crate) struct Filed {
     pub segment: Arc<Segment>,
     pub usage: Usage,
-    pub damaged: bool,
+    damaged: bool,
     filter: Option<Filter>,
 }
 
@@ -90,6 +92,7 @@ impl Catalog {
             kept_from: Slice(0),
             writing: 0,
             damaged_slices: BTreeSet::new(),
+            failed_reads: BTreeMap::new(),
             unsealed_rows: 0,
             stats: Stats::default(),
         }
@@ -129,9 +132,12 @@ impl Catalog {
 
     /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing]) -> u64 {
+        let was_damaged = self.filed_mut(rewritten.number()).damaged;
         let shares = self.take_out(rewritten.number());
         self.insert(rewritten, listings, 0);
-        self.note_losses(shares, listings)
+        let lost = self.note_losses(shares, listings);
+        self.stats.damage_found += u64::from(lost > 0 && !was_damaged);
+        lost
     }
 
     /// Forgets a segment whose file is gone.
@@ -168,15 +174,40 @@ impl Catalog {
 
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
     pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
-        let Some(filed) = self.segments.get_mut(&segment.number()) else { return false };
-        let news = !filed.damaged && Arc::ptr_eq(filed.segment.file(), segment.file());
-        filed.damaged |= news;
+        let news = self.current(segment).is_some_and(|filed| !std::mem::replace(&mut filed.damaged, true));
         self.stats.damage_found += u64::from(news);
         news
     }
 
-    pub fn is_damaged(&self, number: u64) -> bool {
-        self.segments.get(&number).is_some_and(|filed| filed.damaged)
+    /// Counts damage that has left no segment to mark.
+    pub fn count_damage(&mut self) {
+        self.stats.damage_found += 1;
+    }
+
+    /// Returns whether the disk was thought to be readable until now.
+    pub fn note_failed_read(&mut self, segment: &Segment, error: &ReadError) -> bool {
+        let was_readable = self.is_readable();
+        if self.current(segment).is_some() {
+            self.failed_reads.insert(segment.number(), error.clone());
+        }
+        was_readable && !self.is_readable()
+    }
+
+    pub fn failed_reads(&self) -> Vec<(Arc<Segment>, ReadError)> {
+        self.failed_reads.iter().map(|(number, error)| (self.segments[number].segment.clone(), error.clone())).collect()
+    }
+
+    pub fn forget_failed_read(&mut self, number: u64) {
+        self.failed_reads.remove(&number);
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.failed_reads.is_empty()
+    }
+
+    /// Whether a segment is damaged, or may have a bad sector.
+    pub fn needs_mending(&self, number: u64) -> bool {
+        self.failed_reads.contains_key(&number) || self.segments.get(&number).is_some_and(|filed| filed.damaged)
     }
 
     pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
@@ -190,6 +221,11 @@ impl Catalog {
     /// The segments that the writer is done with, oldest first.
     pub fn finished(&self) -> impl Iterator<Item = &Filed> {
         self.segments.range(..self.writing).map(|(_, filed)| filed)
+    }
+
+    /// The segment that the writer is in.
+    pub fn unfinished(&self) -> Option<Arc<Segment>> {
+        self.segment(self.writing)
     }
 
     pub fn segment(&self, number: u64) -> Option<Arc<Segment>> {
@@ -259,6 +295,11 @@ impl Catalog {
         Stats { segments: self.segments.len() as u64, ..self.stats }
     }
 
+    /// The accounts of a segment, unless its file has been replaced since the caller took it.
+    fn current(&mut self, segment: &Segment) -> Option<&mut Filed> {
+        self.segments.get_mut(&segment.number()).filter(|filed| filed.segment.shares_file_with(segment))
+    }
+
     fn visible(&self, slice: Slice) -> Option<&Contents> {
         self.slices.get(&slice).filter(|_| slice >= self.floor)
     }
@@ -276,6 +317,7 @@ impl Catalog {
     fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
         let filed = self.segments.remove(&number).expect("only the janitor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
+        self.failed_reads.remove(&number);
         if !filed.segment.is_sealed() {
             self.unsealed_rows -= filed.usage.rows;
         }

@@ -21,6 +21,15 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
+/// A read failed, so the store cannot answer for now. It does not mean that anything is absent or lost.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the disk cannot be read: {cause}")]
+pub struct ReadError {
+    pub(crate) offset: u64,
+    pub(crate) size: usize,
+    pub(crate) cause: String,
+}
+
 /// Why something is not known to be on the disk.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
@@ -34,7 +43,7 @@ pub enum DiskError {
 }
 
 impl DiskError {
-    pub(crate) fn stalled(error: io::Error) -> Self {
+    pub(crate) fn stalled(error: impl ToString) -> Self {
         Self::Stalled(error.to_string())
     }
 

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 
 use crate::limits::SEGMENTS_UNWRITTEN_MAX;
+use crate::manifest::{self, Manifest};
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
+use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
 
 /// The version of the format that `docs/store.md` describes.
@@ -73,11 +75,15 @@ impl Folder {
         Checksum::new(self.identity.secret, segment)
     }
 
-    /// The numbers of all segments, oldest first.
-    pub fn segments(&self) -> io::Result<Vec<u64>> {
-        let mut numbers: Vec<_> = self.disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
-        numbers.sort_unstable();
-        Ok(numbers)
+    /// Reads around bad sectors in the watermark, and gives its file for confirming them.
+    pub fn manifest(&self, unreadable: &mut Unreadable) -> io::Result<(Manifest, &dyn File)> {
+        let watermark = read_watermark(&*self.watermark, self.identity, unreadable);
+        Ok((Manifest::read(&*self.disk, segments(&*self.disk)?, watermark)?, &*self.watermark))
+    }
+
+    /// See [`manifest::set_count`].
+    pub fn set_count(&self, segment: u64, count: Option<u32>) -> io::Result<()> {
+        manifest::set_count(&*self.disk, segment, count)
     }
 
     /// Records a new run, and returns the number of its first segment with the list of runs.
@@ -120,10 +126,6 @@ impl Folder {
         self.disk.sync()
     }
 
-    pub fn watermark(&self) -> Option<Watermark> {
-        read_watermark(&*self.watermark, self.identity)
-    }
-
     pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
         let mut bytes = Vec::new();
         self.checksum(0).append(0, &mut bytes, |fields| {
@@ -136,39 +138,31 @@ impl Folder {
 }
 
 /// What can be learnt of a pool without writing to it.
-pub(crate) struct Inspection {
-    /// Their names and checksums, oldest first.
-    pub segments: Vec<(String, Checksum)>,
-    watermark: Option<Watermark>,
+pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError> {
+    if !disk.list()?.iter().any(|name| name == FORMAT) {
+        return Err(OpenError::DamagedFormat);
+    }
+    let identity = read_format(&*disk.open(FORMAT)?)?;
+    let watermark = disk.open(WATERMARK).ok();
+    let watermark = watermark.and_then(|file| read_watermark(&*file, identity, &mut Unreadable::default()));
+    Ok((identity, Manifest::read(disk, segments(disk)?, watermark)?))
 }
 
-impl Inspection {
-    pub fn open(disk: &dyn Disk) -> Result<Self, OpenError> {
-        let mut names = disk.list()?;
-        names.sort_unstable();
-        if !names.iter().any(|name| name == FORMAT) {
-            return Err(OpenError::DamagedFormat);
-        }
-        let identity = read_format(&*disk.open(FORMAT)?)?;
-        let segment = |name: String| segment_number(&name).map(|number| (name, Checksum::new(identity.secret, number)));
-        let watermark = disk.open(WATERMARK).ok().and_then(|file| read_watermark(&*file, identity));
-        Ok(Self { segments: names.into_iter().filter_map(segment).collect(), watermark })
-    }
-
-    /// How much of the newest segment is known to be synced.
-    pub fn synced(&self, segment: u64) -> u32 {
-        self.watermark.filter(|watermark| watermark.segment == segment).map_or(0, |watermark| watermark.offset)
-    }
+/// The numbers of all segments, oldest first.
+fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let mut numbers: Vec<_> = disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
 }
 
-fn read_watermark(file: &dyn File, identity: Identity) -> Option<Watermark> {
+fn read_watermark(file: &dyn File, identity: Identity, unreadable: &mut Unreadable) -> Option<Watermark> {
     let mut bytes = [0; 16];
-    file.read(0, &mut bytes).ok()?;
+    unreadable.read_around(file, 0, &mut bytes);
     let mut fields = Checksum::new(identity.secret, 0).verify(0, &bytes)?;
     Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
 }
 
-fn segment_name(number: u64) -> String {
+pub(crate) fn segment_name(number: u64) -> String {
     format!("{number:012}{SEGMENT_SUFFIX}")
 }
 

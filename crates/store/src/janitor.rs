@@ -3,20 +3,24 @@
 //! Expired and damaged records are cleared away by one means: copying the rest of their segment to a new file, which
 //! then takes the old one's name. Records keep their positions, so the order of admission and every cursor survive.
 
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crate::catalog::{Catalog, Filed};
 use crate::folder::Folder;
+use crate::record::Scanner;
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::shared::{POISONED, Shared};
 use crate::table::{Listing, Table};
-use crate::unreadable::Unreadable;
-use crate::{Config, DiskError, File, Room};
+use crate::unreadable::{Unreadable, read_into};
+use crate::{Config, DiskError, File, ReadError, Room};
 
 /// How often it looks for expired segments, and retries what a full disk refused.
 const TICK: Duration = Duration::from_millis(500);
+/// How often it looks for files that have been removed or cut short. For a full pool that is 550 `open`s.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Expired records may take this fraction of what the living do. Nearly all segments die whole before that is reached,
 /// and are never copied.
 const DEAD_FRACTION: u64 = 10;
@@ -37,7 +41,7 @@ enum Job {
 }
 
 /// What to do about a segment that cannot be read in full.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum BadSectors {
     WaitFor,
     /// Provided that the rest of the disk works.
@@ -50,8 +54,12 @@ impl Janitor {
     }
 
     pub fn run(&self) {
-        let mut stalled_since: Option<Instant> = None;
+        let (mut stalled_since, mut files_checked_at) = (None::<Instant>, Instant::now());
         while !self.shared.is_closing() {
+            if files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
+                self.check_files();
+                files_checked_at = Instant::now();
+            }
             let outcome = self.work(match stalled_since {
                 Some(since) if since.elapsed() >= Unreadable::PATIENCE => BadSectors::GiveUp,
                 _ => BadSectors::WaitFor,
@@ -68,11 +76,28 @@ impl Janitor {
         }
     }
 
+    /// Has the segments mended whose files have been removed or cut short. One that was only removed is still open, so
+    /// rewriting it loses nothing.
+    pub fn check_files(&self) {
+        let folder = self.folder.lock().expect(POISONED);
+        let catalog = self.shared.catalog();
+        let finished = catalog.finished().map(|filed| (filed.segment.clone(), filed.segment.file_size_min()));
+        let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0))).collect();
+        drop(catalog);
+        for (segment, size_min) in segments {
+            let size = folder.open_segment(segment.number()).and_then(|file| file.size());
+            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| size < size_min) {
+                self.shared.report_damage(&segment);
+            }
+        }
+    }
+
     /// Does jobs until there are none, or one fails.
     pub fn work(&self, bad_sectors: BadSectors) -> Result<(), DiskError> {
         let folder = self.folder.lock().expect(POISONED);
         while !self.shared.is_closing() {
             self.shared.tail().failure().map_or(Ok(()), Err)?;
+            self.retry_failed_reads();
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
@@ -87,8 +112,24 @@ impl Janitor {
         Ok(())
     }
 
-    /// Needs no sync: if a loss of power brings the file back, everything in it has still expired.
+    /// A segment is rewritten only if its read fails again, so a disk that was away for a moment costs no copying.
+    fn retry_failed_reads(&self) {
+        let failed_reads = self.shared.catalog().failed_reads();
+        for (segment, ReadError { offset, size, .. }) in &failed_reads {
+            if read_into(&**segment.file(), *offset, &mut vec![0; *size]).is_err() {
+                return;
+            }
+            self.shared.catalog().forget_failed_read(segment.number());
+        }
+        if !failed_reads.is_empty() {
+            tracing::info!("the disk can be read again");
+        }
+    }
+
+    /// If a loss of power brings the file back, everything in it has still expired.
     fn delete(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {
+        folder.set_count(segment.number(), None).map_err(DiskError::stalled)?;
+        folder.sync().map_err(DiskError::failed)?;
         folder.remove_segment(segment.number()).map_err(DiskError::stalled)?;
         self.shared.catalog().remove(segment.number());
         Ok(())
@@ -107,13 +148,16 @@ impl Janitor {
 
     fn rewrite(&self, folder: &Folder, segment: &Segment, bad_sectors: BadSectors) -> Result<(), DiskError> {
         let draft = folder.create_draft().map_err(DiskError::stalled)?;
-        let written = self.copy_survivors(segment, &*draft).and_then(|(rows, unreadable)| {
-            if !unreadable.is_empty() && bad_sectors == BadSectors::WaitFor {
-                return Err(DiskError::Stalled("part of a segment cannot be read".into()));
-            }
+        let mut unreadable = Unreadable::default();
+        let records = match bad_sectors {
+            BadSectors::WaitFor => segment.scan(0..u32::MAX),
+            BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
+        };
+        let written = self.copy_survivors(segment, records, &*draft).and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
+            folder.set_count(segment.number(), Some(rows.count())).map_err(DiskError::stalled)?;
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
             Ok((table, listings, rows.filter()))
         });
@@ -126,44 +170,47 @@ impl Janitor {
         let lost = self.shared.catalog().replace(rewritten, &listings);
         self.shared.catalog().set_filter(segment.number(), filter);
         if lost > 0 {
-            tracing::error!(segment = segment.number(), lost, "dropped damaged transactions, to fetch them from peers");
+            tracing::error!(segment = segment.number(), lost, "dropped bad records; what is missing will be fetched");
         }
         Ok(())
     }
 
-    fn copy_survivors(&self, segment: &Segment, draft: &dyn File) -> Result<(Rows, Unreadable), DiskError> {
+    /// Copies the records that are intact and alive, and that no older segment has too.
+    fn copy_survivors(&self, segment: &Segment, mut records: Scanner, draft: &dyn File) -> Result<Rows, DiskError> {
         let kept_from = self.shared.catalog().kept_from();
-        let mut scanner = segment.scan(0..u32::MAX);
-        let mut survivors = scanner.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from);
         let (mut rows, mut buffer) = (Rows::default(), Vec::new());
-        loop {
-            let start = rows.records_end();
-            while buffer.len() < COPY_SIZE
-                && let Some((_, record)) = survivors.next()
-            {
-                record.encode(segment.checksum(), rows.records_end(), &mut buffer);
-                rows.add_record(rows.records_end(), &record);
+        let write =
+            |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
+        let may_repeat = self.shared.catalog().needs_mending(segment.number());
+        for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
+            let id = record.transaction.id();
+            if may_repeat && self.shared.is_held_before(segment.number(), id) == Ok(true) {
+                continue;
             }
-            if buffer.is_empty() {
-                return Ok((rows, scanner.unreadable));
+            record.encode(segment.checksum(), rows.records_end(), &mut buffer);
+            rows.add_record(rows.records_end(), &record);
+            if buffer.len() >= COPY_SIZE {
+                write(&rows, &buffer).map_err(DiskError::stalled)?;
+                buffer.clear();
             }
-            draft.write(start.into(), &buffer).map_err(DiskError::stalled)?;
-            buffer.clear();
         }
+        records.check().map_err(DiskError::stalled)?;
+        write(&rows, &buffer).map_err(DiskError::stalled)?;
+        Ok(rows)
     }
 
     fn summarised(&self, mut listings: Vec<Listing>) -> Vec<Listing> {
-        listings.iter_mut().for_each(|listing| listing.summary = Some(self.shared.summary(listing.slice)));
+        listings.iter_mut().for_each(|listing| listing.summary = self.shared.summary(listing.slice).ok());
         listings
     }
 }
 
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.
 fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
-    let first = |job, wanted: fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
-    first(Job::Delete, |filed| filed.usage.alive == 0)
-        .or_else(|| first(Job::Seal, |filed| !filed.segment.is_sealed()))
-        .or_else(|| first(Job::Rewrite, |filed| filed.damaged))
+    let first = |job, wanted: &dyn Fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
+    first(Job::Delete, &|filed| filed.usage.alive == 0)
+        .or_else(|| first(Job::Seal, &|filed| !filed.segment.is_sealed()))
+        .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_mending(filed.segment.number())))
         .or_else(|| Some((Job::Rewrite, worth_compacting(catalog, config)?)))
         .map(|(job, filed)| (job, filed.segment.clone()))
 }

@@ -19,6 +19,7 @@ mod filter;
 mod folder;
 mod janitor;
 mod limits;
+mod manifest;
 mod reader;
 mod record;
 mod recovery;
@@ -35,7 +36,7 @@ mod writer;
 
 pub use admissions::{Admission, Admissions, Cursor, MalformedCursor, Progress};
 pub use disk::{Directory, Disk, File};
-pub use error::{DiskError, OpenError};
+pub use error::{DiskError, OpenError, ReadError};
 pub use limits::{Config, Room, Shortage};
 pub use reader::{Reader, Stats};
 pub use store::Store;

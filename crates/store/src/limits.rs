@@ -48,6 +48,8 @@ pub enum Shortage {
     DiskSlow,
     #[error("the disk is full or failing")]
     DiskUnwritable,
+    #[error("the disk cannot be read")]
+    DiskUnreadable,
 }
 
 impl Config {
@@ -95,7 +97,8 @@ impl Room {
 
     /// Whether deleting would help.
     pub(crate) fn is_short_of_space(self) -> bool {
-        matches!(self, Self::PeersOnly(shortage) | Self::Full(shortage) if shortage != Shortage::DiskSlow)
+        use Shortage::{DiskUnwritable, PoolFull};
+        matches!(self, Self::PeersOnly(PoolFull) | Self::Full(PoolFull | DiskUnwritable))
     }
 
     pub(crate) fn least(self, other: Self) -> Self {

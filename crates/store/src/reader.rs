@@ -7,7 +7,7 @@ use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::record::Position;
 use crate::shared::Shared;
-use crate::{Admissions, Cursor};
+use crate::{Admissions, Cursor, ReadError};
 
 /// Bytes between two wanted records that are cheaper to read than a second system call.
 const GAP_MAX: u64 = 4096;
@@ -47,7 +47,7 @@ impl Reader {
         Self { shared }
     }
 
-    /// The transactions for these entries, in the same order, less those that have expired or are damaged.
+    /// The transactions for these entries, in the same order, less any that are expired, damaged or unreadable.
     ///
     /// Neighbours in the log are read together, so give the entries in ascending order of position. The bodies
     /// share large buffers: send them, and do not keep them.
@@ -77,30 +77,33 @@ impl Reader {
     }
 
     /// One transaction, if it is held.
-    pub fn get(&self, id: &TransactionId) -> Option<Transaction> {
-        let (segment, place) = self.shared.find(id)?;
+    pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
+        let Some((segment, place)) = self.shared.find(id)? else { return Ok(None) };
         if let Some(recent) = self.shared.tail().get(segment.position(place), &mut 0) {
-            return Some(recent.detached());
+            return Ok(Some(recent.detached()));
         }
-        let found = segment.read(place).filter(|found| found.id() == id);
-        if found.is_none() {
-            self.shared.report_damage(&segment);
-        }
-        found
+        self.shared.read(&segment, id, place)
     }
 
-    /// The IDs held with a stamp in this range, in ascending order. Only one slice is in memory at a time.
-    pub fn ids(&self, created_ms: Range<u64>) -> impl Iterator<Item = TransactionId> + Send + use<> {
+    /// The IDs held with a stamp in this range, in ascending order, with an error in place of a slice that cannot be
+    /// read. Only one slice is in memory at a time.
+    pub fn ids(&self, created_ms: Range<u64>) -> impl Iterator<Item = Result<TransactionId, ReadError>> + Send + use<> {
         let (shared, end_ms) = (self.shared.clone(), created_ms.end);
         let mut next = Slice::containing(created_ms.start);
         let slices = std::iter::from_fn(move || {
             let slice = shared.catalog().first_slice_from(next).filter(|slice| slice.start_ms() < end_ms)?;
             next = slice.next();
-            let mut ids = shared.ids(slice);
+            let (mut ids, error) = shared.ids(slice).map_or_else(|error| (Vec::new(), Some(error)), |ids| (ids, None));
+            ids.retain(|id| created_ms.contains(&id.created_ms));
             ids.sort_unstable();
-            Some(ids)
+            Some(ids.into_iter().map(Ok).chain(error.map(Err)))
         });
-        slices.flatten().filter(move |id| created_ms.contains(&id.created_ms))
+        slices.flatten()
+    }
+
+    /// Fails while some read has failed and has not been seen to work again. Never waits.
+    pub fn check_readable(&self) -> Result<(), ReadError> {
+        self.shared.catalog().failed_reads().pop().map_or(Ok(()), |(_, error)| Err(error))
     }
 
     /// The transactions admitted after a cursor, or all, whose [`TransactionId::sample_number`] divides by `sample`.
@@ -126,7 +129,7 @@ impl Reader {
         let mut found = segment.map(|segment| segment.read_neighbours(run)).unwrap_or_default().into_iter();
         let paired = run.iter().map(|entry| (entry.id, found.next().flatten()));
         let alive = paired.filter(|(id, _)| id.slice() >= floor);
-        alive.filter_map(|(id, found)| found.or_else(|| self.get(&id))).collect()
+        alive.filter_map(|(id, found)| found.or_else(|| self.get(&id).ok()?)).collect()
     }
 }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use tidewire_transaction::{Entry, Transaction};
 
-use crate::File;
-use crate::unreadable::Unreadable;
+use crate::unreadable::{Unreadable, read_into};
+use crate::{File, ReadError};
 
 /// The checksum, the origin, the size of the body, and the time of admission.
 pub(crate) const HEADER_SIZE: u32 = 18;
@@ -140,6 +140,8 @@ impl Record {
 }
 
 /// Yields the intact records in part of a file, each with its offset, and steps over whatever lies between them.
+///
+/// A read that fails ends it early, so [`Scanner::check`] it before concluding that a record is not there.
 pub(crate) struct Scanner<'a> {
     file: &'a dyn File,
     checksum: Checksum,
@@ -148,16 +150,26 @@ pub(crate) struct Scanner<'a> {
     buffer: Vec<u8>,
     buffer_offset: u32,
     skipped: u32,
-    /// Records in these are stepped over too, though they may be intact.
-    pub unreadable: Unreadable,
+    failure: Option<ReadError>,
+    unreadable: Option<&'a mut Unreadable>,
 }
 
 impl<'a> Scanner<'a> {
     const READ_SIZE: usize = 256 * 1024;
 
     pub fn new(file: &'a dyn File, checksum: Checksum, range: Range<u32>) -> Self {
-        let (buffer, unreadable) = Default::default();
-        Self { file, checksum, buffer, buffer_offset: range.start, rest: range, skipped: 0, unreadable }
+        let (buffer, failure, unreadable) = Default::default();
+        Self { file, checksum, buffer, buffer_offset: range.start, rest: range, skipped: 0, failure, unreadable }
+    }
+
+    /// Makes it step over sectors that cannot be read, though their records may be intact, and note them.
+    pub fn reading_around(self, unreadable: &'a mut Unreadable) -> Self {
+        Self { unreadable: Some(unreadable), ..self }
+    }
+
+    /// Fails if a read has ended the scan.
+    pub fn check(&self) -> Result<(), ReadError> {
+        self.failure.clone().map_or(Ok(()), Err)
     }
 
     /// Where it will look next.
@@ -180,8 +192,12 @@ impl<'a> Scanner<'a> {
         self.buffer.drain(..used);
         self.buffer_offset = self.rest.start;
         self.buffer.resize((held + Self::READ_SIZE).min(self.rest.len()), 0);
-        self.unreadable.read_around(self.file, u64::from(self.rest.start) + held as u64, &mut self.buffer[held..]);
-        &self.buffer
+        let (offset, fresh) = (u64::from(self.rest.start) + held as u64, &mut self.buffer[held..]);
+        match &mut self.unreadable {
+            Some(unreadable) => unreadable.read_around(self.file, offset, fresh),
+            None => self.failure = read_into(self.file, offset, fresh).err(),
+        }
+        if self.failure.is_some() { &[] } else { &self.buffer }
     }
 }
 
@@ -189,7 +205,7 @@ impl Iterator for Scanner<'_> {
     type Item = (u32, Record);
 
     fn next(&mut self) -> Option<(u32, Record)> {
-        while !self.rest.is_empty() {
+        while !self.rest.is_empty() && self.failure.is_none() {
             let offset = self.rest.start;
             if let Some(record) = Record::decode(self.checksum, offset, self.window()) {
                 self.rest.start += record.size();

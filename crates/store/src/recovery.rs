@@ -3,6 +3,7 @@
 //! A sealed segment costs two reads. Any other is scanned, and a gap in it means one of two things. In the part that
 //! was synced it is damage, and the records after it are kept, since they may have been acknowledged. Beyond that part
 //! it is a torn write, and the log ends there, since a record after it may be the child of one that never arrived.
+//! What is missing from the end of a segment, or with its whole file, shows against the [manifest](crate::manifest).
 
 use std::io;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tidewire_transaction::Slice;
 use crate::File;
 use crate::catalog::Catalog;
 use crate::folder::Folder;
+use crate::manifest::Manifest;
 use crate::record::{Position, Scanner};
 use crate::rows::Rows;
 use crate::runs::Runs;
@@ -21,21 +23,32 @@ use crate::unreadable::Unreadable;
 
 /// Finds what the folder holds, and begins a new run with a new segment, which it returns too.
 pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Runs, Arc<Segment>)> {
-    let mut catalog = Catalog::new(floor);
-    let numbers = folder.segments()?;
-    let newest = numbers.last().copied();
-    for number in numbers {
+    let (mut catalog, mut unreadable) = (Catalog::new(floor), Unreadable::default());
+    let (manifest, watermark_file) = folder.manifest(&mut unreadable)?;
+    confirm_lost(folder, watermark_file, &unreadable)?;
+    for &number in &manifest.present {
         let (file, checksum) = (folder.open_segment(number)?, folder.checksum(number));
         let size = file.size()?;
-        match Table::open(&*file, checksum, size) {
+        let count = match Table::open(&*file, checksum, size) {
             Some((table, listings)) => {
-                catalog.insert(Arc::new(Segment::sealed(checksum, file, table)), &listings, size)
+                let count = table.count();
+                catalog.insert(Arc::new(Segment::sealed(checksum, file, table)), &listings, size);
+                count
             }
-            None => recover_unsealed(folder, &mut catalog, number, file, newest == Some(number))?,
+            None => recover_unsealed(folder, &manifest, &mut catalog, number, file)?,
+        };
+        if manifest.count(number) != Some(count) {
+            folder.set_count(number, Some(count))?;
         }
     }
 
-    let (number, runs) = folder.begin_run(newest)?;
+    let missing = manifest.missing();
+    let (number, runs) = folder.begin_run(manifest.present.iter().chain(missing.keys()).max().copied())?;
+    for (segment, loss) in missing {
+        tracing::error!(segment, "a segment's file is missing, so {loss}; they will be fetched from peers");
+        catalog.count_damage();
+        folder.set_count(segment, None)?;
+    }
     let active = Arc::new(Segment::open(folder.checksum(number), folder.create_segment(number)?, Rows::default()));
     folder.sync()?;
     catalog.insert(active.clone(), &[], 0);
@@ -43,20 +56,19 @@ pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Run
     Ok((catalog, runs, active))
 }
 
+/// Returns how many transactions it holds.
 fn recover_unsealed(
     folder: &Folder,
+    manifest: &Manifest,
     catalog: &mut Catalog,
     number: u64,
     file: Arc<dyn File>,
-    is_newest: bool,
-) -> io::Result<()> {
+) -> io::Result<u32> {
     let (checksum, size) = (folder.checksum(number), file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32);
-    let watermark = folder.watermark().filter(|watermark| watermark.segment == number);
-    let synced = if is_newest { watermark.map_or(0, |watermark| watermark.offset) } else { size };
+    let (is_newest, synced) = manifest.synced(number).map_or((false, size), |synced| (true, synced));
 
-    let (mut rows, mut has_gaps) = (Rows::default(), false);
-    let mut scanner = Scanner::new(&*file, checksum, 0..size);
-    for (offset, record) in &mut scanner {
+    let (mut rows, mut has_gaps, mut unreadable) = (Rows::default(), false, Unreadable::default());
+    for (offset, record) in Scanner::new(&*file, checksum, 0..size).reading_around(&mut unreadable) {
         let follows_gap = offset > rows.records_end();
         if follows_gap && offset > synced {
             break;
@@ -65,7 +77,7 @@ fn recover_unsealed(
         rows.add_record(offset, &record);
     }
 
-    confirm_lost(folder, &*file, &scanner.unreadable)?;
+    confirm_lost(folder, &*file, &unreadable)?;
 
     let end = rows.records_end();
     if is_newest {
@@ -76,14 +88,15 @@ fn recover_unsealed(
     } else if end < size {
         tracing::warn!(segment = number, "a segment ends in an unfinished index or in damage; indexing it anew");
     }
-    let listings = rows.listings();
+    let (listings, count) = (rows.listings(), rows.count());
+    let lost = manifest.count(number).map(|listed| listed.saturating_sub(count));
     let segment = Arc::new(Segment::open(checksum, file, rows));
     catalog.insert(segment.clone(), &listings, if is_newest { end } else { size }.into());
-    if has_gaps || (is_newest && end < synced) {
-        tracing::error!(segment = number, "found damage on the disk; what it held will be fetched from peers");
+    if has_gaps || lost > Some(0) || (is_newest && end < synced) {
+        tracing::error!(segment = number, lost, "found damage on the disk; what it held will be fetched from peers");
         catalog.mark_damaged(&segment);
     }
-    Ok(())
+    Ok(count)
 }
 
 /// What a scan did not find will be cut off or left out of the index. Better not to start than to do that by mistake.

@@ -8,11 +8,12 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 
 use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
-use crate::File;
 use crate::record::{Checksum, HEADER_SIZE, Position, Record, Scanner};
 use crate::rows::Rows;
 use crate::shared::POISONED;
-use crate::table::{self, Key, Place, Table};
+use crate::table::{Key, Place, Table};
+use crate::unreadable::read;
+use crate::{File, ReadError};
 
 pub(crate) struct Segment {
     checksum: Checksum,
@@ -68,6 +69,10 @@ impl Segment {
         self.file.get().expect("records stay in memory until their segment has a file")
     }
 
+    pub fn shares_file_with(&self, other: &Self) -> bool {
+        self.file.get().zip(other.file.get()).is_some_and(|(ours, theirs)| Arc::ptr_eq(ours, theirs))
+    }
+
     pub fn set_file(&self, file: Arc<dyn File>) {
         assert!(self.file.set(file).is_ok(), "a segment's file is created once");
     }
@@ -95,6 +100,14 @@ impl Segment {
         }
     }
 
+    /// The least that its file holds once the writer is done with it.
+    pub fn file_size_min(&self) -> u64 {
+        match &self.index {
+            Index::Open(_) => self.records_end().into(),
+            Index::Sealed { table, .. } => table.file_size(),
+        }
+    }
+
     /// The index of a segment that is not sealed.
     pub fn rows(&self) -> RwLockReadGuard<'_, Rows> {
         self.open_rows().read().expect(POISONED)
@@ -104,19 +117,19 @@ impl Segment {
         self.open_rows().write().expect(POISONED).add(id, place);
     }
 
-    pub fn find(&self, id: &TransactionId) -> Option<Place> {
-        let Index::Sealed { table, rescued } = &self.index else { return self.rows().find(id) };
-        match table.rows(&**self.file(), self.checksum, Key(*id)..=Key(*id)) {
+    pub fn find(&self, id: &TransactionId) -> Result<Option<Place>, ReadError> {
+        let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().find(id)) };
+        Ok(match table.rows(&**self.file(), self.checksum, Key(*id)..=Key(*id))? {
             Some(rows) => rows.iter().find(|(held, _)| held == id).map(|(_, place)| *place),
-            None => self.rescue(rescued).find(id),
-        }
+            None => self.rescue(rescued)?.find(id),
+        })
     }
 
     /// Its share of a slice.
-    pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
-        let Index::Sealed { table, rescued } = &self.index else { return self.rows().slice(slice) };
-        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice));
-        rows.unwrap_or_else(|| self.rescue(rescued).slice(slice))
+    pub fn slice(&self, slice: Slice) -> Result<Vec<(TransactionId, Place)>, ReadError> {
+        let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().slice(slice)) };
+        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice))?;
+        rows.map_or_else(|| Ok(self.rescue(rescued)?.slice(slice)), Ok)
     }
 
     /// The intact records within a range of offsets.
@@ -124,9 +137,11 @@ impl Segment {
         Scanner::new(&**self.file(), self.checksum, offsets.start..offsets.end.min(self.records_end()))
     }
 
-    pub fn read(&self, place: Place) -> Option<Transaction> {
-        let bytes = table::read(&**self.file(), place.offset, (HEADER_SIZE + place.size) as usize)?;
-        Some(Record::decode(self.checksum, place.offset, &bytes)?.transaction)
+    /// The transaction, or `None` if its record is damaged.
+    pub fn read(&self, id: &TransactionId, place: Place) -> Result<Option<Transaction>, ReadError> {
+        let bytes = read(&**self.file(), place.offset, (HEADER_SIZE + place.size) as usize)?;
+        let found = Record::decode(self.checksum, place.offset, &bytes).map(|record| record.transaction);
+        Ok(found.filter(|found| found.id() == id))
     }
 
     /// Those of these entries, in ascending order, that lie intact at their origins. Empty if nothing could be read.
@@ -136,15 +151,20 @@ impl Segment {
             return Vec::new();
         };
         let (start, end) = (origin(first), origin(last) + HEADER_SIZE + last.size);
-        let Some(bytes) = table::read(&**file, start, (end - start) as usize) else { return Vec::new() };
+        let Ok(bytes) = read(&**file, start, (end - start) as usize) else { return Vec::new() };
         let bytes = bytes.into();
         let restore = |entry| Record::restore(self.checksum, entry, &bytes, (origin(entry) - start) as usize);
         entries.iter().map(restore).collect()
     }
 
     /// Indexes the records anew. That holds up the caller once, but a guess could store a transaction twice.
-    fn rescue<'a>(&self, rescued: &'a OnceLock<Rows>) -> &'a Rows {
-        rescued.get_or_init(|| self.scan(0..u32::MAX).collect())
+    fn rescue<'a>(&self, rescued: &'a OnceLock<Rows>) -> Result<&'a Rows, ReadError> {
+        if let Some(rows) = rescued.get() {
+            return Ok(rows);
+        }
+        let mut scanner = self.scan(0..u32::MAX);
+        let rows = scanner.by_ref().collect();
+        scanner.check().map(|()| rescued.get_or_init(|| rows))
     }
 
     fn open_rows(&self) -> &RwLock<Rows> {

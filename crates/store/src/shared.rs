@@ -5,17 +5,17 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
-use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::catalog::Catalog;
 use crate::folder::Identity;
-use crate::record::{Checksum, Record};
+use crate::record::{Checksum, Position, Record};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
 use crate::table::Place;
 use crate::tail::{Tail, Waiter};
-use crate::{Config, DiskError};
+use crate::{Config, DiskError, ReadError};
 
 pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
@@ -53,43 +53,70 @@ impl Shared {
         self.tail.lock().expect(POISONED)
     }
 
-    pub fn find(&self, id: &TransactionId) -> Option<(Arc<Segment>, Place)> {
+    pub fn find(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
         let candidates = self.catalog().candidates(id);
-        candidates.into_iter().find_map(|segment| {
-            let found = segment.find(id);
-            self.check_index(&segment);
-            Some((segment, found?))
-        })
+        for segment in candidates {
+            if let Some(place) = self.ask(&segment, |segment| segment.find(id))? {
+                return Ok(Some((segment, place)));
+            }
+        }
+        Ok(None)
     }
 
-    /// Appends everything in a slice, in no order. A record that could not be read for a while may have been fetched
-    /// and stored again, and then comes twice.
-    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
+    /// The transaction at a place on the disk, or `None` if it is damaged.
+    pub fn read(&self, segment: &Segment, id: &TransactionId, place: Place) -> Result<Option<Transaction>, ReadError> {
+        let found = self.ask(segment, |segment| segment.read(id, place))?;
+        if found.is_none() {
+            self.report_damage(segment);
+        }
+        Ok(found)
+    }
+
+    /// Appends everything in a slice, in no order.
+    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);
         for segment in &holders {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            entries.extend(segment.slice(slice).into_iter().map(entry));
-            self.check_index(segment);
+            entries.extend(self.ask(segment, |segment| segment.slice(slice))?.into_iter().map(entry));
         }
+        Ok(())
     }
 
     /// The IDs in a slice, each once, in ascending order of hash.
-    pub fn ids(&self, slice: Slice) -> Vec<TransactionId> {
+    pub fn ids(&self, slice: Slice) -> Result<Vec<TransactionId>, ReadError> {
         let mut entries = Vec::new();
-        self.entries(slice, &mut entries);
-        let mut ids: Vec<_> = in_order_of_hash(&entries, |entry| entry.id).map(|entry| entry.id).collect();
-        ids.dedup();
-        ids
+        self.entries(slice, &mut entries)?;
+        let (mut ids, mut previous) = (Vec::with_capacity(entries.len()), None::<&Entry>);
+        for entry in in_order_of_hash(&entries, |entry| entry.id) {
+            match previous.replace(entry).filter(|previous| previous.id == entry.id) {
+                Some(copy) => self.report_duplicate(Position(entry.position.max(copy.position))),
+                None => ids.push(entry.id),
+            }
+        }
+        Ok(ids)
     }
 
-    pub fn summary(&self, slice: Slice) -> Summary {
-        let kept = self.catalog().summary(slice);
-        kept.unwrap_or_else(|| {
-            let summary = Summary::of_slice(self.ids(slice).iter().map(|id| &id.hash));
-            self.catalog().keep_summary(slice, summary);
-            summary
-        })
+    /// Whether a segment before this one has an intact copy of the transaction.
+    pub fn is_held_before(&self, segment: u64, id: &TransactionId) -> Result<bool, ReadError> {
+        let candidates = self.catalog().candidates(id);
+        for older in candidates.iter().filter(|candidate| candidate.number() < segment) {
+            if let Some(place) = self.ask(older, |older| older.find(id))?
+                && self.read(older, id, place)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn summary(&self, slice: Slice) -> Result<Summary, ReadError> {
+        if let Some(kept) = self.catalog().summary(slice) {
+            return Ok(kept);
+        }
+        let summary = Summary::of_slice(self.ids(slice)?.iter().map(|id| &id.hash));
+        self.catalog().keep_summary(slice, summary);
+        Ok(summary)
     }
 
     pub fn append(&self, record: Record) {
@@ -143,6 +170,13 @@ impl Shared {
         }
     }
 
+    /// The janitor is not woken. It tries again at its next round, which keeps a flapping disk from flooding the log.
+    pub fn report_failed_read(&self, segment: &Segment, error: &ReadError) {
+        if self.catalog().note_failed_read(segment, error) {
+            tracing::error!(segment = segment.number(), "{error}; taking no transactions until it can");
+        }
+    }
+
     pub fn close(&self) {
         self.closing.store(true, Ordering::SeqCst);
         // Taking each lock makes sure that its thread is either waiting, or has yet to look at the flag.
@@ -156,9 +190,22 @@ impl Shared {
         self.closing.load(Ordering::SeqCst)
     }
 
-    fn check_index(&self, segment: &Segment) {
+    /// Puts a question to a segment, and passes on to the janitor what that shows about its file.
+    fn ask<T>(
+        &self,
+        segment: &Segment,
+        question: impl FnOnce(&Segment) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let answer = question(segment).inspect_err(|error| self.report_failed_read(segment, error));
         if segment.is_index_damaged() {
             self.report_damage(segment);
         }
+        answer
+    }
+
+    /// A file that was missing has come back after its transactions were fetched again.
+    fn report_duplicate(&self, later_copy: Position) {
+        let segment = self.catalog().segment(later_copy.segment());
+        segment.inspect(|segment| self.report_damage(segment));
     }
 }

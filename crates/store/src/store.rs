@@ -14,12 +14,13 @@ use crate::shared::Shared;
 use crate::table::Place;
 use crate::tail::Packer;
 use crate::writer::Writer;
-use crate::{Config, Directory, Disk, DiskError, OpenError, Reader, Room, Shortage, recovery};
+use crate::{Config, Directory, Disk, DiskError, OpenError, ReadError, Reader, Room, Shortage, recovery};
 
 /// A pool of transactions on disk.
 ///
 /// No method but `open`, `tidy` and `close` waits for a write. A question about a slice whose segments are sealed
-/// reads a few kilobytes of their indexes, from the system's cache if the slice is at all recent.
+/// reads a few kilobytes of their indexes, from the system's cache if the slice is at all recent. If that fails, the
+/// answer is a [`ReadError`], and the store has no [room](Store::room) until the read works or the segment is mended.
 pub struct Store {
     shared: Arc<Shared>,
     janitor: Arc<Janitor>,
@@ -64,8 +65,8 @@ impl Store {
     }
 
     /// Whether the transaction is held.
-    pub fn contains(&self, id: &TransactionId) -> bool {
-        self.shared.find(id).is_some()
+    pub fn contains(&self, id: &TransactionId) -> Result<bool, ReadError> {
+        Ok(self.shared.find(id)?.is_some())
     }
 
     /// Admits a transaction that is not yet held. Call it only while [`Store::room`] is not [`Room::Full`].
@@ -86,8 +87,8 @@ impl Store {
     }
 
     /// Appends everything held in one slice to `entries`, in no order. After damage, one may come twice.
-    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) {
-        self.shared.entries(slice, entries);
+    pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+        self.shared.entries(slice, entries)
     }
 
     /// The first slice, from this one on, that holds anything.
@@ -101,7 +102,7 @@ impl Store {
     }
 
     /// [`Summary::of_slice`] of everything held in one slice. It is kept, across restarts too, until the slice changes.
-    pub fn summary(&self, slice: Slice) -> Summary {
+    pub fn summary(&self, slice: Slice) -> Result<Summary, ReadError> {
         self.shared.summary(slice)
     }
 
@@ -117,7 +118,7 @@ impl Store {
         let mut catalog = self.shared.catalog();
         let floor = catalog.floor().max(slice);
         catalog.expire_before(if needs_room { floor } else { slice });
-        let damaged = catalog.is_damaged(self.active.number());
+        let damaged = catalog.needs_mending(self.active.number());
         drop(catalog);
         // The janitor leaves the active segment alone, so one that needs it must end.
         let aged = floor.0.abs_diff(self.active_since.0) >= self.shared.config.segment_slices();
@@ -135,7 +136,9 @@ impl Store {
             tail => tail.unwritten_bytes(),
         };
         let catalog = self.shared.catalog();
-        self.shared.config.room_on_disk(catalog.size()).least(Room::in_memory(unwritten, catalog.unsealed_rows()))
+        let reads = if catalog.is_readable() { Room::Plenty } else { Room::Full(Shortage::DiskUnreadable) };
+        let memory = Room::in_memory(unwritten, catalog.unsealed_rows());
+        self.shared.config.room_on_disk(catalog.size()).least(reads).least(memory)
     }
 
     /// Calls `done` once everything inserted so far is synced, or cannot be for now.
@@ -146,9 +149,9 @@ impl Store {
         self.shared.when_synced(Box::new(done));
     }
 
-    /// Whether the transaction is held and synced already, which answers a repeat even while the disk takes no writes.
+    /// Whether the transaction is known to be synced already, which answers a repeat even while the disk takes no writes.
     pub fn is_synced(&self, id: &TransactionId) -> bool {
-        self.shared.find(id).is_some_and(|(segment, place)| self.shared.tail().is_synced(segment.position(place)))
+        matches!(self.shared.find(id), Ok(Some((segment, place))) if self.shared.tail().is_synced(segment.position(place)))
     }
 
     /// The slices that have lost transactions to damage since the last call. Their summaries have changed.
@@ -164,6 +167,7 @@ impl Store {
     /// Syncs, and then does on this thread whatever sealing, deleting and mending would soon be done in the background.
     pub fn tidy(&self) -> Result<(), DiskError> {
         self.shared.flush()?;
+        self.janitor.check_files();
         self.janitor.work(BadSectors::GiveUp)
     }
 

@@ -11,7 +11,8 @@ use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::record::{Checksum, HEADER_SIZE, Position};
 use crate::rows::Rows;
-use crate::{DiskError, File};
+use crate::unreadable::read;
+use crate::{DiskError, File, ReadError};
 
 const ROW_SIZE: usize = TransactionId::SIZE + 10;
 const BLOCK_ROWS: usize = 64;
@@ -180,13 +181,13 @@ impl Table {
         Ok(table)
     }
 
-    /// Reads the directory of a file of this size, if it is sealed and the directory is intact.
+    /// Reads the directory of a file of this size, if it is sealed and the directory is readable and intact.
     ///
     /// A checksum can pass by chance, and the store sizes its buffers by these numbers. So they must also add up, or
     /// one such file would stop the node at every start.
     pub fn open(file: &dyn File, checksum: Checksum, size: u64) -> Option<(Self, Vec<Listing>)> {
         let trailer_offset = u32::try_from(size).ok()?.checked_sub(TRAILER_SIZE as u32)?;
-        let bytes = read(file, trailer_offset, TRAILER_SIZE)?;
+        let bytes = read(file, trailer_offset, TRAILER_SIZE).ok()?;
         let mut fields = checksum.verify(trailer_offset, &bytes)?;
         let (records_end, rows, listings) = (fields.get_u32(), fields.get_u32(), fields.get_u32());
         let trailer = Trailer { records_end, rows, listings, compacted: fields.get_u8() != 0 };
@@ -194,7 +195,7 @@ impl Table {
             return None;
         }
 
-        let bytes = read(file, trailer.directory_offset(), trailer.directory_size())?;
+        let bytes = read(file, trailer.directory_offset(), trailer.directory_size()).ok()?;
         let mut fields = checksum.verify(trailer.directory_offset(), &bytes)?;
         let fences: Vec<_> = (0..trailer.blocks()).map(|_| (Slice(fields.get_u64()), fields.get_u64())).collect();
         let listings: Vec<_> = (0..listings).map(|_| decode_listing(&mut fields)).collect();
@@ -208,7 +209,7 @@ impl Table {
         let start = rows.records_end();
         let trailer = Trailer { records_end: start, rows: rows.count(), listings: 0, compacted: false };
         let first_block = read(file, start, (trailer.block_offset(1) - start) as usize);
-        size <= trailer.directory_offset() && first_block.is_some_and(|bytes| checksum.verify(start, &bytes).is_some())
+        size <= trailer.directory_offset() && first_block.is_ok_and(|bytes| checksum.verify(start, &bytes).is_some())
     }
 
     pub fn count(&self) -> u32 {
@@ -219,29 +220,34 @@ impl Table {
         self.trailer.records_end
     }
 
+    /// The length of the file that it ends.
+    pub fn file_size(&self) -> u64 {
+        self.trailer.offset() + TRAILER_SIZE as u64
+    }
+
     pub fn is_compacted(&self) -> bool {
         self.trailer.compacted
     }
 
-    /// The rows with these keys in order, unless their blocks are damaged.
+    /// The rows with these keys in order, or `None` if their blocks are damaged.
     pub fn rows(
         &self,
         file: &dyn File,
         checksum: Checksum,
         keys: RangeInclusive<Key>,
-    ) -> Option<Vec<(TransactionId, Place)>> {
+    ) -> Result<Option<Vec<(TransactionId, Place)>>, ReadError> {
         let first = self.fences.partition_point(|fence| *fence < keys.start().fence()).saturating_sub(1);
         let end = self.fences.partition_point(|fence| *fence <= keys.end().fence());
         let offset = self.trailer.block_offset(first);
         let bytes = read(file, offset, (self.trailer.block_offset(end) - offset) as usize)?;
         let mut found = Vec::with_capacity(bytes.len() / ROW_SIZE);
         for (block, offset) in bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE)) {
-            let rows = checksum.verify(offset, block)?.as_chunks().0;
+            let Some((rows, _)) = checksum.verify(offset, block).map(<[u8]>::as_chunks) else { return Ok(None) };
             let start = rows.partition_point(|row| Key(decode_row(row).0) < *keys.start());
             let end = rows.partition_point(|row| Key(decode_row(row).0) <= *keys.end());
             found.extend(rows[start..end].iter().map(decode_row));
         }
-        found.iter().all(|(_, place)| place.is_possible(self.trailer.records_end)).then_some(found)
+        Ok(found.iter().all(|(_, place)| place.is_possible(self.trailer.records_end)).then_some(found))
     }
 
     fn write_blocks(&mut self, file: &dyn File, checksum: Checksum, rows: &Rows) -> std::io::Result<()> {
@@ -277,12 +283,6 @@ impl Table {
         });
         bytes
     }
-}
-
-/// To every caller, bytes that cannot be read are the same as bytes that are wrong.
-pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Option<Vec<u8>> {
-    let mut bytes = vec![0; size];
-    file.read(offset.into(), &mut bytes).ok().map(|()| bytes)
 }
 
 fn encode_row(id: TransactionId, place: Place, fields: &mut Vec<u8>) {

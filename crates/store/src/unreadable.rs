@@ -1,16 +1,36 @@
-//! Telling a bad sector from a disk that is away for a moment.
+//! Reads that fail, and telling a bad sector from a disk that is away for a moment.
 //!
 //! A failed checksum proves that a record is gone. A failed read proves nothing: the cable may be back in a second. So
-//! whoever scans a file learns which sectors did not answer, and must [confirm](Unreadable::confirm) that they never
-//! will before doing anything that cannot be undone.
+//! it ends a question with a [`ReadError`], and nothing is concluded or cached. Only to mend a file is it worth reading
+//! around what does not answer, and whoever does must [confirm](Unreadable::confirm) that it never will before doing
+//! anything that cannot be undone.
 
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::File;
+use crate::{File, ReadError};
 
 const SECTOR: usize = 512;
+
+pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Result<Vec<u8>, ReadError> {
+    let mut bytes = vec![0; size];
+    read_into(file, offset.into(), &mut bytes).map(|()| bytes)
+}
+
+/// What is missing from a file that was cut short reads as zeros, so it fails its checksum as other damage does.
+pub(crate) fn read_into(file: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<(), ReadError> {
+    let outcome = file.read(offset, buffer).or_else(|error| {
+        if error.kind() != io::ErrorKind::UnexpectedEof {
+            return Err(error);
+        }
+        let size = file.size()?.saturating_sub(offset).min(buffer.len() as u64);
+        let (present, missing) = buffer.split_at_mut(size as usize);
+        missing.fill(0);
+        if present.is_empty() { Ok(()) } else { file.read(offset, present) }
+    });
+    outcome.map_err(|error| ReadError { offset, size: buffer.len(), cause: error.to_string() })
+}
 
 /// The parts of one file that could not be read, a sector or less each.
 #[derive(Default)]
@@ -22,13 +42,13 @@ impl Unreadable {
 
     /// Reads what it can. For the rest it leaves zeros, which are no record, and makes a note.
     pub fn read_around(&mut self, file: &dyn File, mut offset: u64, buffer: &mut [u8]) {
-        if file.read(offset, buffer).is_ok() {
+        if read_into(file, offset, buffer).is_ok() {
             return;
         }
         let (first, rest) = buffer.split_at_mut((SECTOR - offset as usize % SECTOR).min(buffer.len()));
         for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR)) {
             let end = offset + sector.len() as u64;
-            if file.read(offset, sector).is_err() {
+            if read_into(file, offset, sector).is_err() {
                 sector.fill(0);
                 self.0.push(offset..end);
             }
@@ -44,7 +64,7 @@ impl Unreadable {
     pub fn confirm(&self, file: &dyn File, witness: &dyn File) -> io::Result<()> {
         for sector in &self.0 {
             witness.read(0, &mut [0])?;
-            if file.read(sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok() {
+            if read_into(file, sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok() {
                 return Err(io::Error::other("reads from the disk fail now and then"));
             }
             witness.read(0, &mut [0])?;

@@ -1,14 +1,21 @@
 //! Checking a whole pool without changing it.
 //!
 //! A running store finds damage only in what it reads. This reads everything, hashes each transaction again, and holds
-//! each index against the records that it lists.
+//! each index against the records that it lists, against the other indexes, and against the manifest.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
+use std::sync::Arc;
 
-use crate::folder::Inspection;
+use tidewire_transaction::Slice;
+
+use crate::folder::{self, segment_name};
+use crate::manifest::Manifest;
 use crate::record::{Checksum, Position, Scanner};
 use crate::rows::Rows;
+use crate::segment::Segment;
 use crate::table::{Key, Table};
+use crate::unreadable::Unreadable;
 use crate::{Disk, File, OpenError};
 
 /// What a pool holds, and what is wrong with it.
@@ -27,10 +34,14 @@ pub struct Verification {
 /// Something wrong with a segment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Flaw {
-    /// So many transactions that its index lists are not there.
+    /// So many transactions that its index or the manifest lists are not there.
     LostTransactions(u64),
     /// So many bytes that were once synced hold no transaction, and there is no index to say how many they did.
     LostBytes(u64),
+    /// Its file is gone.
+    Missing,
+    /// So many of its transactions are in an older segment too.
+    Duplicates(u64),
     /// Its index is damaged or unfinished.
     Index,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
@@ -49,63 +60,105 @@ impl fmt::Display for Flaw {
         match self {
             Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
             Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
+            Self::Missing => write!(out, "the file is missing"),
+            Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }
     }
 }
 
-/// Reads every segment, and after each tells `progress` how many bytes are done, and of how many.
+/// Reads every segment, and meanwhile tells `progress` how many bytes are done, and of how many.
 pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
-    let pool = Inspection::open(disk)?;
-    let total = pool.segments.iter().map(|(name, _)| disk.open(name)?.size()).sum::<Result<_, _>>()?;
-    let mut found = Verification::default();
-    for (at, (name, checksum)) in pool.segments.iter().enumerate() {
-        let file = disk.open(name)?;
+    let (identity, manifest) = folder::inspect(disk)?;
+    let total = manifest.present.iter().map(|&number| disk.open(&segment_name(number))?.size());
+    let total = total.sum::<Result<_, _>>()?;
+    let (mut found, mut holders) = (Verification::default(), BTreeMap::<Slice, Vec<_>>::new());
+    progress(0, total);
+    for (number, loss) in manifest.missing() {
+        found.note(number, [Flaw::Missing, loss]);
+    }
+    for &number in &manifest.present {
+        let (file, checksum) = (disk.open(&segment_name(number))?, Checksum::new(identity.secret, number));
         let size = file.size()?;
-        let (intact, flaws) = match Table::open(&*file, *checksum, size) {
-            Some((table, _)) => check_sealed(&*file, *checksum, &table),
+        let (segment, listings) = match Table::open(&*file, checksum, size) {
+            Some((table, listings)) => {
+                found.check_sealed(&*file, checksum, &table);
+                (Segment::sealed(checksum, file, table), listings)
+            }
             None => {
-                let synced = (at + 1 == pool.segments.len()).then(|| pool.synced(checksum.segment()));
-                check_unsealed(&*file, *checksum, size.min(2 * Position::ORIGIN_LIMIT) as u32, synced)
+                let rows =
+                    found.check_unsealed(&*file, checksum, size.min(2 * Position::ORIGIN_LIMIT) as u32, &manifest);
+                let listings = rows.listings();
+                (Segment::open(checksum, file, rows), listings)
             }
         };
-        found.flaws.extend(flaws.into_iter().flatten().map(|flaw| (name.clone(), flaw)));
+        let segment = Arc::new(segment);
+        listings.iter().for_each(|listing| holders.entry(listing.slice).or_default().push(segment.clone()));
         found.segments += 1;
         found.bytes += size;
-        found.transactions += intact;
         progress(found.bytes, total);
     }
+    found.check_for_duplicates(&holders);
     Ok(found)
 }
 
-fn check_sealed(file: &dyn File, checksum: Checksum, table: &Table) -> (u64, [Option<Flaw>; 2]) {
-    let rows: Rows = Scanner::new(file, checksum, 0..table.records_end()).collect();
-    let listed = table.rows(file, checksum, Key::ALL);
-    let intact = match &listed {
-        Some(listed) => listed.iter().filter(|(id, _)| rows.find(id).is_some()).count() as u64,
-        None => rows.count().into(),
-    };
-    let lost = u64::from(table.count()).saturating_sub(intact);
-    (intact, [(lost > 0).then_some(Flaw::LostTransactions(lost)), listed.is_none().then_some(Flaw::Index)])
-}
-
-/// Only the newest segment can end in a torn record, and `synced` says where that may begin. An older one may end in
-/// the start of its index.
-fn check_unsealed(file: &dyn File, checksum: Checksum, size: u32, synced: Option<u32>) -> (u64, [Option<Flaw>; 2]) {
-    let (mut intact, mut lost, mut end) = (0, 0, 0);
-    for (offset, record) in Scanner::new(file, checksum, 0..size) {
-        if offset > end && synced.is_some_and(|synced| offset > synced) {
-            break;
-        }
-        (intact, lost, end) = (intact + 1, lost + (offset - end), offset + record.size());
+impl Verification {
+    fn check_sealed(&mut self, file: &dyn File, checksum: Checksum, table: &Table) {
+        let records = Scanner::new(file, checksum, 0..table.records_end());
+        let rows: Rows = records.reading_around(&mut Unreadable::default()).collect();
+        let listed = table.rows(file, checksum, Key::ALL).ok().flatten();
+        let intact = match &listed {
+            Some(listed) => listed.iter().filter(|(id, _)| rows.find(id).is_some()).count() as u64,
+            None => rows.count().into(),
+        };
+        let lost = u64::from(table.count()).saturating_sub(intact);
+        self.transactions += intact;
+        self.note(checksum.segment(), (lost > 0).then_some(Flaw::LostTransactions(lost)));
+        self.note(checksum.segment(), listed.is_none().then_some(Flaw::Index));
     }
-    let sound_until = end.max(synced.unwrap_or(0));
-    lost += sound_until - end;
-    let rest = size.checked_sub(sound_until).filter(|&rest| rest > 0);
-    let was_being_sealed =
-        || Table::is_unfinished(file, checksum, &Scanner::new(file, checksum, 0..end).collect(), size);
-    let is_torn = rest.is_some() && (synced.is_some() || was_being_sealed());
-    let ending = rest.map(|rest| if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index });
-    (intact, [(lost > 0).then_some(Flaw::LostBytes(lost.into())), ending])
+
+    /// Only the newest segment can end in a torn record. An older one may end in the start of its index.
+    fn check_unsealed(&mut self, file: &dyn File, checksum: Checksum, size: u32, manifest: &Manifest) -> Rows {
+        let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(checksum.segment()));
+        for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()) {
+            if offset > rows.records_end() && synced.is_some_and(|synced| offset > synced) {
+                break;
+            }
+            lost_bytes += offset - rows.records_end();
+            rows.add_record(offset, &record);
+        }
+        let sound_until = rows.records_end().max(synced.unwrap_or(0));
+        lost_bytes += sound_until - rows.records_end();
+        let loss = match manifest.count(checksum.segment()).map(|listed| listed.saturating_sub(rows.count())) {
+            Some(lost @ 1..) => Some(Flaw::LostTransactions(lost.into())),
+            _ => (lost_bytes > 0).then_some(Flaw::LostBytes(lost_bytes.into())),
+        };
+        let ending = size.checked_sub(sound_until).filter(|&rest| rest > 0).map(|rest| {
+            let is_torn = synced.is_some() || Table::is_unfinished(file, checksum, &rows, size);
+            if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index }
+        });
+        self.transactions += u64::from(rows.count());
+        self.note(checksum.segment(), loss.into_iter().chain(ending));
+        rows
+    }
+
+    /// Goes a slice at a time, since all IDs together would not fit in memory. An index that cannot be read has been
+    /// noted already.
+    fn check_for_duplicates(&mut self, holders: &BTreeMap<Slice, Vec<Arc<Segment>>>) {
+        let mut duplicates = BTreeMap::<u64, u64>::new();
+        for (&slice, segments) in holders.iter().filter(|(_, segments)| segments.len() > 1) {
+            let mut seen = HashSet::new();
+            for segment in segments {
+                for _ in segment.slice(slice).into_iter().flatten().filter(|(id, _)| !seen.insert(*id)) {
+                    *duplicates.entry(segment.number()).or_default() += 1;
+                }
+            }
+        }
+        duplicates.into_iter().for_each(|(segment, count)| self.note(segment, [Flaw::Duplicates(count)]));
+    }
+
+    fn note(&mut self, segment: u64, flaws: impl IntoIterator<Item = Flaw>) {
+        self.flaws.extend(flaws.into_iter().map(|flaw| (segment_name(segment), flaw)));
+    }
 }

@@ -67,6 +67,10 @@ impl Writer {
             let tail = self.shared.tail();
             tail.failure().map_or(Ok((tail.last(), tail.active())), Err)?
         };
+        // The next write would hide that the file has been cut short, by leaving a hole.
+        if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
+            self.shared.report_damage(&self.segment);
+        }
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
             self.batch.clear();
             self.batch.extend(self.shared.tail().batch(self.segment.number()).cloned());
@@ -100,6 +104,8 @@ impl Writer {
     fn next_segment(&mut self) -> Result<(), DiskError> {
         self.sync()?;
         let number = self.segment.number() + 1;
+        let count = self.segment.rows().count();
+        self.folder.set_count(self.segment.number(), Some(count)).map_err(DiskError::stalled)?;
         let file = self.folder.create_segment(number).map_err(DiskError::stalled)?;
         self.folder.sync().map_err(DiskError::failed)?;
 

@@ -46,11 +46,11 @@ struct Defective {
 impl Defective {
     fn submit(&mut self, now: Now, ticket: Ticket, transaction: Transaction) {
         let pool = self.relay.pool_mut();
-        let is_early = transaction.parents().any(|parent| !pool.contains(&parent));
+        let is_early = transaction.parents().any(|parent| pool.contains(&parent) == Ok(false));
         match self.defect {
             Some(Defect::OkBeforeSync) if !is_early => self.late = Some((ticket, transaction)),
             Some(Defect::Dropped) if ticket == DROPPED_TICKET => {}
-            Some(Defect::ChildFirst) if is_early && !pool.contains(transaction.id()) => {
+            Some(Defect::ChildFirst) if is_early && pool.contains(transaction.id()) == Ok(false) => {
                 pool.insert(&transaction, now.unix_ms);
             }
             _ => return self.relay.handle(now, Input::Submitted { ticket, transaction }),

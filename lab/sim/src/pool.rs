@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
-use tidewire_protocol::{Pool, Room};
+use tidewire_protocol::{Pool, Room, Unreadable};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::annex::Annex;
@@ -120,8 +120,8 @@ fn entry((transaction, position): (&Transaction, u32)) -> Entry {
 }
 
 impl Pool for LeanPool {
-    fn contains(&mut self, id: &TransactionId) -> bool {
-        self.read(id).is_some()
+    fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
+        Ok(self.read(id).is_some())
     }
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
@@ -142,13 +142,14 @@ impl Pool for LeanPool {
         entry((transaction, self.admitted))
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
         if let Some(shelf) = self.catalog.shelf_of(slice) {
             self.scanned += self.counts[shelf] as usize;
             entries.reserve(self.counts[shelf] as usize);
             entries.extend(self.on_shelf(shelf).map(entry));
         }
         entries.extend(self.annex.of(slice).map(entry));
+        Ok(())
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
@@ -161,22 +162,22 @@ impl Pool for LeanPool {
         self.catalog.shelf_of(slice).map_or(0, |shelf| self.counts[shelf].into()) + self.annex.of(slice).count() as u64
     }
 
-    fn summary(&mut self, slice: Slice) -> Summary {
+    fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable> {
         if self.annex.of(slice).next().is_some() {
             let mut entries = Vec::new();
-            self.entries(slice, &mut entries);
+            self.entries(slice, &mut entries)?;
             entries.sort_by_key(|entry| entry.id.hash);
-            return Summary::of_slice(entries.iter().map(|entry| &entry.id.hash));
+            return Ok(Summary::of_slice(entries.iter().map(|entry| &entry.id.hash)));
         }
-        let Some(shelf) = self.catalog.shelf_of(slice) else { return Summary::of_slice([]) };
+        let Some(shelf) = self.catalog.shelf_of(slice) else { return Ok(Summary::of_slice([])) };
         let mut known = std::iter::once(&self.catalog.shelves[shelf].summary).chain(self.summaries.get(&shelf));
         if let Some(&summary) = known.find(|summary| summary.count == u64::from(self.counts[shelf])) {
-            return summary;
+            return Ok(summary);
         }
         let summary = Summary::of_slice(self.on_shelf(shelf).map(|(transaction, _)| &transaction.id().hash));
         self.summaries.insert(shelf, summary);
         self.scanned += summary.count as usize;
-        summary
+        Ok(summary)
     }
 
     /// Forgets at once, as a pool that needs the room may.
@@ -225,7 +226,7 @@ mod tests {
             lean.hide_before(oldest);
             simple.hide_before(oldest);
             assert_eq!(lean.contains(transaction.id()), simple.contains(transaction.id()));
-            if transaction.id().slice() >= oldest && !lean.contains(transaction.id()) {
+            if transaction.id().slice() >= oldest && lean.contains(transaction.id()) == Ok(false) {
                 lean.insert(transaction, 0);
                 unsynced.push(simple.insert(transaction, 0).id);
             }

@@ -73,7 +73,7 @@ struct Line {
 #[utoipa::path(get, path = "/v1/admissions", operation_id = "admissions", tag = "Reading", params(Options), responses(
     (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
     (status = 400, description = "`invalid`: a parameter is malformed"),
-    (status = 503, description = "`not_ready`: with `follow=false`, the node has not caught up since it started"),
+    (status = 503, description = "With `follow=false`. `not_ready`: the node has not caught up. `busy`: reads fail"),
 ))]
 pub(super) async fn stream(
     State(api): Shared,
@@ -84,6 +84,8 @@ pub(super) async fn stream(
     let (sample, follow) = (options.sample.unwrap_or(NonZeroU64::MIN), options.follow.unwrap_or(true));
     if !follow {
         api.require_whole_pool(options.partial)?;
+        // A stream that meets the trouble later can only wait.
+        api.pool.check_readable().map_err(Problem::busy)?;
     }
     let stream = Stream {
         log: api.pool.admissions(after, sample),

@@ -23,7 +23,7 @@ const DIGEST_STEP: usize = 32_768;
     (status = 200, description = "Its bytes", body = inline(Binary), content_type = "application/octet-stream"),
     (status = 400, description = "`invalid`: that is not an ID"),
     (status = 404, description = "`not_found`: it has not reached this node, or has expired"),
-    (status = 503, description = "`not_ready`: the node lacks it, and has not caught up since it started"),
+    (status = 503, description = "`not_ready`: it may yet come, as the node has not caught up. `busy`: reads fail"),
 ))]
 pub(super) async fn transaction(
     State(api): Shared,
@@ -34,7 +34,7 @@ pub(super) async fn transaction(
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
     let (pool, has_caught_up) = (api.pool.clone(), api.milestones.has_caught_up());
-    let found = api.off_thread(move || pool.get(&id)).await?;
+    let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
     let found = found.ok_or_else(|| match has_caught_up {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
@@ -69,7 +69,7 @@ struct Summary {
 #[utoipa::path(get, path = "/v1/digest", tag = "Reading", params(Stretch), responses(
     (status = 200, description = "What the node holds", body = Summary),
     (status = 400, description = "`invalid`: a bound is malformed, or they are the wrong way round"),
-    (status = 503, description = "`not_ready`: the node has not caught up since it started"),
+    (status = 503, description = "`not_ready`: the node has not caught up since it started. `busy`: reads fail"),
 ))]
 pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -> Result<Response, Problem> {
     let (from_ms, to_ms) = (stretch.from_ms.unwrap_or(0), stretch.to_ms.unwrap_or(u64::MAX));
@@ -80,11 +80,15 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
         let step = move || {
-            let hashed = ids.by_ref().take(DIGEST_STEP).map(|id| hasher.update(id.to_bytes())).count();
-            (hashed, ids, hasher)
+            let mut hashed = 0;
+            for id in ids.by_ref().take(DIGEST_STEP) {
+                hasher.update(id.map_err(Problem::busy)?.to_bytes());
+                hashed += 1;
+            }
+            Ok::<_, Problem>((hashed, ids, hasher))
         };
         let hashed;
-        (hashed, ids, hasher) = api.off_thread(step).await?;
+        (hashed, ids, hasher) = api.off_thread(step).await??;
         count += hashed;
         if hashed < DIGEST_STEP {
             return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));

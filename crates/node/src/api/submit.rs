@@ -188,7 +188,7 @@ impl Api {
         }
         let (pool, all) = (self.pool.clone(), ids.clone());
         let read = self.off_thread(move || {
-            ids.retain(|id| pool.get(id).is_none());
+            ids.retain(|id| !matches!(pool.get(id), Ok(Some(_))));
             ids
         });
         timeout(SYNC_PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or(all)

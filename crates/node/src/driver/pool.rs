@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
-use tidewire_protocol::{Pool, Room};
+use tidewire_protocol::{Pool, Room, Unreadable};
 use tidewire_store::{DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
@@ -82,8 +82,8 @@ impl DiskPool {
 }
 
 impl Pool for DiskPool {
-    fn contains(&mut self, id: &TransactionId) -> bool {
-        self.store.contains(id)
+    fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
+        self.store.contains(id).or(Err(Unreadable))
     }
 
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
@@ -91,8 +91,8 @@ impl Pool for DiskPool {
         self.store.insert(transaction, now_ms)
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) {
-        self.store.entries(slice, entries);
+    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
+        self.store.entries(slice, entries).or(Err(Unreadable))
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
@@ -103,8 +103,8 @@ impl Pool for DiskPool {
         self.store.count(slice)
     }
 
-    fn summary(&mut self, slice: Slice) -> Summary {
-        self.store.summary(slice)
+    fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable> {
+        self.store.summary(slice).or(Err(Unreadable))
     }
 
     fn hide_before(&mut self, slice: Slice) {

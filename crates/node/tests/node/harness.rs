@@ -19,7 +19,8 @@ const DEADLINE: Duration = Duration::from_secs(60);
 pub struct TestNode {
     pub node: Node,
     pub faults: Arc<Faults>,
-    _folder: TempDir,
+    pub config: Config,
+    folder: TempDir,
 }
 
 impl TestNode {
@@ -32,12 +33,23 @@ impl TestNode {
     }
 
     fn start_behind(go_between: Option<Box<dyn GoBetween>>, adjust: impl FnOnce(&mut Config)) -> Self {
-        let (folder, faults) = (tempfile::tempdir().unwrap(), Arc::<Faults>::default());
+        let folder = tempfile::tempdir().unwrap();
         let mut config = Config::local(folder.path());
         adjust(&mut config);
+        Self::start_in(folder, go_between, config, Arc::default())
+    }
+
+    /// Stops it, lets the caller change its settings or its folder, and starts it again.
+    pub fn restart(mut self, meanwhile: impl FnOnce(&mut Config)) -> Self {
+        self.node.stop().unwrap();
+        meanwhile(&mut self.config);
+        Self::start_in(self.folder, None, self.config, self.faults)
+    }
+
+    fn start_in(folder: TempDir, go_between: Option<Box<dyn GoBetween>>, config: Config, faults: Arc<Faults>) -> Self {
         let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
-        let node = Node::start_behind(go_between, config, Box::new(disk), faults.clone()).unwrap();
-        Self { node, faults, _folder: folder }
+        let node = Node::start_behind(go_between, config.clone(), Box::new(disk), faults.clone()).unwrap();
+        Self { node, faults, config, folder }
     }
 
     /// A node that dials this one by the name `localhost`.
@@ -186,6 +198,7 @@ pub enum Health {
     SyncsHang,
     SyncsFail,
     Full,
+    ReadsFail,
 }
 
 #[derive(Default)]
@@ -242,7 +255,8 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read(offset, buffer)
+        let fails = *self.1.disk.lock().unwrap() == Health::ReadsFail;
+        if fails { Err(io::Error::other("the cable is loose")) } else { self.0.read(offset, buffer) }
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod absence;
 mod discovery;
+mod disk;
 mod harness;
 mod operating;
 mod overload;

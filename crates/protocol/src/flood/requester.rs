@@ -155,7 +155,7 @@ impl Requester {
                 Selection::of(recalled.map(|(&short_id, it)| it != Recollection::Known && claim(short_id)))
             }
             Names::Full(ids) => {
-                Selection::of(ids.iter().map(|id| !holdings.has(id) && claim(holdings.naming.short_id(id))))
+                Selection::of(ids.iter().map(|id| holdings.has(id) == Ok(false) && claim(holdings.naming.short_id(id))))
             }
         };
         *known += if is_feed { 0 } else { names.len() };

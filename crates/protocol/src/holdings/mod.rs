@@ -6,12 +6,12 @@ mod parked;
 mod tree;
 mod waiting;
 
-use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
+use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::wire::{Claim, Naming};
-use crate::{Instant, LinkId, Pool, Room, Salt, Stretch};
+use crate::{Instant, LinkId, Pool, Room, Salt, Stretch, Unreadable};
 use flux::Flux;
 use latecomers::Latecomers;
 pub(crate) use parked::Note;
@@ -144,24 +144,24 @@ impl<P: Pool> Holdings<P> {
     }
 
     /// Whether the node has a transaction, admitted or parked.
-    pub fn has(&mut self, id: &TransactionId) -> bool {
-        self.pool.contains(id) || self.parked.children().contains(id)
+    pub fn has(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
+        Ok(self.pool.contains(id)? || self.parked.children().contains(id))
     }
 
     /// All that the node has in a stretch, admitted or parked.
-    pub fn ids(&mut self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
-        let admitted = self.entries(stretch).into_iter().map(|entry| entry.id);
-        admitted.chain(self.parked.children().ids_in(stretch))
+    pub fn ids(&mut self, stretch: Stretch) -> Result<impl Iterator<Item = TransactionId>, Unreadable> {
+        let admitted = self.entries(stretch)?.into_iter().map(|entry| entry.id);
+        Ok(admitted.chain(self.parked.children().ids_in(stretch)))
     }
 
     /// All that is admitted in a stretch, slice by slice.
-    pub fn entries(&mut self, stretch: Stretch) -> Vec<Entry> {
+    pub fn entries(&mut self, stretch: Stretch) -> Result<Vec<Entry>, Unreadable> {
         let (mut entries, mut from) = (Vec::new(), stretch.start);
         while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
-            self.pool.entries(slice, &mut entries);
+            self.pool.entries(slice, &mut entries)?;
             from = slice.next();
         }
-        entries
+        Ok(entries)
     }
 
     pub fn is_held_back(&self, entry: &Entry) -> bool {
@@ -171,11 +171,12 @@ impl<P: Pool> Holdings<P> {
     /// Sums up a stretch, once for all links.
     pub fn overview(&mut self, stretch: Stretch) -> Overview {
         let held_back = self.latecomers.count_in(stretch);
-        if self.is_in_flux(stretch, held_back) {
-            return Overview { admitted: self.admitted_count(stretch), held_back, digest: [0; 32] };
+        if !self.is_in_flux(stretch, held_back)
+            && let Ok(summary) = self.tree.summary(&mut self.pool, stretch)
+        {
+            return Overview { admitted: summary.count, held_back, digest: summary.digest };
         }
-        let summary = self.tree.summary(&mut self.pool, stretch);
-        Overview { admitted: summary.count, held_back, digest: summary.digest }
+        Overview { admitted: self.admitted_count(stretch), held_back, digest: [0; 32] }
     }
 
     pub fn admitted_count(&mut self, stretch: Stretch) -> u64 {
@@ -192,7 +193,8 @@ impl<P: Pool> Holdings<P> {
         let may_agree = claim.count <= admitted
             && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING
             && !self.is_in_flux(stretch, held_back);
-        if may_agree && salt.hash(&self.tree.summary(&mut self.pool, stretch).digest) == claim.fingerprint {
+        let agrees = |summary: Summary| salt.hash(&summary.digest) == claim.fingerprint;
+        if may_agree && self.tree.summary(&mut self.pool, stretch).is_ok_and(agrees) {
             return None;
         }
         Some(Gap { theirs: claim.count, ours: admitted + self.parked.credible_in(stretch), held_back })

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tidewire_transaction::{Slice, Summary};
 
 use crate::stretch::LEVEL_BITS;
-use crate::{Pool, Stretch};
+use crate::{Pool, Stretch, Unreadable};
 
 /// The level above the leaves at which the tree stops. Its nodes span 70 minutes.
 const TOP: usize = 4;
@@ -58,17 +58,17 @@ impl Tree {
         }
     }
 
-    pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Summary {
+    pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Result<Summary, Unreadable> {
         if let Some(summary) = self.answer(stretch) {
-            return summary;
+            return Ok(summary);
         }
         self.book_gains();
-        let summary = self.combine(pool, stretch, TOP);
+        let summary = self.combine(pool, stretch, TOP)?;
         if self.answers.len() == ANSWERS_MAX {
             self.answers.remove(0);
         }
         self.answers.push((stretch, summary));
-        summary
+        Ok(summary)
     }
 
     /// The count of a [summary](Self::summary), without hashing anew what has changed.
@@ -94,25 +94,25 @@ impl Tree {
     }
 
     /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.
-    fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Summary {
+    fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Result<Summary, Unreadable> {
         let (mut count, mut hasher, mut rest) = (0, Sha256::new(), stretch);
         while let Some((node, level)) = take_node(pool, &mut rest, highest) {
-            let summary = self.summary_of_node(pool, node, level);
+            let summary = self.summary_of_node(pool, node, level)?;
             count += summary.count;
             hasher.update([level as u8]);
             hasher.update(summary.digest);
         }
-        Summary { count, digest: hasher.finalize().into() }
+        Ok(Summary { count, digest: hasher.finalize().into() })
     }
 
-    fn summary_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Summary {
+    fn summary_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Result<Summary, Unreadable> {
         let Some(below) = level.checked_sub(1) else { return pool.summary(node.start) };
         if let Some(&Inner { count, digest: Some(digest) }) = self.levels[below].get(&node.start) {
-            return Summary { count, digest };
+            return Ok(Summary { count, digest });
         }
-        let summary = self.combine(pool, node, below);
+        let summary = self.combine(pool, node, below)?;
         self.levels[below].insert(node.start, Inner { count: summary.count, digest: Some(summary.digest) });
-        summary
+        Ok(summary)
     }
 
     fn add_up(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> u64 {
@@ -168,7 +168,7 @@ mod tests {
         let combine = |level: u8, digest: &[u8]| Sha256::digest([&[level], digest].concat());
         let expected = combine(1, &combine(0, &Sha256::digest(hashes.concat())));
         let summary = Tree::default().summary(&mut pool, Stretch { start: Slice(0), end: Slice(20) });
-        assert_eq!(summary, Summary { count: Slice::MS, digest: expected.into() });
+        assert_eq!(summary, Ok(Summary { count: Slice::MS, digest: expected.into() }));
     }
 
     proptest! {
@@ -193,7 +193,7 @@ mod tests {
                     }
                     let summary = tree.summary(&mut pool, stretch);
                     prop_assert_eq!(summary, Tree::default().summary(&mut pool, stretch));
-                    prop_assert_eq!(summary.count, inside as u64);
+                    prop_assert_eq!(summary.unwrap().count, inside as u64);
                 }
             }
         }

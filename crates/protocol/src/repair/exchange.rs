@@ -9,7 +9,7 @@ use crate::holdings::Holdings;
 use crate::node::Node;
 use crate::standing::Rank;
 use crate::wire::{Answer, Claim, ExchangeId, Lane, Question, Selection};
-use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch};
+use crate::{Event, Instant, Message, Pool, Salt, ShortId, Stretch, Unreadable};
 
 pub(super) struct Exchange {
     id: ExchangeId,
@@ -59,7 +59,9 @@ impl Exchange {
         let (stage, question) = if lead.calls_for_trade() {
             context.counters.count(Event::Trade, 1);
             let salt = context.new_salt();
-            let elements = Elements::new(node.holdings.ids(stretch).map(|id| salt.element(&id)).collect());
+            // A node that cannot read is offered more than it lacks, and takes none of it.
+            let ids = node.holdings.ids(stretch).into_iter().flatten();
+            let elements = Elements::new(ids.map(|id| salt.element(&id)).collect());
             let description = elements.describe(lead.claim.count);
             (Stage::Comparing { salt, elements, rounds: 0 }, Question::Trade { stretch, salt, description })
         } else {
@@ -127,13 +129,13 @@ impl Exchange {
         if offered.is_empty() {
             return Ok(Some(Ending::Traded { claim, coming: 0 }));
         }
+        let Ok(is_lacked) = lacked(&mut node.holdings, salt, offered) else { return Ok(Some(Ending::Refused)) };
         let (now, naming) = (node.context.now, node.holdings.naming);
         let Some(mut request) =
             node.downloads.begin(now, &node.links, self.lead.link, Purpose::Trade(self.id), offered.len())
         else {
             return Ok(Some(Ending::Refused));
         };
-        let is_lacked = lacked(&mut node.holdings, salt, offered);
         let lacked_count = is_lacked.iter().filter(|&&is_lacked| is_lacked).count();
         let claims = offered.iter().zip(is_lacked);
         let selection = Selection::of(
@@ -157,13 +159,13 @@ impl Exchange {
 }
 
 /// For each name in an offer, whether the node has nothing by that name and could take it.
-fn lacked(holdings: &mut Holdings<impl Pool>, salt: Salt, offered: &[ShortId]) -> Vec<bool> {
+fn lacked(holdings: &mut Holdings<impl Pool>, salt: Salt, offered: &[ShortId]) -> Result<Vec<bool>, Unreadable> {
     let (naming, span, mut is_lacked) = (holdings.naming, holdings.span(), Vec::with_capacity(offered.len()));
     for group in offered.chunk_by(|one, next| one.slice == next.slice) {
-        let (slice, ids) = (group[0].slice, holdings.ids(Stretch::of_slice(group[0].slice)));
+        let (slice, ids) = (group[0].slice, holdings.ids(Stretch::of_slice(group[0].slice))?);
         let mut had: Vec<_> = ids.map(|id| naming.widened(&id, salt.element(&id)).tag).collect();
         had.sort_unstable();
         is_lacked.extend(group.iter().map(|name| span.contains(slice) && had.binary_search(&name.tag).is_err()));
     }
-    is_lacked
+    Ok(is_lacked)
 }

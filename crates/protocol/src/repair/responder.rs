@@ -17,7 +17,7 @@ use crate::effort::price;
 use crate::node::Node;
 use crate::short_id::in_wire_order;
 use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Naming, Question, SHORT_IDS_MAX};
-use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch};
+use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch, Unreadable};
 
 /// The peers that are served a backlog at one time.
 const CATCHING_UP_MAX: usize = 8;
@@ -84,7 +84,7 @@ impl Responder {
                         let mut positions: Vec<_> = selection.apply(offered.into_iter()).collect();
                         positions.sort_unstable();
                         // Not charged for: it happens once in a trade, and honest heals could not afford it.
-                        read_again(node, stretch, &positions)
+                        read_again(node, stretch, &positions).unwrap_or_default()
                     }
                     _ => Vec::new(),
                 };
@@ -104,7 +104,7 @@ impl Responder {
             {
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
                 proceed(node, asker, snapshot, decoder, progress, |node, snapshot| {
-                    with_elements(read_again(node, snapshot.stretch, &snapshot.offerable), &snapshot.salt)
+                    Ok(with_elements(read_again(node, snapshot.stretch, &snapshot.offerable)?, &snapshot.salt))
                 })
             }
             _ => (Answer::Refusal, None),
@@ -131,7 +131,7 @@ impl Responder {
             if !size.is_some_and(|size| node.charge(link, size)) {
                 break;
             }
-            let entries = node.holdings.entries(slice);
+            let Ok(entries) = node.holdings.entries(slice) else { break };
             // One body for each name, and the latest if two share it: that is the one which was announced lately.
             let mut matches = vec![None::<Entry>; group.len()];
             for entry in entries {
@@ -171,7 +171,8 @@ impl Responder {
         if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
             return (Answer::Refusal, None);
         }
-        let mut offerable = with_elements(node.holdings.entries(stretch), &salt);
+        let Ok(entries) = node.holdings.entries(stretch) else { return (Answer::Refusal, None) };
+        let mut offerable = with_elements(entries, &salt);
         let elements = offerable.iter().map(|&(_, element)| element).collect();
         offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
         let page_start = match offerable.len() > SHORT_IDS_MAX {
@@ -189,7 +190,7 @@ impl Responder {
             page_start,
         };
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
-        proceed(node, asker, snapshot, Box::new(decoder), progress, |_, _| offerable)
+        proceed(node, asker, snapshot, Box::new(decoder), progress, |_, _| Ok(offerable))
     }
 
     fn find_place(&mut self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
@@ -259,11 +260,11 @@ fn with_elements(entries: Vec<Entry>, salt: &Salt) -> Vec<(Entry, u32)> {
 }
 
 /// The entries of a stretch that are at these positions, which are in order.
-fn read_again(node: &mut Node<impl Pool>, stretch: Stretch, positions: &[u64]) -> Vec<Entry> {
-    let mut entries = if positions.is_empty() { Vec::new() } else { node.holdings.entries(stretch) };
+fn read_again(node: &mut Node<impl Pool>, stretch: Stretch, positions: &[u64]) -> Result<Vec<Entry>, Unreadable> {
+    let mut entries = if positions.is_empty() { Vec::new() } else { node.holdings.entries(stretch)? };
     entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
     entries.shrink_to_fit();
-    entries
+    Ok(entries)
 }
 
 /// `offerable` gives what may be offered, each with its element, and is asked only when it comes to an offer.
@@ -273,13 +274,13 @@ fn proceed<P: Pool>(
     snapshot: Snapshot,
     mut decoder: Box<Decoder>,
     progress: Progress,
-    offerable: impl FnOnce(&mut Node<P>, &Snapshot) -> Vec<(Entry, u32)>,
+    offerable: impl FnOnce(&mut Node<P>, &Snapshot) -> Result<Vec<(Entry, u32)>, Unreadable>,
 ) -> Step {
     node.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
     if let Progress::NeedSyndromes(requests) = progress {
         return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
     }
-    let mut offerable = offerable(node, &snapshot);
+    let Ok(mut offerable) = offerable(node, &snapshot) else { return (Answer::Refusal, None) };
     match progress {
         Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
         _ => node.context.counters.count(Event::ListFallback, 1),

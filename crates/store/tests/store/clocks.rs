@@ -18,7 +18,7 @@ fn opening_with_a_clock_far_ahead_hides_everything_and_deletes_nothing() {
     store.expire_before(Slice(0));
     store.tidy().unwrap();
     assert_holds(&store, &[]);
-    assert!(!store.contains(held[0].id()));
+    assert!(!store.contains(held[0].id()).unwrap());
     assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
 
     let mut follower = store.reader().admissions(None, NonZeroU64::MIN);
@@ -48,7 +48,8 @@ fn a_floor_that_falls_below_what_was_deleted_finds_the_rest_and_takes_the_lost_a
     store.tidy().unwrap();
     store.hide_before(floor_at(START_MS));
 
-    let (mut expected, deleted): (Vec<_>, Vec<_>) = held.into_iter().partition(|held| store.contains(held.id()));
+    let (mut expected, deleted): (Vec<_>, Vec<_>) =
+        held.into_iter().partition(|held| store.contains(held.id()).unwrap());
     assert!(expected.len() >= 500 && !deleted.is_empty());
     for transaction in deleted {
         store.insert(&transaction, START_MS);

@@ -43,7 +43,7 @@ fn a_flipped_bit_anywhere_costs_at_most_its_own_record() {
             let intact = without(&transactions, hit..(hit + 1).min(100));
 
             let store = open(&disk, START_MS);
-            assert!(intact.iter().all(|transaction| store.contains(transaction.id())), "byte {at}");
+            assert!(intact.iter().all(|transaction| store.contains(transaction.id()).unwrap()), "byte {at}");
             assert_eq!(store.reader().read(&all_entries(&store)), intact, "byte {at}");
             store.tidy().unwrap();
             assert_holds(&store, &intact);
@@ -73,9 +73,9 @@ fn the_owner_hears_of_damage_and_can_store_a_replacement() {
     let mut store = open(&disk, START_MS);
     let victim = &transactions[70];
     disk.tamper(&name, |bytes| bytes[70 * RECORD_SIZE + 50] ^= 1);
-    assert_eq!(store.reader().get(victim.id()), None);
+    assert_eq!(store.reader().get(victim.id()).unwrap(), None);
     store.tidy().unwrap();
-    assert!(!store.contains(victim.id()));
+    assert!(!store.contains(victim.id()).unwrap());
     assert_eq!(store.take_damaged_slices(), [victim.id().slice()]);
     assert_eq!(store.take_damaged_slices(), []);
     assert_eq!(store.reader().stats().damage_found, 1);
@@ -97,7 +97,7 @@ fn a_loss_of_power_does_not_bring_back_a_record_that_was_replaced() {
     let (disk, name, transactions) = closed_pool(true);
     let mut store = open(&disk, START_MS);
     disk.tamper(&name, |bytes| bytes[50] ^= 1);
-    assert_eq!(store.reader().get(transactions[0].id()), None);
+    assert_eq!(store.reader().get(transactions[0].id()).unwrap(), None);
     store.tidy().unwrap();
     store.insert(&transactions[0], START_MS);
     sync(&store).unwrap();
@@ -170,7 +170,7 @@ fn a_disk_that_cannot_be_read_for_a_while_loses_nothing_and_a_follower_skips_not
         let (mut follower, mut followed) = (store.reader().admissions(None, std::num::NonZeroU64::MIN), Vec::new());
         disk.set_faults(Faults { read_outage: (0, failures), ..Faults::default() });
         follower.read(&mut followed);
-        store.reader().get(transactions[0].id());
+        assert_ne!(store.reader().get(transactions[0].id()), Ok(None));
         assert!(store.tidy().is_err() || failures < usize::MAX);
 
         disk.set_faults(Faults::default());

@@ -9,4 +9,6 @@ mod real;
 mod room;
 mod simulated;
 mod support;
+mod unreadable;
+mod vanishing;
 mod verify;

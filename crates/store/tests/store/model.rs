@@ -92,7 +92,7 @@ impl World {
 
     fn insert(&mut self, transaction: Transaction) {
         if !matches!(self.store.room(), Room::Full(_)) {
-            assert!(!self.store.contains(transaction.id()));
+            assert!(!self.store.contains(transaction.id()).unwrap());
             self.store.insert(&transaction, self.now_ms);
             self.held.push((transaction, self.now_ms));
             self.serial += 1;
@@ -120,7 +120,7 @@ impl World {
         let range = from_ms..from_ms + length_ms;
         let mut ids: Vec<_> = held.iter().map(|held| *held.id()).filter(|id| range.contains(&id.created_ms)).collect();
         ids.sort_unstable();
-        assert_eq!(self.store.reader().ids(range).collect::<Vec<_>>(), ids);
+        assert_eq!(self.store.reader().ids(range).map(Result::unwrap).collect::<Vec<_>>(), ids);
         assert_eq!(self.store.reader().stats().damage_found, 0);
         assert!(self.disk.size_peak() as u64 <= CONFIG.max_size);
     }

@@ -20,6 +20,22 @@ fn a_folder_serves_one_store_at_a_time() {
     assert_holds(&Store::open(&path, CONFIG, now_ms).unwrap(), &alive_at(now_ms, &held));
 }
 
+/// No test can see bytes reach the platter. But the system refuses to sync a device or a folder in `/proc`, and only
+/// a sync that really asks it can learn that.
+#[test]
+#[cfg(target_os = "linux")]
+fn syncs_reach_the_system_and_its_refusals_come_back() {
+    use tidewire_store::{Directory, Disk, DiskError};
+
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/dev/null", folder.path().join("synced")).unwrap();
+    let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
+    fill(&mut store, START_MS, 1, 400);
+    assert!(matches!(sync(&store), Err(DiskError::Failed(_))));
+
+    assert!(Directory::lock("/proc/self/task".as_ref()).unwrap().sync().is_err());
+}
+
 #[test]
 fn a_cursor_from_another_pool_starts_from_the_beginning() {
     let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
@@ -43,7 +59,7 @@ fn a_follower_misses_nothing_while_segments_are_written_sealed_and_rewritten() {
             while next < COUNT {
                 for line in drain(&mut stream).into_iter().filter(|line| line.transaction.size() == 300) {
                     assert_eq!(line.transaction, lasting(next));
-                    assert_eq!(reader.get(lasting(next / 2).id()), Some(lasting(next / 2)));
+                    assert_eq!(reader.get(lasting(next / 2).id()).unwrap(), Some(lasting(next / 2)));
                     next += 1;
                 }
                 std::thread::yield_now();

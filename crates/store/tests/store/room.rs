@@ -140,7 +140,7 @@ fn reopening_and_summarising_read_a_segment_twice_and_serving_it_once() {
 
     let (segments, before) = (disk.segments().len(), disk.reads());
     let store = open(&disk, START_MS);
-    assert!(held.iter().all(|transaction| store.summary(transaction.id().slice()).count == 100));
+    assert!(held.iter().all(|transaction| store.summary(transaction.id().slice()).unwrap().count == 100));
     assert!(disk.reads() - before <= 2 * segments + 2);
     let before = disk.reads();
     assert_eq!(store.reader().read_recent(&entries), None);
@@ -159,7 +159,7 @@ fn looking_for_a_new_transaction_seldom_reads_the_segments_that_share_its_slice(
     assert!(disk.segments().len() > 10);
 
     let before = disk.reads();
-    assert!((3_000..4_000).all(|serial| !store.contains(transaction(START_MS, serial, 400).id())));
+    assert!((3_000..4_000).all(|serial| !store.contains(transaction(START_MS, serial, 400).id()).unwrap()));
     assert!(disk.reads() - before < 200, "{} reads", disk.reads() - before);
 }
 

@@ -73,7 +73,7 @@ pub fn admitted(store: &Store, after: Option<Cursor>) -> Vec<Transaction> {
 pub fn all_entries(store: &Store) -> Vec<Entry> {
     let (mut entries, mut next) = (Vec::new(), Slice(0));
     while let Some(slice) = store.first_slice_from(next) {
-        store.entries(slice, &mut entries);
+        store.entries(slice, &mut entries).unwrap();
         next = slice.next();
     }
     entries.sort_by_key(|entry| entry.position);
@@ -91,20 +91,24 @@ pub fn assert_holds(store: &Store, expected: &[Transaction]) {
 
     let mut slices: BTreeMap<Slice, Vec<[u8; 32]>> = BTreeMap::new();
     for transaction in expected {
-        assert!(store.contains(transaction.id()));
-        assert!(!store.contains(&TransactionId { created_ms: transaction.id().created_ms ^ 1, ..*transaction.id() }));
-        assert_eq!(reader.get(transaction.id()).as_ref(), Some(transaction));
+        assert!(store.contains(transaction.id()).unwrap());
+        assert!(
+            !store
+                .contains(&TransactionId { created_ms: transaction.id().created_ms ^ 1, ..*transaction.id() })
+                .unwrap()
+        );
+        assert_eq!(reader.get(transaction.id()).unwrap().as_ref(), Some(transaction));
         slices.entry(transaction.id().slice()).or_default().push(transaction.id().hash);
     }
     assert_eq!(store.first_slice_from(Slice(0)), slices.keys().next().copied());
     for (slice, hashes) in &mut slices {
         hashes.sort_unstable();
-        assert_eq!(store.summary(*slice), Summary::of_slice(&*hashes));
+        assert_eq!(store.summary(*slice).unwrap(), Summary::of_slice(&*hashes));
     }
 
     let mut ids: Vec<_> = expected.iter().map(|transaction| *transaction.id()).collect();
     ids.sort_unstable();
-    assert_eq!(reader.ids(0..u64::MAX).collect::<Vec<_>>(), ids);
+    assert_eq!(reader.ids(0..u64::MAX).map(Result::unwrap).collect::<Vec<_>>(), ids);
     let stats = reader.stats();
     assert_eq!(stats.transactions, expected.len() as u64);
     assert_eq!(stats.body_bytes, expected.iter().map(|transaction| transaction.size() as u64).sum::<u64>());

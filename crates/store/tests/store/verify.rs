@@ -9,7 +9,7 @@ use crate::simulated::SimulatedDisk;
 const BLOCKS_SIZE: usize = 100 * 50 + 2 * 4;
 
 /// The intact transactions and the flaws, having made sure that finding them changed nothing.
-fn findings(disk: &SimulatedDisk) -> (u64, Vec<Flaw>) {
+pub fn findings(disk: &SimulatedDisk) -> (u64, Vec<Flaw>) {
     let disk = SimulatedDisk::holding(disk.image()).recording();
     let (before, mut last_report) = (disk.moment(), None);
     let found = verify(&disk, |done, total| last_report = Some((done, total))).unwrap();
@@ -51,7 +51,7 @@ fn a_crash_between_an_index_and_its_directory_is_no_damage() {
     };
     assert_eq!(cut_to(100 * RECORD_SIZE + BLOCKS_SIZE), (100, vec![Flaw::TornEnd(BLOCKS_SIZE as u64)]));
     // A file that has lost part of a record is as short, and must not pass for that.
-    assert_eq!(cut_to(100 * RECORD_SIZE - 1), (99, vec![Flaw::Index]));
+    assert_eq!(cut_to(100 * RECORD_SIZE - 1), (99, vec![Flaw::LostTransactions(1), Flaw::Index]));
 }
 
 #[test]

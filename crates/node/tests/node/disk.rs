@@ -1,0 +1,154 @@
+//! Reads that fail, and files that are damaged or vanish.
+
+use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use tidewire_node::{Config, POOL_FOLDER, SystemClock, WallClock, verify};
+use tidewire_transaction::Transaction;
+
+use crate::harness::{Health, TestNode, eventually, framed, payment};
+
+/// Enough for several segments of the smallest pool.
+const COUNT: u64 = 1000;
+
+/// Payments from half a minute ago, which the flood is done with. Two calls in a row share their slices.
+fn history() -> Vec<Transaction> {
+    let start_ms = SystemClock.unix_ms() - 30_000;
+    (0..COUNT).map(|at| Transaction::new(start_ms + 5 * at, &[], payment(400).payload()).unwrap()).collect()
+}
+
+fn submit_all(node: &TestNode, transactions: &[Transaction]) -> Vec<Value> {
+    let mut reply = node.json("POST", "/v1/batches", &transactions.iter().flat_map(framed).collect::<Vec<_>>());
+    match reply["results"].as_array_mut() {
+        Some(results) => results.iter_mut().map(|result| result["code"].take()).collect(),
+        None => vec![reply["code"].take()],
+    }
+}
+
+/// A node that has these on its disk. Of the first it has not even the index in memory.
+fn holding(transactions: &[Transaction]) -> TestNode {
+    let node = TestNode::start(|config| config.max_pool_size = 4 << 20);
+    eventually("they are accepted", || submit_all(&node, transactions).iter().all(|code| code == "accepted"));
+    // Only an index holds IDs.
+    eventually("a segment is sealed", || find(&oldest_segment(&node.config), &transactions[0].id().hash).is_some());
+    node.restart(|_| {})
+}
+
+fn dial(config: &mut Config, listener: &TestNode) {
+    config.seeds = vec![listener.node.listen_address().unwrap().into()];
+}
+
+fn digest(node: &TestNode) -> Value {
+    node.json("GET", "/v1/digest", b"")
+}
+
+fn wait_until_both_hold(count: u64, nodes: [&TestNode; 2]) {
+    eventually("they hold the same", || {
+        let [one, other] = nodes.map(digest);
+        one == other && one["count"] == count && nodes.iter().all(|node| node.request("GET", "/readyz", b"").0 == 200)
+    });
+    // The digest would not show a transaction that is stored twice.
+    eventually("each is held once", || {
+        nodes.iter().all(|node| node.json("GET", "/v1/status", b"")["transactions"] == count)
+    });
+}
+
+fn oldest_segment(config: &Config) -> PathBuf {
+    let files = config.data_dir.join(POOL_FOLDER).read_dir().unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).min().unwrap()
+}
+
+fn find(file: &Path, wanted: &[u8]) -> Option<u64> {
+    fs::read(file).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted).map(|offset| offset as u64)
+}
+
+fn is_sound(config: &Config) -> bool {
+    !verify(&config.data_dir, |_, _| ()).unwrap().flaws.iter().any(|(_, flaw)| flaw.is_damage())
+}
+
+#[test]
+fn a_node_that_cannot_read_says_so_and_never_that_it_does_not_hold() {
+    let held = history();
+    let node = holding(&held);
+    let whole = digest(&node);
+    node.faults.set_disk(Health::ReadsFail);
+    let first = format!("/v1/transactions/{}", held[0].id());
+    for path in ["/v1/digest", &first, "/v1/admissions?follow=false"] {
+        assert_eq!(node.request("GET", path, b"").0, 503, "{path}");
+    }
+    assert_eq!(node.json("GET", "/readyz", b"")["detail"], "the disk cannot be read");
+    // Later the stamps are too old for a new submission, and `clock` would have the wallet pay again.
+    for ahead_ms in [0, 600_000] {
+        node.faults.clock_ahead_ms.store(ahead_ms, SeqCst);
+        assert!(submit_all(&node, &held).iter().all(|code| code == "busy"));
+    }
+
+    node.faults.clock_ahead_ms.store(0, SeqCst);
+    node.faults.set_disk(Health::Sound);
+    assert_eq!(digest(&node), whole);
+    node.accept(&payment(100));
+    let status = node.json("GET", "/v1/status", b"");
+    assert!(status["transactions"] == COUNT + 1 && status["damage_found"] == 0, "{status}");
+}
+
+#[test]
+fn reads_that_fail_during_a_heal_only_delay_it() {
+    let [ours, theirs] = [history(), history()].map(|held| holding(&held));
+    ours.faults.set_disk(Health::ReadsFail);
+    let theirs = theirs.restart(|config| dial(config, &ours));
+    eventually("the heal has begun", || theirs.metric("tidewire_peer_received_bytes_total") > 0);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    ours.faults.set_disk(Health::Sound);
+    wait_until_both_hold(2 * COUNT, [&ours, &theirs]);
+}
+
+#[test]
+fn a_damaged_transaction_is_fetched_again_from_a_peer() {
+    let held = history();
+    let peer = holding(&held);
+    let node = holding(&held).restart(|config| dial(config, &peer));
+    wait_until_both_hold(COUNT, [&node, &peer]);
+    // Far enough into the past that the hash tree has its slice summed up with others.
+    let (victim, segment) = (&held[220], oldest_segment(&node.config));
+    let offset = find(&segment, victim.payload()).unwrap();
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], offset).unwrap();
+
+    assert_ne!(node.request("GET", &format!("/v1/transactions/{}", victim.id()), b"").0, 200);
+    node.wait_for(victim);
+}
+
+const VANISHINGS: [fn(&Path); 2] = [|path| fs::write(path, b"").unwrap(), |path| fs::remove_file(path).unwrap()];
+
+#[test]
+fn a_segment_that_is_emptied_or_removed_is_reported_and_fetched_again() {
+    let held = history();
+    let peer = holding(&held);
+    for vanish in VANISHINGS {
+        let node = holding(&held).restart(|config| {
+            vanish(&oldest_segment(config));
+            assert!(!is_sound(config));
+            dial(config, &peer);
+        });
+        assert_eq!(node.json("GET", "/v1/status", b"")["damage_found"], 1);
+        wait_until_both_hold(COUNT, [&node, &peer]);
+        node.restart(|config| assert!(is_sound(config)));
+    }
+}
+
+#[test]
+fn a_running_node_notices_such_a_segment_without_reading_it() {
+    let held = history();
+    let peer = holding(&held);
+    let nodes = VANISHINGS.map(|vanish| (holding(&held).restart(|config| dial(config, &peer)), vanish));
+    for (node, vanish) in &nodes {
+        wait_until_both_hold(COUNT, [node, &peer]);
+        vanish(&oldest_segment(&node.config));
+    }
+    for (node, _) in nodes {
+        eventually("it notices", || node.json("GET", "/v1/status", b"")["damage_found"] == 1);
+        held.iter().step_by(50).for_each(|transaction| node.wait_for(transaction));
+        wait_until_both_hold(COUNT, [&node, &peer]);
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads that fail for a while. "Cannot read now" must never pass for "not held".
+
+use tidewire_store::{Room, Shortage};
+use tidewire_transaction::Slice;
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+
+fn fail_reads(disk: &SimulatedDisk, successes: usize, failures: usize) {
+    disk.set_faults(Faults { read_outage: (successes, failures), ..Faults::default() });
+}
+
+#[test]
+fn no_question_is_answered_from_a_disk_that_cannot_be_read_and_all_are_once_it_can() {
+    let (disk, name, mut held) = closed_pool(true);
+    let (mut store, inode) = (open(&disk, START_MS), disk.inode(&name));
+    // A newcomer voids the summary that came with the segment.
+    held.push(transaction(START_MS, 100, 200));
+    store.insert(&held[100], START_MS);
+    let (reader, id, slice) = (store.reader(), held[0].id(), held[0].id().slice());
+
+    fail_reads(&disk, 0, usize::MAX);
+    assert!(store.contains(id).is_err() && reader.get(id).is_err());
+    assert!(store.summary(slice).is_err() && store.entries(slice, &mut Vec::new()).is_err());
+    assert!(reader.ids(0..u64::MAX).all(|id| id.is_err()) && reader.ids(0..u64::MAX).count() > 0);
+    assert!(store.tidy().is_err() && reader.check_readable().is_err());
+    assert_eq!(store.room(), Room::Full(Shortage::DiskUnreadable));
+
+    disk.set_faults(Faults::default());
+    assert_holds(&store, &held);
+    store.tidy().unwrap();
+    assert_eq!((store.room(), reader.check_readable()), (Room::Plenty, Ok(())));
+    assert_eq!((reader.stats().damage_found, disk.inode(&name)), (0, inode), "there was nothing to mend");
+}
+
+#[test]
+fn a_damaged_index_is_not_built_anew_from_reads_that_failed() {
+    let (disk, name, held) = closed_pool(true);
+    disk.tamper(&name, |bytes| bytes[100 * RECORD_SIZE] ^= 1);
+    let store = open(&disk, START_MS);
+    fail_reads(&disk, 1, usize::MAX);
+    assert!(store.contains(held[0].id()).is_err());
+    disk.set_faults(Faults::default());
+    assert_holds(&store, &held);
+}
+
+#[test]
+fn a_bad_sector_in_an_index_costs_nothing() {
+    let (disk, name, held) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    let sector = (100 * RECORD_SIZE).next_multiple_of(512);
+    disk.set_faults(Faults { unreadable: Some((disk.inode(&name), sector..sector + 512)), ..Faults::default() });
+    assert!(store.contains(held[0].id()).is_err());
+    store.tidy().unwrap();
+    assert_holds(&store, &held);
+    assert_eq!(store.room(), Room::Plenty);
+}
+
+#[test]
+fn a_failed_read_of_the_watermark_does_not_turn_damage_into_a_torn_write() {
+    let (disk, name, held) = closed_pool(false);
+    disk.tamper(&name, |bytes| bytes[50] ^= 1);
+    // The first read is of the format.
+    fail_reads(&disk, 1, 1);
+    assert_holds(&open(&disk, START_MS), &held[1..]);
+}
+
+#[test]
+fn a_disk_that_cannot_be_read_is_no_reason_to_delete_what_is_hidden() {
+    let (disk, _, held) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    fail_reads(&disk, 0, usize::MAX);
+    assert!(store.contains(held[0].id()).is_err());
+    store.hide_before(floor_at(START_MS + 100 * SPAN_MS));
+    store.expire_before(Slice(0));
+    disk.set_faults(Faults::default());
+    store.tidy().unwrap();
+    store.hide_before(floor_at(START_MS));
+    assert_holds(&store, &held);
+}

@@ -1,0 +1,95 @@
+//! Files that are emptied, cut short or removed, and files that come back.
+
+use tidewire_store::{Disk, Flaw, Store};
+use tidewire_transaction::Transaction;
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::SimulatedDisk;
+use crate::support::*;
+use crate::verify::findings;
+
+fn insert_all(store: &mut Store, transactions: &[Transaction]) {
+    transactions.iter().for_each(|transaction| _ = store.insert(transaction, START_MS));
+}
+
+#[test]
+fn a_segment_that_loses_whole_records_or_its_file_is_reported_once() {
+    let bytes = |records: usize| Flaw::LostBytes((records * RECORD_SIZE) as u64);
+    for (sealed, kept, flaws) in [
+        (true, Some(0), vec![Flaw::LostTransactions(100)]),
+        (true, Some(60), vec![Flaw::LostTransactions(40)]),
+        (true, None, vec![Flaw::Missing, Flaw::LostTransactions(100)]),
+        (false, Some(0), vec![bytes(100)]),
+        (false, None, vec![Flaw::Missing, bytes(100)]),
+    ] {
+        let (disk, name, held) = closed_pool(sealed);
+        match kept {
+            Some(kept) => disk.tamper(&name, |bytes| bytes.truncate(kept * RECORD_SIZE)),
+            None => disk.remove(&name).unwrap(),
+        }
+        let kept = kept.unwrap_or(0);
+        assert_eq!(findings(&disk), (kept as u64, flaws));
+
+        let mut store = open(&disk, START_MS);
+        assert_eq!(store.reader().stats().damage_found, 1);
+        assert_holds(&store, &held[..kept]);
+        insert_all(&mut store, &held[kept..]);
+        store.tidy().unwrap();
+        drop(store);
+        assert_eq!(findings(&disk), (100, vec![]));
+        assert_eq!(open(&disk, START_MS).reader().stats().damage_found, 0);
+    }
+}
+
+#[test]
+fn a_file_that_is_removed_from_under_a_running_store_is_written_again() {
+    for sealed in [false, true] {
+        let disk = if sealed { closed_pool(true).0 } else { SimulatedDisk::default() };
+        let mut store = open(&disk, START_MS);
+        fill(&mut store, START_MS + 500, 10, 400);
+        let held = admitted(&store, None);
+        disk.remove(&disk.segments()[0]).unwrap();
+        store.tidy().unwrap();
+        store.expire_before(floor_at(START_MS));
+        store.tidy().unwrap();
+        assert_eq!(store.reader().stats().damage_found, 1);
+        assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+    }
+}
+
+#[test]
+fn a_running_store_tells_its_owner_of_a_file_that_is_emptied() {
+    for sealed in [false, true] {
+        let disk = if sealed { closed_pool(true).0 } else { SimulatedDisk::default() };
+        let mut store = open(&disk, START_MS);
+        if !sealed {
+            fill(&mut store, START_MS, 100, 200);
+            sync(&store).unwrap();
+        }
+        disk.tamper(&disk.segments()[0], Vec::clear);
+        let later = fill(&mut store, START_MS + 6_000, 1, 200);
+        store.tidy().unwrap();
+        store.expire_before(floor_at(START_MS));
+        store.tidy().unwrap();
+        assert_eq!((store.take_damaged_slices().len(), store.reader().stats().damage_found), (2, 1));
+        assert_holds(&store, &later);
+    }
+}
+
+#[test]
+fn a_file_that_comes_back_after_its_loss_was_made_good_leaves_nothing_stored_twice() {
+    let (disk, name, held) = closed_pool(true);
+    disk.rename(&name, "elsewhere").unwrap();
+    insert_all(&mut open(&disk, START_MS), &held);
+    disk.rename("elsewhere", &name).unwrap();
+    assert_eq!(findings(&disk), (200, vec![Flaw::Duplicates(100)]));
+
+    // Where the first copy is damaged, the second must stay.
+    disk.tamper(&name, |bytes| bytes[99 * RECORD_SIZE + 50] ^= 1);
+    let store = open(&disk, START_MS);
+    store.summary(held[0].id().slice()).unwrap();
+    store.tidy().unwrap();
+    assert_holds(&store, &held);
+    drop(store);
+    assert_eq!(findings(&disk), (100, vec![]));
+}
