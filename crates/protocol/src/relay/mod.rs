@@ -252,7 +252,8 @@ impl<P: Pool> Relay<P> {
         for (link, probe) in self.probes.take_ripe(bounds) {
             self.compare(link, &probe);
         }
-        for link in self.readiness.review(self.settling.rate()) {
+        let holdings = &mut self.node.holdings;
+        for link in self.readiness.review(self.settling.rate(), || holdings.admitted_count(holdings.span())) {
             self.node.context.send(link, Message::RollCall);
         }
         self.seeker.tick(&mut self.node);

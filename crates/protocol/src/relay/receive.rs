@@ -130,8 +130,8 @@ impl<P: Pool> Relay<P> {
         } else if self.node.charge(link, probe.zones.len() * price::STRETCH) {
             // A probe that is held until its zones have settled here is old news by then, which readiness cannot go by.
             let scrutiny = self.readiness.scrutiny(link, &probe);
-            if self.readiness.heeds(link) && self.seeker.shows_a_miss(&mut self.node, link, &probe, scrutiny) {
-                self.readiness.alert();
+            if self.readiness.heeds_every_peer() {
+                self.readiness.heed(link, self.seeker.shows_a_miss(&mut self.node, link, &probe, scrutiny));
             }
             if self.readiness.is_taking_last_look() {
                 self.compare(link, &probe);

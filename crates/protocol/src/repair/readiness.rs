@@ -1,15 +1,23 @@
 //! Whether the node has caught up, as its peers' probes tell.
 //!
-//! A node is *away* while it has no link, or does not run. Afterwards it has caught up when most of its witnesses have
-//! shown it to lack nothing, in probes that cover the moment of its return. Then it stays so until they show it to
-//! lack much. The witnesses are its outbound peers if it has any, since anyone can dial in as often as he likes.
+//! A node is *away* while it has no link, or does not run. Afterwards it has caught up when two things hold, in probes
+//! that cover the moment of its return:
+//!
+//! - **No peer shows anything that it lacks.** Agreement proves nothing, since peers may have lost what it lost. So one
+//!   peer that holds more, or has yet to speak, outweighs all the rest, whoever dialled. That peer may be lying, so it is
+//!   believed only for [`PATIENT_FOR`], counted from when the node last had proof of being far behind. The time is the
+//!   node's and not the peer's, so that coming back under a new key renews nothing.
+//! - **Most of its witnesses show it to lack nothing.** This has no time limit. The witnesses are its outbound peers if
+//!   it has any, since anyone can dial in as often as he likes.
+//!
+//! Then it stays caught up until it has proof of being far behind: the word of most witnesses, or the word of any peer
+//! together with a large backlog that has really come.
 //!
 //! What it missed may be new to the witnesses too, if another fault had kept it at its origin. So while any of that is
 //! still coming in, their earlier word does not count, and nothing will do but digests that agree.
 //!
 //! Such a transaction reaches most nodes within half a second of leaving its origin, and the usual probes are older than
-//! that. So the node takes a *last look*: it calls the roll, and goes by the answers. And one witness that holds more is
-//! enough to void what the rest have said, since it may only be the first.
+//! that. So the node takes a *last look*: it calls the roll, and goes by the answers.
 //!
 //! Under a heavy load [stragglers](super::stragglers) keep the newest zone from ever agreeing. The node then waits until
 //! the zone before it covers the return, some 18 s, and goes by that.
@@ -37,26 +45,28 @@ const FIRST_IMPRESSIONS_LAST: Duration = Duration::from_secs(2);
 const WARY_FOR: Duration = Duration::from_secs(13);
 /// As long as a latecomer can be held back, and so hide the lack of others that are spreading with it.
 const WARY_AFTER_GAIN_FOR: Duration = Duration::from_secs(6);
-/// Anyone can make up old transactions, and a witness can lie, so they keep a node waiting no longer than a heal may take.
+/// Anyone can make up old transactions, and a peer can lie, so they keep a node waiting no longer than a heal may take.
 const PATIENT_FOR: Duration = Duration::from_secs(30);
 /// If most witnesses have not agreed this soon after the roll was called, the first answers are too old to go by.
 const LAST_LOOK_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Readiness {
     now: Instant,
-    peers: BTreeMap<LinkId, Witness>,
+    peers: BTreeMap<LinkId, Peer>,
     is_caught_up: bool,
     away_at: Instant,
     /// When it was last away, or last known to lack much.
     far_behind_at: Instant,
     /// When it last gained something from before its return.
     gained_at: Instant,
-    /// When it last had a sign of lacking something, be it such a gain or the word of one witness.
+    /// When it last had a sign of lacking something, be it such a gain or the word of one peer.
     alerted_at: Instant,
     /// When it last called the roll.
     called_at: Instant,
     /// How many transactions catching up has ever brought.
     fetched: u64,
+    /// What that was when the node last lacked little by every peer's word, or last took it for proof.
+    fetched_before_backlog: u64,
 }
 
 /// Which differences from a peer may be something that the node missed while it was away.
@@ -69,13 +79,15 @@ pub(crate) struct Scrutiny {
 }
 
 #[derive(Default)]
-struct Witness {
+struct Peer {
     is_outbound: bool,
     /// What its clock showed when it sent its last probe, at the least.
     sent_ms: u64,
     /// How far its clock is ahead of the driver's, at the least.
     ahead_ms: Option<i128>,
     finding: Option<Finding>,
+    /// Whether its last probe, when it came, showed something that the node lacked.
+    holds_more: bool,
 }
 
 /// What a probe showed.
@@ -92,8 +104,18 @@ struct Finding {
 impl Readiness {
     pub fn new(now: Instant) -> Self {
         let [away_at, far_behind_at, gained_at, alerted_at, called_at] = [now; 5];
-        let peers = BTreeMap::new();
-        Self { now, peers, is_caught_up: false, away_at, far_behind_at, gained_at, alerted_at, called_at, fetched: 0 }
+        Self {
+            now,
+            peers: BTreeMap::new(),
+            is_caught_up: false,
+            away_at,
+            far_behind_at,
+            gained_at,
+            alerted_at,
+            called_at,
+            fetched: 0,
+            fetched_before_backlog: 0,
+        }
     }
 
     /// The node runs.
@@ -104,7 +126,7 @@ impl Readiness {
     }
 
     pub fn link_up(&mut self, link: LinkId, is_outbound: bool) {
-        self.peers.insert(link, Witness { is_outbound, ..Witness::default() });
+        self.peers.insert(link, Peer { is_outbound, ..Peer::default() });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -122,14 +144,17 @@ impl Readiness {
         }
     }
 
-    /// Whether the word of this one peer, that it holds something which the node lacks, is reason to wait.
-    pub fn heeds(&self, link: LinkId) -> bool {
-        !self.is_caught_up && self.is_patient() && self.witnesses().any(|(it, _)| it == link)
+    /// Whether the word of a single peer, that it holds something which the node lacks, is reason to wait.
+    pub fn heeds_every_peer(&self) -> bool {
+        !self.is_caught_up && self.is_patient()
     }
 
-    /// A peer that it [heeds](Self::heeds) has said so.
-    pub fn alert(&mut self) {
-        self.alerted_at = self.now;
+    /// Notes that word, or its absence, from a probe that has just come.
+    pub fn heed(&mut self, link: LinkId, holds_more: bool) {
+        self.peers.entry(link).and_modify(|peer| peer.holds_more = holds_more);
+        if holds_more {
+            self.alerted_at = self.now;
+        }
     }
 
     /// How closely a peer's probe is to be looked at.
@@ -158,16 +183,18 @@ impl Readiness {
         peer.finding = Some(Finding { at: self.now, backlog, fetched_before: self.fetched, covers_return });
     }
 
-    /// Decides anew, at this many transactions a second. Returns the peers that are to be asked for a probe at once.
-    pub fn review(&mut self, rate: f32) -> Vec<LinkId> {
+    /// Decides anew, at this many transactions a second and with so many `held`. Returns the peers that are to be asked
+    /// for a probe at once.
+    pub fn review(&mut self, rate: f32, held: impl FnOnce() -> u64) -> Vec<LinkId> {
+        let much = LACKING_MAX + (rate as u64).min(10_000);
         if self.peers.is_empty() {
             self.note_absence();
-        } else if self.median(|it| Some(it?.backlog)) > Some(LACKING_MAX + (rate as u64).min(10_000)) {
+        } else if self.take_proof_of_backlog(much, held) || self.median(|it| Some(it?.backlog)) > Some(much) {
             (self.is_caught_up, self.far_behind_at) = (false, self.now);
         } else if !self.is_caught_up && self.seems_caught_up() {
             if self.is_patient() && !self.is_taking_last_look() {
                 self.called_at = self.now;
-                return self.witnesses().map(|(link, _)| link).collect();
+                return self.peers.keys().copied().collect();
             }
             self.is_caught_up = true;
         }
@@ -185,7 +212,9 @@ impl Readiness {
 
     /// The backlog, less what has come since the probes that showed it. Readiness waits for a probe to confirm that.
     pub fn backlog_left(&self) -> Option<u64> {
-        self.median(|finding| finding.map(|it| it.backlog.saturating_sub(self.fetched - it.fetched_before)))
+        let left = |it: Option<Finding>| it.map(|it| it.backlog.saturating_sub(self.fetched - it.fetched_before));
+        let heeded = self.peers.values().filter(|_| self.heeds_every_peer());
+        heeded.filter_map(|peer| left(peer.finding)).chain(self.median(left)).max()
     }
 
     /// Whether a zone of a peer's probe ends after the node's return, by that peer's clock.
@@ -196,21 +225,38 @@ impl Readiness {
         ahead_ms.is_some_and(|ahead_ms| milliseconds(self.away_at) + ahead_ms <= covered_ms)
     }
 
-    /// Whether most witnesses have shown it to lack nothing, since it last had cause to ask them again.
+    /// Whether some peer says that the node lacks `much`, and that much has come since the last such proof.
+    ///
+    /// Anyone can make up a small backlog. So to take a node out of service, it must be most of the pool.
+    fn take_proof_of_backlog(&mut self, much: u64, held: impl FnOnce() -> u64) -> bool {
+        let is_claimed = self.peers.values().any(|peer| peer.finding.is_some_and(|it| it.backlog > much));
+        let fetched = self.fetched - self.fetched_before_backlog;
+        let is_proven = is_claimed && fetched > much && (!self.is_caught_up || 2 * fetched > held());
+        if is_proven || !is_claimed {
+            self.fetched_before_backlog = self.fetched;
+        }
+        is_proven
+    }
+
+    /// Whether no peer that is believed objects, and most witnesses have shown it to lack nothing since it last had cause
+    /// to ask them again.
     fn seems_caught_up(&self) -> bool {
         let is_clear = |it: Finding| it.covers_return && it.backlog == 0 && it.at > self.alerted_at.max(self.called_at);
-        // A witness that has said nothing yet may be the one that knows.
+        // A peer that has said nothing yet may be the one that knows.
+        let objects = |peer: &Peer| peer.holds_more || !peer.finding.is_some_and(|it| it.covers_return);
         let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(is_clear)));
-        self.now - self.away_at >= FIRST_IMPRESSIONS_LAST && self.median(doubt) == Some(0)
+        self.now - self.away_at >= FIRST_IMPRESSIONS_LAST
+            && !(self.is_patient() && self.peers.values().any(objects))
+            && self.median(doubt) == Some(0)
     }
 
     fn is_patient(&self) -> bool {
         self.now < self.far_behind_at + PATIENT_FOR
     }
 
-    fn witnesses(&self) -> impl Iterator<Item = (LinkId, &Witness)> {
+    fn witnesses(&self) -> impl Iterator<Item = &Peer> {
         let has_outbound = self.peers.values().any(|peer| peer.is_outbound);
-        self.peers.iter().filter(move |(_, peer)| peer.is_outbound == has_outbound).map(|(&link, peer)| (link, peer))
+        self.peers.values().filter(move |peer| peer.is_outbound == has_outbound)
     }
 
     fn note_absence(&mut self) {
@@ -220,7 +266,7 @@ impl Readiness {
 
     /// Over the witnesses, so that neither a liar nor a laggard decides it.
     fn median(&self, figure: impl Fn(Option<Finding>) -> Option<u64>) -> Option<u64> {
-        let mut figures: Vec<_> = self.witnesses().filter_map(|(_, peer)| figure(peer.finding)).collect();
+        let mut figures: Vec<_> = self.witnesses().filter_map(|peer| figure(peer.finding)).collect();
         let middle = figures.len() / 2;
         (!figures.is_empty()).then(|| *figures.select_nth_unstable(middle).1)
     }

@@ -97,9 +97,7 @@ impl Seeker {
                 Some(lead) if lead.is_in_span && (is_wary || lead.gap.held_back == 0) && zone != Zone::Future => {
                     lead.gap.lacking().max(1)
                 }
-                Some(lead) if lead.is_in_span || lead.gap.lacking() > lead.gap.ours => lead.gap.lacking(),
-                // The peer's clock differs, and a small gap may be only what has expired here. Its surveys have told more.
-                Some(_) => self.leads.narrowed(link, zone).map(|lead| lead.gap.lacking()).sum(),
+                Some(lead) => self.surely_lacking(&lead),
                 None => 0,
             };
             // Starting again at the top would lose the work of narrowing down.
@@ -112,17 +110,25 @@ impl Seeker {
         backlog
     }
 
-    /// Whether a peer that is believed has shown something that this node lacks: its digest differs, though it counts no
-    /// fewer.
+    /// Whether a peer has shown something that this node lacks: it counts more, or as many with another digest.
     pub fn shows_a_miss(&self, node: &mut Node<impl Pool>, link: LinkId, probe: &Probe, scrutiny: Scrutiny) -> bool {
         let present = Slice::containing(node.clock.unix_ms());
         Zone::ALL.into_iter().zip(probe.zones).any(|(zone, (stretch, claim))| {
             let is_miss =
-                |lead: Lead| lead.is_in_span && lead.rank != Rank::Doubted && lead.gap.theirs >= lead.gap.ours;
+                |lead: Lead| self.surely_lacking(&lead) > 0 || lead.is_in_span && lead.gap.theirs == lead.gap.ours;
             // The flood is still bringing the last beat, which the zones of a clock that is ahead take in.
             let is_telling = stretch.end.0 + BEAT <= present.0 && (zone != Zone::Newest || scrutiny.needs_newest);
             is_telling && self.appraise(node, link, Place { zone, is_whole: true }, stretch, claim).is_some_and(is_miss)
         })
+    }
+
+    /// How many transactions the node lacks of a whole zone, by the counts.
+    fn surely_lacking(&self, lead: &Lead) -> u64 {
+        if lead.is_in_span || lead.gap.lacking() > lead.gap.ours {
+            return lead.gap.lacking();
+        }
+        // The peer's clock differs, and a small gap may be only what has expired here. Its surveys have told more.
+        self.leads.narrowed(lead.link, lead.place.zone).map(|lead| lead.gap.lacking()).sum()
     }
 
     pub fn answered(

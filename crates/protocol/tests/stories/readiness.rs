@@ -264,3 +264,98 @@ fn a_node_that_comes_back_is_ready_while_families_are_still_straggling_in() {
         assert!(missed.iter().all(|transaction| network.holds(CAROL, transaction)), "it is ready too soon");
     }
 }
+
+/// Alice holds so many transactions of 20 s, and uploads so many bytes a second at the most, or any number for 0.
+fn full_node(count: u32, upload: u64) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[]], |_, config| config.max_upload = upload.try_into().ok());
+    let history = network.load(&[ALICE], count / 20, seconds(20));
+    network.run_for(seconds(30));
+    // Or she would offer them unasked, as submissions that have reached nobody.
+    network.restart(ALICE);
+    (network, history)
+}
+
+/// Three empty nodes that dial each other.
+fn join_wiped(network: &mut Network) -> [usize; 3] {
+    let wiped = [(); 3].map(|()| network.join(Config { listens: true, discovers: false, ..Config::default() }, &[]));
+    wiped.into_iter().for_each(|node| wiped.into_iter().for_each(|other| network.introduce(node, other)));
+    wiped
+}
+
+/// Runs until all of these nodes have caught up, which none may say while it lacks any of these transactions.
+#[track_caller]
+fn await_all_ready(network: &mut Network, nodes: &[usize], due: &[Transaction]) {
+    for _ in 0..3000 {
+        let ready: Vec<_> = nodes.iter().copied().filter(|&node| network.status(node).caught_up).collect();
+        for &node in &ready {
+            let lacking = due.iter().filter(|transaction| !network.holds(node, transaction)).count();
+            assert_eq!(lacking, 0, "node {node} is ready too soon");
+        }
+        if ready == nodes {
+            return;
+        }
+        network.run_for(milliseconds(100));
+    }
+    panic!("they are never ready");
+}
+
+#[test]
+fn wiped_nodes_do_not_vouch_for_each_other_however_long_the_catch_up_and_whoever_dialled() {
+    for is_dialled in [true, false] {
+        let (mut network, history) = full_node(42_000, 50_000);
+        let wiped = join_wiped(&mut network);
+        for node in wiped {
+            if is_dialled { network.introduce(node, ALICE) } else { network.introduce(ALICE, node) }
+        }
+        await_all_ready(&mut network, &wiped, &history);
+    }
+}
+
+#[test]
+fn wiped_nodes_wait_for_the_one_peer_that_is_slow_to_speak_or_to_answer() {
+    let is_probe: fn(&Message) -> bool = |message| matches!(message, Message::Probe(_));
+    for is_lost in [is_probe, |message| matches!(message, Message::Reply { .. })] {
+        let (mut network, history) = full_node(100, 0);
+        network.meddle(ALICE, move |_, message| Some(message).filter(|it| !is_lost(it)));
+        let wiped = join_wiped(&mut network);
+        wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
+        network.run_for(seconds(8));
+        network.meddle(ALICE, |_, message| Some(message));
+        await_all_ready(&mut network, &wiped, &history);
+    }
+}
+
+#[test]
+fn nodes_that_started_together_are_ready_until_a_peer_proves_that_they_lack_most_of_the_pool() {
+    let (mut network, history) = full_node(20_000, 200_000);
+    let wiped = join_wiped(&mut network);
+    network.run_for(seconds(8));
+    assert!(wiped.iter().all(|&node| network.status(node).caught_up));
+    wiped.into_iter().for_each(|node| network.introduce(ALICE, node));
+    for _ in 0..60 {
+        let held = wiped.map(|node| network.pool(node).admitted().len());
+        network.run_for(milliseconds(500));
+        for (node, held) in wiped.into_iter().zip(held) {
+            let is_whole = history.iter().all(|transaction| network.holds(node, transaction));
+            assert!(held < 1000 || is_whole || !network.status(node).caught_up, "node {node} is ready with {held}");
+        }
+    }
+    await_all_ready(&mut network, &wiped, &history);
+}
+
+#[test]
+fn liars_that_keep_dialling_in_under_new_keys_only_delay_readiness() {
+    let mut network = Network::line(1);
+    let newcomer = network.join(Config { listens: true, ..Config::default() }, &[ALICE]);
+    for _ in 0..11 {
+        let liar = network.join(Config { discovers: false, ..Config::default() }, &[newcomer]);
+        network.meddle(liar, |_, mut message| {
+            if let Message::Probe(probe) = &mut message {
+                probe.zones[0].1.count = 1_000_000;
+            }
+            Some(message)
+        });
+        network.run_for(seconds(3));
+    }
+    assert!(network.status(newcomer).caught_up);
+}
