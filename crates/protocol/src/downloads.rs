@@ -4,6 +4,11 @@
 //! parents all claim a transaction here, under its short ID, before they request it, and only the first claim wins. The
 //! next is remembered as a fallback, in case the winner does not deliver.
 //!
+//! But anyone can grind a *twin*: another transaction with the same short ID. So a claim shows only that the transaction
+//! is likely to come, and those who know by more than a short ID that it is lacking wait for one claim only. A trade
+//! [waits for the first that it meets](crate::deferrals), and a child for one that was made before it was parked. Then they
+//! request it whoever has claimed it, so renewing a claim renews nothing.
+//!
 //! A peer answers the requests of each lane in order, so one timer for each lane is enough. It is wound up in full when
 //! a request ends, and otherwise only in proportion to the bytes that come. A peer that announces and then withholds or
 //! trickles can therefore delay a transaction by one spell of patience, and no more. One that keeps just above a
@@ -18,6 +23,7 @@ use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::context::{Context, HashMap, Violation};
+use crate::deferrals::Deferrals;
 use crate::links::Links;
 use crate::standing::{PROMPT, Rank};
 use crate::uploads::{REQUESTED_MAX, REQUESTS_MAX};
@@ -35,7 +41,7 @@ const OUTBID_AFTER_CONGESTED: Duration = Duration::from_secs(2);
 const CONTEST_SAMPLES: usize = 16;
 /// A live request that is older than this has lost to the repair, however steadily the peer is working on it.
 const LIVE_AGE_MAX: Duration = Duration::from_secs(5);
-/// For each rank, how many transactions may be on their way from all peers together. They cost 80 B each.
+/// For each rank, how many transactions may be on their way from all peers together. They cost 100 B each.
 const DOWNLOADS_MAX: [usize; Rank::COUNT] = [16_384, 32_768, 65_536, 98_304, 262_144];
 
 /// Why something was requested.
@@ -51,10 +57,11 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct Downloads {
-    claims: HashMap<u64, Download>,
+    claims: HashMap<ShortId, Download>,
     /// Only lanes with open requests.
     lanes: BTreeMap<(LinkId, Lane), Queue>,
-    next_serial: u64,
+    deferrals: Deferrals,
+    last_serial: u64,
 }
 
 /// Either link may be [`LinkId::NOBODY`].
@@ -103,16 +110,16 @@ impl Request {
     }
 
     /// Whether a sound outbound peer of higher rank has offered what is still to come.
-    fn is_contested(&self, claims: &HashMap<u64, Download>, links: &Links, now: Instant) -> bool {
+    fn is_contested(&self, claims: &HashMap<ShortId, Download>, links: &Links, now: Instant) -> bool {
         let samples = self.short_ids.iter().step_by(self.len().div_ceil(CONTEST_SAMPLES).max(1));
-        let mut downloads = samples.filter_map(|short_id| claims.get(&short_id.packed()));
+        let mut downloads = samples.filter_map(|short_id| claims.get(short_id));
         let rank = links.rank(self.link, now).max(Rank::Familiar);
         downloads.any(|download| download.serial == self.serial && links.rank(download.fallback, now) > rank)
     }
 
-    fn forget_fallbacks(&self, claims: &mut HashMap<u64, Download>) {
+    fn forget_fallbacks(&self, claims: &mut HashMap<ShortId, Download>) {
         for short_id in &self.short_ids {
-            if let Some(download) = claims.get_mut(&short_id.packed()).filter(|it| it.serial == self.serial) {
+            if let Some(download) = claims.get_mut(short_id).filter(|it| it.serial == self.serial) {
                 download.fallback = LinkId::NOBODY;
             }
         }
@@ -129,15 +136,25 @@ impl Queue {
 
 impl Downloads {
     pub fn new(context: &mut Context) -> Self {
-        Self { claims: HashMap::with_hasher(context.new_hasher()), lanes: BTreeMap::new(), next_serial: 0 }
+        let (lanes, deferrals) = Default::default();
+        Self { claims: HashMap::with_hasher(context.new_hasher()), lanes, deferrals, last_serial: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.claims.len()
     }
 
-    pub fn is_on_its_way(&self, short_id: &ShortId) -> bool {
-        self.claims.contains_key(&short_id.packed())
+    /// The serial number of the latest request.
+    pub fn last_serial(&self) -> u64 {
+        self.last_serial
+    }
+
+    /// Whether the child that a peer has sent is to go on waiting for a parent by this name. It does for a request up to
+    /// the serial number `last`, and for any while that peer has yet to answer for some parent.
+    pub fn is_on_its_way(&self, short_id: &ShortId, last: u64, sender: LinkId) -> bool {
+        let is_asked = |queue: &Queue| queue.requests.iter().any(|it| it.purpose == Purpose::Named && !it.is_given_up);
+        let claim = self.claims.get(short_id);
+        claim.is_some_and(|claim| claim.serial <= last || self.lanes.get(&(sender, Lane::Live)).is_some_and(is_asked))
     }
 
     /// How long the oldest live request to a peer has been open.
@@ -171,10 +188,10 @@ impl Downloads {
         let share = DOWNLOADS_MAX[rank as usize];
         let has_room = self.claims.len() + count <= share && owed <= share
             || self.claims.len() + count <= DOWNLOADS_MAX[Rank::Proven as usize] && owed <= peer.standing.credit(now);
-        self.next_serial += 1;
+        self.last_serial += 1;
         (requests < REQUESTS_MAX && owed <= REQUESTED_MAX && has_room).then(|| Request {
             link,
-            serial: self.next_serial,
+            serial: self.last_serial,
             rank,
             purpose,
             short_ids: vec![],
@@ -185,14 +202,20 @@ impl Downloads {
         })
     }
 
-    /// Adds a transaction to the request and returns true, unless it is on its way already.
+    /// Adds a transaction to the request and returns true, unless it is left to another.
     ///
     /// A peer that names the same short ID twice means two transactions, so then both are requested.
     pub fn claim(&mut self, request: &mut Request, short_id: ShortId) -> bool {
         let announcer = if request.purpose == Purpose::Flood { request.link } else { LinkId::NOBODY };
         let first = Download { serial: request.serial, announcer, fallback: LinkId::NOBODY };
-        let download = self.claims.entry(short_id.packed()).or_insert(first);
-        let won = download.serial == request.serial || announcer != LinkId::NOBODY && download.announcer == announcer;
+        let download = self.claims.entry(short_id).or_insert(first);
+        let won = download.serial == request.serial
+            || match request.purpose {
+                Purpose::Flood => download.announcer == announcer,
+                Purpose::Mention | Purpose::Fallback => false,
+                Purpose::Named => true,
+                Purpose::Trade(_) => !self.deferrals.defers(request.link, short_id, download.serial, request.sent_at),
+            };
         // Announcing costs a peer nothing, whereas a trade was this node's own choice.
         let displaces = request.rank >= if request.purpose == Purpose::Flood { Rank::Proven } else { Rank::Chosen };
         if won {
@@ -216,7 +239,7 @@ impl Downloads {
         queue.requests.push_back(request);
     }
 
-    /// Requests those of some full IDs that are not on their way. Returns how many that is.
+    /// Requests some parents that are not [on their way](Self::is_on_its_way). Returns how many that is.
     pub fn request_named(
         &mut self,
         context: &mut Context,
@@ -227,7 +250,6 @@ impl Downloads {
     ) -> usize {
         let Some(mut request) = self.begin(context.now, links, link, Purpose::Named, ids.len()) else { return 0 };
         ids.sort_unstable();
-        ids.dedup();
         ids.retain(|id| self.claim(&mut request, naming.short_id(id)));
         let count = ids.len();
         if count > 0 {
@@ -255,7 +277,7 @@ impl Downloads {
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_PROMPT);
         queue.prompt_until = now.min(queue.prompt_until + earned);
         for short_id in short_ids {
-            let download = self.claims.remove(&short_id.packed());
+            let download = self.claims.remove(short_id);
             if download.is_some_and(|download| download.serial == request.serial) {
                 request.claimed -= 1;
             } else if request.short_ids.binary_search(short_id).is_err() {
@@ -311,6 +333,7 @@ impl Downloads {
             }
         }
         self.fall_back(context, links, given_up);
+        self.deferrals.tick(now);
         // A catch-up can leave the table a hundred times larger than the flood needs.
         if self.claims.capacity() > SHORT_IDS_MAX && self.claims.len() < self.claims.capacity() / 16 {
             self.claims.shrink_to(2 * self.claims.len());
@@ -321,6 +344,7 @@ impl Downloads {
 
     /// Call this after `links` has forgotten the link.
     pub fn link_down(&mut self, context: &mut Context, links: &Links, link: LinkId) {
+        self.deferrals.link_down(link);
         let queues = [Lane::Live, Lane::Bulk].map(|lane| self.lanes.remove(&(link, lane)));
         let requests = queues.into_iter().flatten().flat_map(|queue| queue.requests);
         self.fall_back(context, links, requests.map(|request| (request.serial, request.short_ids)));
@@ -331,7 +355,7 @@ impl Downloads {
         let mut by_link = BTreeMap::<LinkId, Vec<ShortId>>::new();
         for (serial, short_ids) in over {
             for short_id in short_ids {
-                let Entry::Occupied(claim) = self.claims.entry(short_id.packed()) else { continue };
+                let Entry::Occupied(claim) = self.claims.entry(short_id) else { continue };
                 if claim.get().serial == serial {
                     by_link.entry(claim.remove().fallback).or_default().push(short_id);
                 }

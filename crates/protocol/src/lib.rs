@@ -12,6 +12,7 @@
 //! | `flood`     | which peers feed this node, and what it announces to whom                     |
 //! | `repair`    | where its pool differs from a peer's, and which differences to pay for        |
 //! | `downloads` | which one peer each transaction is coming from                                |
+//! | `deferrals` | when the repair stops leaving a transaction to another peer                   |
 //! | `uploads`   | in what order requested transactions leave                                    |
 //! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
 //! | `pressure`  | when the network is too loaded to take more from clients                      |
@@ -31,6 +32,7 @@ mod allowance;
 mod clock;
 mod config;
 mod context;
+mod deferrals;
 mod downloads;
 mod effort;
 mod flood;

@@ -3,7 +3,7 @@
 //! Whoever sent a child holds its parents. So a parent that is neither on its way nor in a stretch being repaired is
 //! asked of that peer, and a peer that does not supply it loses all that it has parked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -37,7 +37,7 @@ pub(crate) fn request_lost(node: &mut Node<impl Pool>, seeker: &Seeker) -> Vec<L
         let mut has_asked = false;
         // If its sender is gone, the repair will bring the parents.
         if let Some(link) = note.source.link().filter(|&link| !is_in_line && node.links.get(link).is_some()) {
-            let lost = lost_parents(node, seeker, &transaction);
+            let lost = lost_parents(node, seeker, &transaction, note.last_request, link);
             if note.asked < REQUESTS_PER_CHILD_MAX {
                 has_asked = !lost.is_empty() && wanted.get(&link).map_or(0, Vec::len) + lost.len() <= FULL_IDS_MAX;
                 if has_asked {
@@ -51,7 +51,10 @@ pub(crate) fn request_lost(node: &mut Node<impl Pool>, seeker: &Seeker) -> Vec<L
         let pause = if has_asked { REQUEST_INTERVAL } else { (waited / 2).clamp(LOOK_INTERVAL_MIN, LOOK_INTERVAL_MAX) };
         node.holdings.parked.put_off(&id, now + pause, has_asked);
     }
-    for (link, parents) in wanted {
+    // Children from several peers may share a parent, and one of them is enough to ask.
+    let mut requested = BTreeSet::new();
+    for (link, mut parents) in wanted {
+        parents.retain(|parent| requested.insert(*parent));
         let count = node.downloads.request_named(&mut node.context, &node.links, node.holdings.naming, link, parents);
         node.context.counters.count(Event::ParentRequested, count);
     }
@@ -59,10 +62,16 @@ pub(crate) fn request_lost(node: &mut Node<impl Pool>, seeker: &Seeker) -> Vec<L
 }
 
 /// The pool is asked last, since it may have to read the disk.
-fn lost_parents(node: &mut Node<impl Pool>, seeker: &Seeker, child: &Transaction) -> Vec<TransactionId> {
+fn lost_parents(
+    node: &mut Node<impl Pool>,
+    seeker: &Seeker,
+    child: &Transaction,
+    last_request: u64,
+    sender: LinkId,
+) -> Vec<TransactionId> {
     let is_lost = |parent: &TransactionId| {
         !node.holdings.parked.children().contains(parent)
-            && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent))
+            && !node.downloads.is_on_its_way(&node.holdings.naming.short_id(parent), last_request, sender)
             && !seeker.is_about_to_bring(parent.slice())
             && node.is_awaited(parent) == Ok(true)
     };

@@ -33,7 +33,8 @@ impl<P: Pool> Node<P> {
         // In a catch-up the parent is usually in the stretch before, and about to come.
         let due_at = if source.is_backlog() { now + LOOK_INTERVAL_MIN } else { now };
         self.context.counters.count(Event::Parked, 1);
-        self.holdings.parked.add(child, awaited, Note { source, asked: 0, due_at }, now);
+        let note = Note { source, asked: 0, due_at, last_request: self.downloads.last_serial() };
+        self.holdings.parked.add(child, awaited, note, now);
         if self.holdings.parked.children().size() > self.scale.apply(PARKED_SIZE_MAX) {
             self.shed_parked();
         }

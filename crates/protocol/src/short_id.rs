@@ -20,13 +20,6 @@ pub struct ShortId {
     pub tag: u32,
 }
 
-impl ShortId {
-    /// As a key for tables. The slice's low 32 bits repeat only every eight years.
-    pub(crate) fn packed(&self) -> u64 {
-        self.slice.0 << 32 | u64::from(self.tag)
-    }
-}
-
 impl Salt {
     /// The low 32 bits of the keyed hash of a SHA-256.
     pub fn hash(&self, digest: &[u8; 32]) -> u32 {

@@ -273,7 +273,7 @@ mod tests {
         let lacking = |asked| {
             let (now, parent) = (Instant::default(), TransactionId { created_ms: 0, hash: [0; 32] });
             let mut holdings = Holdings::new(&mut Context::new(Config::default(), [0; 32], now), MemoryPool::default());
-            let note = Note { source: Source::Flood(LinkId(1)), asked, due_at: now };
+            let note = Note { source: Source::Flood(LinkId(1)), asked, due_at: now, last_request: 0 };
             holdings.parked.add(&Transaction::new(1, &[parent], b"").unwrap(), parent, note, now);
             let gap = holdings.gap(Stretch::of_slice(Slice(0)), Claim { count: 1, fingerprint: 1 }, &Salt([0; 16]));
             gap.unwrap().lacking()

@@ -17,6 +17,8 @@ pub(crate) struct Note {
     pub asked: u8,
     /// When it is next to be looked into.
     pub due_at: Instant,
+    /// The serial number of the last request, to any peer, before it was parked.
+    pub last_request: u64,
 }
 
 /// The memory that one peer's children take.
@@ -138,7 +140,7 @@ mod tests {
                     1 => drop(parked.remove_children_of(&parent)),
                     2 => parked.put_off(child.id(), at(other), other > 0),
                     _ if parked.children.contains(child.id()) => {}
-                    _ => parked.add(&child, parent, Note { source, asked: 0, due_at: at(other) }, at(0)),
+                    _ => parked.add(&child, parent, Note { source, asked: 0, due_at: at(other), last_request: 0 }, at(0)),
                 }
                 let those = |is: fn(&Note) -> bool| parked.children.iter().filter(move |child| is(&child.note));
                 let everything = Stretch { start: Slice(0), end: Stretch::END_MAX };

@@ -1,5 +1,6 @@
 //! Stories about a few nodes, told on a deterministic network in memory.
 
+mod censorship;
 mod clocks;
 mod collisions;
 mod custody;

@@ -1,0 +1,138 @@
+//! Mallory dials Bob, and tries to keep a payment from him that Alice has accepted.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+use tidewire_protocol::wire::{Lane, Naming, Selection};
+use tidewire_protocol::{CloseReason, Config, Message, Traffic};
+use tidewire_transaction::{Slice, Transaction};
+
+use crate::network::Network;
+use crate::*;
+
+/// Narrower than usual only so that twins are quick to grind.
+const BITS: u8 = 14;
+const STEP: Duration = milliseconds(10);
+/// Prompt, just short of late, and just short of losing the request.
+const STALLS: [Duration; 3] = [Duration::ZERO, milliseconds(400), milliseconds(900)];
+
+/// She announces the payment's short ID first, answers with a twin, and announces it again in the same packet.
+struct Censor {
+    network: Network,
+    /// What Bob has told her in his greeting.
+    naming: Naming,
+    is_asked: Rc<Cell<bool>>,
+    payment: Transaction,
+    twin: Transaction,
+    /// How long she sits on each request, and how long she has on this one.
+    stall: Duration,
+    stalled: Duration,
+}
+
+impl Censor {
+    /// Alice is Bob's only honest peer. The payment is made once all have been linked for so long.
+    fn after(wait: Duration) -> Self {
+        let mut network = Network::new(&[&[], &[ALICE], &[]], |_, config| config.short_id_bits = BITS);
+        let (naming, is_asked) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let ears = (naming.clone(), is_asked.clone());
+        network.meddle(BOB, move |to, message| {
+            match &message {
+                Message::Hello(hello) => ears.0.set(Some(hello.naming)),
+                Message::Request { selection, .. } if to == MALLORY => {
+                    ears.1.set(ears.1.get() || *selection != Selection::nothing());
+                    return None;
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+        network.join(Config { discovers: false, feeds: 0, max_subscribers: 0, ..Config::default() }, &[BOB]);
+        network.run_for(wait);
+        let (naming, payment) = (naming.get().unwrap(), network.transaction());
+        let twin = grind(naming, &payment, payment.id().created_ms);
+        Self { network, naming, is_asked, payment, twin, stall: Duration::ZERO, stalled: Duration::ZERO }
+    }
+
+    fn announce(&mut self) {
+        self.network.forge(MALLORY, BOB, Message::Announce(vec![self.naming.short_id(self.payment.id())]));
+    }
+
+    /// Alice accepts the payment just after Mallory has announced it.
+    fn strike(&mut self) {
+        self.announce();
+        self.network.run_for(STEP);
+        self.network.accept(ALICE, &self.payment);
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f32(STEP) as u32 {
+            self.stalled += if self.is_asked.get() { STEP } else { Duration::ZERO };
+            if self.stalled > self.stall && self.is_asked.take() {
+                self.stalled = Duration::ZERO;
+                let transactions = vec![self.twin.clone()];
+                self.network.forge(
+                    MALLORY,
+                    BOB,
+                    Message::Bodies { lane: Lane::Live, ends_request: true, transactions },
+                );
+                self.announce();
+            }
+            self.network.run_for(STEP);
+        }
+    }
+}
+
+/// A transaction with this stamp, and the tag of another.
+fn grind(naming: Naming, target: &Transaction, created_ms: u64) -> Transaction {
+    let mut tries = (0u64..).map(|nonce| Transaction::new(created_ms, &[], &nonce.to_le_bytes()).unwrap());
+    tries.find(|twin| naming.short_id(twin.id()).tag == naming.short_id(target.id()).tag).unwrap()
+}
+
+#[test]
+fn a_claim_that_is_renewed_with_a_twin_does_not_keep_a_payment_from_a_node() {
+    // An idle link carries a probe every 4 s, and she may strike at any moment of that.
+    for (wait_ms, stall) in (0..4000).step_by(250).flat_map(|wait_ms| STALLS.map(|stall| (wait_ms, stall))) {
+        let mut censor = Censor { stall, ..Censor::after(seconds(10) + milliseconds(wait_ms)) };
+        censor.strike();
+        censor.run_for(milliseconds(500));
+        assert!(!censor.network.holds(BOB, &censor.payment), "the flood is fooled");
+        censor.run_for(milliseconds(9500));
+        assert!(
+            censor.network.holds(BOB, &censor.payment),
+            "not in 10 s, {wait_ms} ms into the interval, with {stall:?}"
+        );
+    }
+}
+
+#[test]
+fn the_children_of_a_censored_parent_are_fetched_at_most_twice() {
+    STALLS.into_iter().for_each(censor_a_parent);
+}
+
+/// Of 40 MB of children, which is more than a node parks.
+fn censor_a_parent(stall: Duration) {
+    let mut censor = Censor { stall, ..Censor::after(seconds(10)) };
+    censor.strike();
+    let mut children = Vec::new();
+    for number in 0..640u32 {
+        let payload = number.to_le_bytes().repeat(16_000);
+        children.push(Transaction::new(censor.network.now_ms(), &[*censor.payment.id()], &payload).unwrap());
+        censor.network.accept(ALICE, &children[number as usize]);
+        censor.run_for(if number % 4 == 0 { STEP } else { Duration::ZERO });
+    }
+    censor.run_for(seconds(8));
+    let size: usize = children.iter().map(Transaction::size).sum();
+    let fetched =
+        censor.network.received(BOB, Traffic::Transactions) + censor.network.received(BOB, Traffic::Duplicates);
+    assert!(fetched <= 2 * size as u64, "{fetched} B for {size} B of children");
+    assert!(children.iter().all(|child| censor.network.holds(BOB, child)));
+}
+
+#[test]
+fn a_body_from_a_slice_with_the_same_low_bits_is_not_the_one_requested() {
+    let mut censor = Censor::after(seconds(10));
+    censor.twin = grind(censor.naming, &censor.payment, censor.payment.id().created_ms + (Slice::MS << 32));
+    censor.strike();
+    censor.run_for(milliseconds(500));
+    assert_eq!(censor.network.close_reasons(BOB), [CloseReason::Violation("another transaction than was requested")]);
+}
