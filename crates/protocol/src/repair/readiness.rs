@@ -85,6 +85,8 @@ struct Peer {
     sent_ms: u64,
     /// How far its clock is ahead of the driver's, at the least.
     ahead_ms: Option<i128>,
+    /// When its last probe came, if one has since the node's return.
+    heard_at: Option<Instant>,
     finding: Option<Finding>,
     /// Whether its last probe, when it came, showed something that the node lacked.
     holds_more: bool,
@@ -173,6 +175,7 @@ impl Readiness {
         let sent_ms = Bounds::sent_no_sooner_than_ms(probe);
         let stands = sent_ms >= peer.sent_ms && !peer.finding.is_some_and(|finding| finding.covers_return);
         let ahead_ms = Some(i128::from(sent_ms) - milliseconds(self.now));
+        peer.heard_at = Some(self.now);
         (peer.sent_ms, peer.ahead_ms) = (sent_ms, ahead_ms.max(peer.ahead_ms.filter(|_| stands)));
     }
 
@@ -242,12 +245,18 @@ impl Readiness {
     /// to ask them again.
     fn seems_caught_up(&self) -> bool {
         let is_clear = |it: Finding| it.covers_return && it.backlog == 0 && it.at > self.alerted_at.max(self.called_at);
-        // A peer that has said nothing yet may be the one that knows.
-        let objects = |peer: &Peer| peer.holds_more || !peer.finding.is_some_and(|it| it.covers_return);
         let doubt = |it: Option<Finding>| Some(u64::from(!it.is_some_and(is_clear)));
         self.now - self.away_at >= FIRST_IMPRESSIONS_LAST
-            && !(self.is_patient() && self.peers.values().any(objects))
+            && !(self.is_patient() && self.peers.values().any(|peer| self.may_hold_more(peer)))
             && self.median(doubt) == Some(0)
+    }
+
+    /// A peer that has said nothing yet may be the one that knows. One whose probes do not cover the return yet is waited
+    /// for while they keep coming.
+    fn may_hold_more(&self, peer: &Peer) -> bool {
+        let has_more_to_say =
+            |heard_at| self.now - heard_at < ABSENCE_MIN && !peer.finding.is_some_and(|it| it.covers_return);
+        peer.holds_more || peer.heard_at.is_none_or(has_more_to_say)
     }
 
     fn is_patient(&self) -> bool {
@@ -261,7 +270,7 @@ impl Readiness {
 
     fn note_absence(&mut self) {
         (self.is_caught_up, self.away_at, self.far_behind_at) = (false, self.now, self.now);
-        self.peers.values_mut().for_each(|peer| peer.finding = None);
+        self.peers.values_mut().for_each(|peer| (peer.heard_at, peer.finding) = (None, None));
     }
 
     /// Over the witnesses, so that neither a liar nor a laggard decides it.
