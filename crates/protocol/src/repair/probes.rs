@@ -87,6 +87,9 @@ struct Probing {
 }
 
 impl Probes {
+    /// The shortest [interval](Self::interval).
+    pub const INTERVAL_BUSY: Duration = Duration::from_secs(1);
+
     /// How often to probe at this many transactions a second. It does not depend on the number of links.
     pub fn interval(rate: f32) -> Duration {
         Duration::from_secs_f32((BUSY_RATE / rate.max(1.0)).clamp(1.0, INTERVAL_MAX_SECONDS))
@@ -127,7 +130,7 @@ impl Probes {
         }
         for (&link, probing) in &mut self.links {
             let is_eager = context.now < self.eager_until.max(probing.eager_until);
-            let interval = if is_eager { Self::interval(BUSY_RATE) } else { links.probe_interval };
+            let interval = if is_eager { Self::INTERVAL_BUSY } else { links.probe_interval };
             if probing.send_at > context.now + interval * 3 / 2 {
                 probing.send_at = context.now + interval.mul_f64(context.random.random());
             }

@@ -21,13 +21,13 @@ use super::readiness::Scrutiny;
 use super::searched::Searched;
 use super::stragglers::Stragglers;
 use super::window::Window;
-use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX};
+use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX, Probes};
 use crate::context::Violation;
 use crate::node::Node;
 use crate::standing::Rank;
 use crate::stretch::BEAT;
 use crate::wire::{Answer, Claim, ExchangeId, Probe, Zone};
-use crate::{Event, Instant, LinkId, Pool, Stretch};
+use crate::{Event, Instant, LinkId, Message, Pool, Stretch};
 
 const EXCHANGES_MAX: usize = 32;
 const DOUBTFUL_EXCHANGES_MAX: usize = 8;
@@ -45,7 +45,7 @@ const PARKING_CROWDED: f32 = 0.5;
 
 /// A catch-up is over when no trade has brought a backlog for this long.
 const CATCH_UP_LINGERS: Duration = Duration::from_millis(1500);
-const REST_BEFORE_RETRY: Duration = Duration::from_millis(400);
+const REST_AFTER_REFUSAL: Duration = Duration::from_millis(400);
 /// How long an exchange stands in the way of a peer of higher rank.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
 
@@ -57,7 +57,7 @@ pub(crate) struct Seeker {
     window: Window,
     searched: Searched,
     stragglers: Stragglers,
-    /// Until when each peer is left alone that has refused an exchange, or had only what is on its way.
+    /// Until when each peer that has refused an exchange is left alone.
     resting: BTreeMap<LinkId, Instant>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
@@ -358,14 +358,10 @@ impl Seeker {
             Ending::Stalled => self.distrust(node, lead.link),
             Ending::Refused => {
                 node.context.counters.count(Event::TradeRefused, 1);
-                self.retry_later(node, lead);
+                self.resting.insert(lead.link, node.context.after_about(REST_AFTER_REFUSAL));
+                self.add(Some(lead).filter(|lead| lead.is_sure));
             }
         }
-    }
-
-    fn retry_later(&mut self, node: &mut Node<impl Pool>, lead: Lead) {
-        self.resting.insert(lead.link, node.context.after_about(REST_BEFORE_RETRY));
-        self.add(Some(lead).filter(|lead| lead.is_sure));
     }
 
     fn surveyed(&mut self, node: &mut Node<impl Pool>, lead: Lead, claims: &[Claim]) {
@@ -396,9 +392,9 @@ impl Seeker {
             let rest = self.appraise(node, lead.link, lead.place.within(), lead.stretch, claim);
             self.leads.forget(lead.link, lead.stretch);
             self.add(rest.filter(|rest| rest.is_sure && coming == 0));
-        } else if coming > 0 {
-            // What is on its way may be a twin, and the next probe may be seconds off.
-            self.retry_later(node, lead);
+        } else if coming > 0 && node.links.probe_interval > Probes::INTERVAL_BUSY {
+            // What is on its way may be a twin. The peer's next probe will tell, but in a quiet network that is seconds off.
+            node.context.send(lead.link, Message::RollCall);
         }
     }
 
