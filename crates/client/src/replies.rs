@@ -44,6 +44,10 @@ pub enum Answer {
 pub struct Status {
     /// Its clock, to stamp transactions by.
     pub time_ms: u64,
+    /// How far that is ahead of most of its outbound peers' clocks, if they have told it.
+    pub clock_ahead_ms: Option<i64>,
+    /// How far a stamp may be from the clock of the node that takes it.
+    pub max_clock_error_ms: Option<u64>,
     /// How many transactions it holds.
     pub transactions: u64,
     /// Its links.

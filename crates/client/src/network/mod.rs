@@ -39,7 +39,7 @@ struct Shared {
 #[derive(Debug)]
 struct Node {
     client: Client,
-    /// What its clock last read, and when that was heard.
+    /// What its clock read when it was last checked and believed, and when that was.
     clock: Mutex<Option<(u64, Instant)>>,
     warned_at: Mutex<Option<Instant>>,
 }

@@ -4,14 +4,17 @@
 //! second transaction with the same payment, and is made only when the first can no longer be accepted: each node that
 //! answers finds its stamp too old. A node that holds it says `accepted` whatever its age, so that round also recovers
 //! an OK that was lost on its way.
+//!
+//! A node that has met no peer cannot know that its clock is wrong, and would accept by it what no other node will take.
+//! So a node's time is believed, for a stamp or for finding one too old, only if its peers or this machine's clock agree.
 
-use std::time::Duration;
-use tidewire_transaction::{Transaction, TransactionId};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::time::Instant;
 
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::Answer;
+use crate::{Answer, Status};
 
 /// The longest that a node may wait for a parent before it answers.
 const PARENT_WAIT: Duration = Duration::from_secs(10);
@@ -70,7 +73,8 @@ impl Network {
 
     /// Wraps a payload without sending it, for a wallet that records the ID first.
     ///
-    /// The stamp is a node's time, or the latest parent's if that is later. This machine's clock plays no part.
+    /// The stamp is a node's time, or the latest parent's if that is later. This machine's clock only checks that of a
+    /// node whose peers have not.
     pub async fn wrap(&self, parents: &[TransactionId], payload: &[u8]) -> Result<Transaction, SubmitError> {
         match self.time_ms(&mut Tries::new(self.patience)).await {
             Ok(now_ms) => envelope(now_ms, parents, payload),
@@ -105,9 +109,10 @@ impl Network {
                 Ok(Answer::Invalid { detail }) => return Err(SubmitError::Invalid(detail)),
                 Ok(Answer::Busy { detail }) => Setback::Busy(detail),
                 Ok(Answer::MissingParents { missing }) => Setback::MissingParents(missing),
-                Ok(Answer::Clock { time_ms }) => {
-                    Setback::Clock { created_ms: id.created_ms, time_ms: node.heard(time_ms) }
-                }
+                Ok(Answer::Clock { .. }) => match node.check_clock().await {
+                    Ok(time_ms) => Setback::Clock { created_ms: id.created_ms, time_ms },
+                    Err(setback) => setback,
+                },
                 Err(setback) => setback,
             };
             tries.note(node, setback);
@@ -115,7 +120,7 @@ impl Network {
         Ok(None)
     }
 
-    /// The time by the first node that tells it, which is then the first to be offered what is stamped with it.
+    /// The time by the first node that can be believed, which is then the first to be offered what is stamped with it.
     async fn time_ms(&self, tries: &mut Tries) -> Result<u64, Unavailable> {
         loop {
             for (number, node) in self.round() {
@@ -138,14 +143,29 @@ impl Node {
         let reading = *self.clock.lock().expect("no holder panics");
         match reading.filter(|(_, heard)| heard.elapsed() < CLOCK_TRUSTED) {
             Some((time_ms, heard)) => Ok(count_on(time_ms, heard)),
-            None => Ok(self.heard(within(ANSWER_TIMEOUT, self.client.status()).await?.time_ms)),
+            None => self.check_clock().await,
         }
     }
 
-    fn heard(&self, time_ms: u64) -> u64 {
-        *self.clock.lock().expect("no holder panics") = Some((time_ms, Instant::now()));
-        time_ms
+    async fn check_clock(&self) -> Result<u64, Setback> {
+        let asked_ms = own_time_ms();
+        let status = within(ANSWER_TIMEOUT, self.client.status()).await?;
+        let (time_ms, own_ms) = (status.time_ms, own_time_ms());
+        let is_confirmed = is_confirmed(&status, time_ms.max(asked_ms).min(own_ms));
+        *self.clock.lock().expect("no holder panics") = is_confirmed.then(|| (time_ms, Instant::now()));
+        if is_confirmed { Ok(time_ms) } else { Err(Setback::UnconfirmedClock { time_ms, own_ms }) }
     }
+}
+
+/// Whether a second clock agrees with the node's: most of its peers', or the one that read `own_ms` at the same moment.
+fn is_confirmed(status: &Status, own_ms: u64) -> bool {
+    let error_max_ms = status.max_clock_error_ms.unwrap_or(Lifetime::default().max_clock_error_ms);
+    status.time_ms.abs_diff(own_ms) <= error_max_ms
+        || status.clock_ahead_ms.is_some_and(|ahead_ms| ahead_ms.unsigned_abs() <= error_max_ms)
+}
+
+fn own_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 fn count_on(time_ms: u64, heard: Instant) -> u64 {
@@ -161,7 +181,10 @@ fn envelope(now_ms: u64, parents: &[TransactionId], payload: &[u8]) -> Result<Tr
 ///
 /// A node judges the stamp before it says `busy` or `missing_parents`, so either means that the stamp is still good there.
 fn outdated_at_ms<'a>(setbacks: impl IntoIterator<Item = &'a Setback>) -> Option<u64> {
-    let answers = setbacks.into_iter().filter(|setback| !matches!(setback, Setback::Failed(_) | Setback::Silent(_)));
+    let says_nothing = |setback: &Setback| {
+        matches!(setback, Setback::Failed(_) | Setback::Silent(_) | Setback::UnconfirmedClock { .. })
+    };
+    let answers = setbacks.into_iter().filter(|setback| !says_nothing(setback));
     let times = answers.map(|setback| match *setback {
         Setback::Clock { created_ms, time_ms } if created_ms < time_ms => Some(time_ms),
         _ => None,

@@ -31,6 +31,8 @@ pub enum Setback {
     MissingParents(Vec<TransactionId>),
     #[error("its clock reads {time_ms}, which is too far from the stamp, {created_ms}")]
     Clock { created_ms: u64, time_ms: u64 },
+    #[error("its clock reads {time_ms} and this machine's {own_ms}, and its peers do not confirm it")]
+    UnconfirmedClock { time_ms: u64, own_ms: u64 },
 }
 
 /// No node served a call in time, or all of them turned it down, as they do a wrong token.

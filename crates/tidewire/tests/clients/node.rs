@@ -14,6 +14,7 @@ use tidewire_node::{Directory, POOL_FOLDER, SystemClock, WallClock};
 
 /// Only ends a test that would otherwise hang.
 pub const DEADLINE: Duration = Duration::from_secs(60);
+pub const HOUR_MS: i64 = 3_600_000;
 
 pub struct Node {
     /// A loopback address to itself, so that its ports are still free when it comes back.
@@ -43,6 +44,17 @@ impl Node {
     pub fn pair() -> (Self, Self) {
         let first = Self::start("--listen {ip}:17400");
         let second = Self::start(&format!("--seed {}:17400", first.ip));
+        (first, second)
+    }
+
+    /// A pair whose clocks are both so far out, once the second has caught up and had its clock confirmed.
+    pub async fn pair_with_clock_error(error_ms: i64) -> (Self, Self) {
+        let mut first = Self::absent("--listen {ip}:17400");
+        let mut second = Self::absent(&format!("--seed {}", first.address()));
+        first.restart_with_clock_error(error_ms);
+        second.restart_with_clock_error(error_ms);
+        until_status(&second, "clock_ahead_ms", serde_json::Value::is_i64).await;
+        until_status(&second, "partial", |partial| partial == false).await;
         (first, second)
     }
 
@@ -97,6 +109,11 @@ impl Node {
         format!("{}:17401", self.ip)
     }
 
+    /// Where it listens, if it was told to at `{ip}:17400`.
+    pub fn address(&self) -> String {
+        format!("{}:17400", self.ip)
+    }
+
     pub fn folder(&self) -> &std::path::Path {
         self.folder.path()
     }
@@ -124,4 +141,13 @@ impl WallClock for WrongClock {
 
 pub fn network(nodes: &[&Node]) -> Network {
     Network::new(nodes.iter().map(|node| node.client())).with_patience(DEADLINE)
+}
+
+/// Waits until a member of the node's status is as wanted.
+pub async fn until_status(node: &Node, member: &str, is_wanted: impl Fn(&serde_json::Value) -> bool) {
+    let began = Instant::now();
+    while !is_wanted(&node.client().status_json().await.unwrap()[member]) {
+        assert!(began.elapsed() < DEADLINE, "gave up waiting for `{member}`");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }

@@ -2,12 +2,10 @@ use std::time::Duration;
 use tidewire_client::{Answer, Setback, SubmitError, Transaction, TransactionId};
 use tokio::time::sleep;
 
-use crate::node::{Node, network};
-
-const HOUR_MS: i64 = 3_600_000;
+use crate::node::{HOUR_MS, Node, network};
 
 /// Submits until the node says that its pool is full.
-async fn fill(node: &Node) {
+pub async fn fill(node: &Node) {
     for number in 0..10_000u32 {
         let filler = network(&[node]).wrap(&[], &number.to_be_bytes().repeat(15_000)).await.unwrap();
         match node.client().submit(&filler).await.unwrap() {
@@ -18,14 +16,13 @@ async fn fill(node: &Node) {
     panic!("the node never filled up");
 }
 
-async fn holds(node: &Node, id: &TransactionId) -> bool {
+pub async fn holds(node: &Node, id: &TransactionId) -> bool {
     node.client().transaction(id).await.unwrap().is_some()
 }
 
 #[tokio::test]
-async fn stamps_follow_the_nodes_clock_and_the_parents() {
-    let mut node = Node::absent("");
-    node.restart_with_clock_error(-HOUR_MS);
+async fn stamps_follow_the_parents_and_a_nodes_clock_that_its_peers_confirm() {
+    let (_peer, node) = Node::pair_with_clock_error(-HOUR_MS).await;
     let network = network(&[&node]);
     let first = network.submit(&[], b"first").await.unwrap();
     assert_eq!(first.superseded, []);
@@ -93,16 +90,16 @@ async fn a_stamp_that_grows_too_old_is_replaced_and_owned_up_to() {
 
 #[tokio::test]
 async fn no_second_envelope_is_made_while_the_first_may_be_accepted() {
-    let (full, mut fast, mut slow) = (Node::start("--max-pool-size 4MiB"), Node::absent(""), Node::absent(""));
+    let full = Node::start("--max-pool-size 4MiB");
     fill(&full).await;
-    fast.restart_with_clock_error(HOUR_MS);
+    let (_fast_peer, mut fast) = Node::pair_with_clock_error(HOUR_MS).await;
     let outcome = network(&[&full, &fast]).with_patience(Duration::from_secs(4)).submit(&[], b"payment").await;
     let Err(SubmitError::Unconfirmed { sent, why }) = outcome else { panic!("{outcome:?}") };
     assert!(matches!(why.setbacks[..], [(_, Setback::Busy(_)), (_, Setback::Clock { .. })]), "{why}");
     assert_eq!(sent.len(), 1);
 
     // A stamp that is ahead of the only node left has not grown too old either.
-    slow.restart_with_clock_error(-HOUR_MS);
+    let (_slow_peer, slow) = Node::pair_with_clock_error(-HOUR_MS).await;
     let network = network(&[&fast, &slow]);
     network.wrap(&[], b"reads the clock").await.unwrap();
     fast.kill();
