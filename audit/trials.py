@@ -118,7 +118,7 @@ def discovery():
 
     for node in network.nodes:
         check("a node finds its peers from one seed", until(lambda: has_its_links(node), 20), node)
-    afresh, key = rest[2], rest[2].json("/v1/status")["key"]
+    afresh = rest[2]
     afresh.takes_clients, emptied_at = False, now() + 30
     sleep(12)
     with network.fault("gone", seed):
@@ -128,7 +128,6 @@ def discovery():
             sleep(max(0, emptied_at - now()) if node is afresh else 0)
             network.restart(node, how)
             check("a node finds its peers again without the seed", until(lambda: has_its_links(node), 20), (node, how))
-        check("starting afresh keeps the key", afresh.json("/v1/status")["key"] == key)
 
         partition = spawn(network.partition, rest[::2], 90)
         sleep(30)

@@ -33,6 +33,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](clean-stop.md) | What a stopping node waits for |
+| [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |

@@ -1,13 +1,15 @@
 //! The address book between runs: a text file with one entry a line.
 
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tidewire_protocol::Remembered;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tracing::warn;
+
+use crate::small_file;
 
 /// A new node learns most in its first moments, so the pause between saves begins short, and doubles.
 const PAUSE_MIN: Duration = Duration::from_secs(5);
@@ -62,16 +64,9 @@ impl AddressFile {
     }
 }
 
-/// A crash leaves the old file or the new.
 fn save(path: &Path, entries: &[Remembered]) {
-    let write = || {
-        let draft = path.with_extension("new");
-        let mut file = BufWriter::new(File::create(&draft)?);
-        entries.iter().try_for_each(|entry| writeln!(file, "{entry}"))?;
-        file.into_inner()?.sync_all()?;
-        fs::rename(draft, path)
-    };
-    if let Err(error) = write() {
+    let text: String = entries.iter().map(|entry| format!("{entry}\n")).collect();
+    if let Err(error) = small_file::replace(path, &text) {
         warn!(path = %path.display(), %error, "cannot save the address book");
     }
 }
@@ -79,6 +74,7 @@ fn save(path: &Path, entries: &[Remembered]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
 
     #[tokio::test]
     async fn what_is_saved_is_loaded_and_damage_costs_only_its_line() {

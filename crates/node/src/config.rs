@@ -11,7 +11,7 @@ use crate::{ApiToken, RelayConfig, Validator};
 /// The settings of one node.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// Where it keeps its pool, its key and its address book.
+    /// Where it keeps its pool and its address book.
     pub data_dir: PathBuf,
     /// The most disk that the pool may take, in bytes.
     pub max_pool_size: u64,

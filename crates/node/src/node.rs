@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use tidewire_protocol::{Input, MalformedNetworkName};
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
+use tidewire_transaction::TransactionId;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -20,7 +21,7 @@ use crate::identity::Identity;
 use crate::link::Network;
 use crate::pace::Pace;
 use crate::validator::Checker;
-use crate::{Config, RelayConfig, SystemClock, WallClock, rule_name, socket};
+use crate::{Adoption, Changes, Config, RelayConfig, SystemClock, WallClock, network_file, socket};
 
 /// The pool's folder, within the node's.
 pub const POOL_FOLDER: &str = "pool";
@@ -61,12 +62,15 @@ enum Stop {
 pub enum StartError {
     #[error("cannot open the pool in {0}")]
     Pool(PathBuf, #[source] OpenError),
-    #[error("cannot use the node's key in {0}")]
-    Key(PathBuf, #[source] io::Error),
-    #[error("the pool in {0} was filled under another validity rule ({1}); run with that rule, or use another folder")]
-    OtherRule(PathBuf, String),
-    #[error("cannot record the validity rule in {0}")]
-    RuleRecord(PathBuf, #[source] io::Error),
+    #[error(
+        "the pool in {0} was filled under other settings: {1}. Start with those, or in another folder. \
+         To change them on purpose, first run the same command with `adopt` in the place of `node`"
+    )]
+    OtherNetwork(PathBuf, Changes),
+    #[error("cannot use the record of the pool's network in {0}")]
+    Record(PathBuf, #[source] io::Error),
+    #[error("the pool holds {0}, which is invalid under these settings ({1}); let it expire, or start afresh")]
+    Unfit(TransactionId, String),
     #[error("the network and its validity rule together are called {0:?}")]
     RuleName(String, #[source] MalformedNetworkName),
     #[error("cannot listen on {0}")]
@@ -78,12 +82,11 @@ pub enum StartError {
 impl Node {
     /// Recovers the pool, and returns once the ports are open.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let disk = Directory::lock(&config.data_dir.join(POOL_FOLDER));
-        let disk = disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
-        Self::start_on(config, Box::new(disk), Arc::new(SystemClock))
+        let disk = lock_pool(&config)?;
+        Self::start_on(config, disk, Arc::new(SystemClock))
     }
 
-    /// [`Node::start`] with any disk for the pool, and any clock. The node's key is still kept in the data folder.
+    /// [`Node::start`] with any disk for the pool, and any clock. All else is still kept in the data folder.
     pub fn start_on(config: Config, disk: Box<dyn Disk>, clock: Arc<dyn WallClock>) -> Result<Self, StartError> {
         Self::start_behind(None, config, disk, clock)
     }
@@ -95,11 +98,11 @@ impl Node {
         disk: Box<dyn Disk>,
         clock: Arc<dyn WallClock>,
     ) -> Result<Self, StartError> {
-        config.relay.network = rule_name::network(&config)?;
-        let store = open_pool(&config, disk, clock.unix_ms())?;
+        let name = network_file::greeting_name(&config)?;
+        let store = open_pool(&config, disk)?;
+        network_file::claim(&config, &store)?;
+        config.relay.network = name;
         let checker = start_checker(&config)?;
-        let key_path = config.data_dir.join("node.key");
-        let identity = Identity::load_or_create(&key_path).map_err(|error| StartError::Key(key_path, error))?;
 
         let mut relay_runtime = runtime(READERS_MAX + LOOKUPS_MAX);
         let pace = Pace::set_on(&mut relay_runtime);
@@ -108,14 +111,11 @@ impl Node {
         let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
         let api_address = api_listener.local_addr()?;
         let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
-        let (transactions, listen) = (store.reader().stats().transactions, listen_address.map(tracing::field::display));
-        let version = env!("CARGO_PKG_VERSION");
-        info!(version, api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
 
         let advertised = config.advertised(listen_address);
         let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
         let network = Network {
-            identity,
+            identity: Identity::from_secret(rand::random()),
             proxy: config.proxy,
             bodies: store.reader(),
             reads: Errands::at_most(READS_MAX),
@@ -155,8 +155,12 @@ impl Node {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.clone().serve(api_listener, api_address, config.api_token));
+        let reader = store.reader();
         let mut driver = Driver::new(relay, store, network, addresses, clock, vitals);
         driver.go_between = go_between;
+        let (transactions, listen) = (reader.stats().transactions, listen_address.map(tracing::field::display));
+        let version = env!("CARGO_PKG_VERSION");
+        info!(version, api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
 
         let (alive, relaying) = watch::channel(());
         let threads = Threads::start(api, api_runtime, relay_runtime, async move {
@@ -235,12 +239,21 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
     tidewire_store::verify(&Directory::lock(&pool)?, progress)
 }
 
-fn open_pool(config: &Config, disk: Box<dyn Disk>, now_ms: u64) -> Result<Store, StartError> {
+/// Records other settings for the pool in a stopped node's folder, after checking all that it holds against them.
+pub fn adopt(config: &Config) -> Result<Adoption, StartError> {
+    network_file::greeting_name(config)?;
+    network_file::adopt(config, &mut open_pool(config, lock_pool(config)?)?, SystemClock.unix_ms())
+}
+
+fn lock_pool(config: &Config) -> Result<Box<dyn Disk>, StartError> {
+    let disk = Directory::lock(&config.data_dir.join(POOL_FOLDER));
+    Ok(Box::new(disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?))
+}
+
+/// It hides nothing yet, since what has expired depends on settings and a clock that have still to be checked.
+fn open_pool(config: &Config, disk: Box<dyn Disk>) -> Result<Store, StartError> {
     let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
-    let store = Store::open_on(disk, limits, now_ms);
-    let store = store.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
-    rule_name::claim_pool(config, store.reader().stats().transactions == 0)?;
-    Ok(store)
+    Store::open_on(disk, limits, 0).map_err(|error| StartError::Pool(config.data_dir.clone(), error))
 }
 
 /// The seeds, and what earlier runs learnt.

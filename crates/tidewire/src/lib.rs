@@ -22,6 +22,7 @@
 //! }
 //! ```
 
+mod adopt;
 mod connect;
 mod logs;
 pub mod node;
@@ -63,6 +64,8 @@ enum Command {
     Peers(status::Flags),
     /// Read all of a stopped node's folder, and report any damage. It changes nothing
     Verify(verify::Flags),
+    /// Let a stopped node's pool be used with another network, ttl, max-clock-error or validity rule. Takes the flags of `node`
+    Adopt(Box<node::Flags>),
     /// Check a node's settings and print them, documented, as a TOML file. With none given, these are the defaults
     Config(Box<node::Flags>),
     /// Submit payloads, and print their IDs once a node has them on its disk
@@ -127,6 +130,7 @@ fn run(
         Command::Status(flags) => status::status(flags),
         Command::Peers(flags) => status::peers(flags),
         Command::Verify(flags) => verify::run(flags),
+        Command::Adopt(flags) => adopt::run(&Config { validator: rule(flags.rule_file())?, ..flags.into_config()? }),
         Command::Config(flags) => {
             flags.rule_file().map(|file| rule(Some(file))).transpose()?;
             flags.into_config().and_then(|_| print(listing.to_string()))

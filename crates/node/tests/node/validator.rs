@@ -106,6 +106,26 @@ fn a_pool_keeps_to_the_rule_that_it_was_filled_under() {
     node.node = Node::start(ruled.clone()).unwrap();
     node.accept(&payment(100));
     drop(node);
-    assert!(matches!(Node::start(plain), Err(StartError::OtherRule(_, rule)) if rule == "not-bad"));
+    let refusal = || Node::start(plain.clone()).err().unwrap().to_string();
+    assert!(refusal().contains("rule was not-bad and is now (none)"), "{}", refusal());
+    Node::start(ruled.clone()).unwrap();
+
+    // As an earlier release left it.
+    std::fs::remove_file(folder.path().join("network")).unwrap();
+    std::fs::write(folder.path().join("rule"), "not-bad").unwrap();
+    assert!(refusal().contains("rule was not-bad"));
     Node::start(ruled).unwrap();
+}
+
+#[test]
+fn a_pool_adopts_a_rule_only_if_all_that_it_holds_passes() {
+    for (payload, passes) in [("good", true), ("bad", false)] {
+        let (folder, mut node) = (tempfile::tempdir().unwrap(), TestNode::start(|_| {}));
+        node.node = Node::start(Config::local(folder.path())).unwrap();
+        node.accept(&wrap(payload));
+        drop(node);
+        let ruled = Config { validator: Some(Arc::new(Rule::default())), ..Config::local(folder.path()) };
+        assert_eq!(matches!(tidewire_node::adopt(&ruled), Err(StartError::Unfit(..))), !passes);
+        assert_eq!(Node::start(ruled).is_ok(), passes);
+    }
 }

@@ -1,0 +1,129 @@
+//! Which network a pool belongs to: the settings that all nodes of a network share, recorded in the data folder.
+//!
+//! What a pool holds is never checked again. Under another name it would pour into that network, under a shorter `ttl`
+//! it would be deleted, and under another rule peers would hang up on the node that sent it.
+
+use std::fmt;
+use std::io;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+use tidewire_protocol::NetworkName;
+use tidewire_store::{Progress, Store};
+use tidewire_transaction::{Slice, Transaction};
+use tracing::warn;
+
+use crate::{Config, StartError, small_file};
+
+const NAME: &str = "network";
+/// Earlier releases recorded only the rule, if there was one, in a file of this name.
+const RULE_FILE: &str = "rule";
+const NO_RULE: &str = "(none)";
+
+/// The settings that differ from those that a pool was filled under.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Changes(Vec<Change>);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Change {
+    setting: &'static str,
+    was: String,
+    is: String,
+}
+
+/// What [`adopt`](crate::adopt) did.
+#[derive(Debug)]
+pub struct Adoption {
+    /// What it recorded.
+    pub changes: Changes,
+    /// The transactions that the pool holds under the new settings.
+    pub kept: u64,
+    /// Those that have expired under the new settings, and will be deleted once the node runs.
+    pub expired: u64,
+}
+
+/// The name that the node greets with, so that peers with another rule, or none, are turned away.
+pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> {
+    let Some(validator) = &config.validator else { return Ok(config.relay.network) };
+    let name = format!("{}+{}", config.relay.network, validator.name());
+    name.parse().map_err(|flaw| StartError::RuleName(name, flaw))
+}
+
+/// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
+pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
+    let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
+    if !changes.0.is_empty() && store.reader().stats().transactions > 0 {
+        return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
+    }
+    match record(config) {
+        // A folder from an earlier release must open even on a full disk.
+        Err(error) if changes.0.is_empty() => warn!(%error, "cannot record which network the pool belongs to"),
+        outcome => outcome.map_err(|error| StartError::Record(path(config), error))?,
+    }
+    Ok(())
+}
+
+/// Records new settings, provided that peers that have them would take all that the pool then holds.
+pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<Adoption, StartError> {
+    let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
+    let found = store.reader().stats().transactions;
+    store.hide_before(Slice::containing(config.relay.lifetime.oldest_alive_ms(now_ms)));
+    let (mut log, mut progress, mut step) = (store.reader().admissions(None, NonZeroU64::MIN), Progress::More, vec![]);
+    while progress == Progress::More {
+        progress = log.read(&mut step);
+        for transaction in step.drain(..).map(|admission| admission.transaction) {
+            check(config, &transaction).map_err(|reason| StartError::Unfit(*transaction.id(), reason))?;
+        }
+    }
+    record(config).map_err(|error| StartError::Record(path(config), error))?;
+    let kept = store.reader().stats().transactions;
+    Ok(Adoption { changes, kept, expired: found - kept })
+}
+
+fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
+    config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
+    config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
+}
+
+fn path(config: &Config) -> PathBuf {
+    config.data_dir.join(NAME)
+}
+
+fn settings(config: &Config) -> [(&'static str, String); 4] {
+    let time = |time_ms| humantime::format_duration(Duration::from_millis(time_ms)).to_string();
+    [
+        ("network", config.relay.network.to_string()),
+        ("ttl", time(config.relay.lifetime.ttl_ms)),
+        ("max-clock-error", time(config.relay.lifetime.max_clock_error_ms)),
+        ("rule", config.validator.as_ref().map_or(NO_RULE, |validator| validator.name()).into()),
+    ]
+}
+
+/// What a folder has not recorded is taken to be unchanged.
+fn changes(config: &Config) -> io::Result<Changes> {
+    let text = match small_file::read(&path(config))? {
+        Some(text) => text,
+        None => format!("rule {}", small_file::read(&config.data_dir.join(RULE_FILE))?.as_deref().unwrap_or(NO_RULE)),
+    };
+    let recorded = |setting| text.lines().filter_map(|line| line.split_once(' ')).find(|(key, _)| *key == setting);
+    let changes = settings(config).into_iter().filter_map(|(setting, is)| {
+        let (_, was) = recorded(setting).filter(|(_, was)| *was != is)?;
+        Some(Change { setting, was: was.into(), is })
+    });
+    Ok(Changes(changes.collect()))
+}
+
+fn record(config: &Config) -> io::Result<()> {
+    let text: String = settings(config).iter().map(|(setting, value)| format!("{setting} {value}\n")).collect();
+    match small_file::read(&path(config))? {
+        Some(recorded) if recorded == text => Ok(()),
+        _ => small_file::replace(&path(config), &text),
+    }
+}
+
+impl fmt::Display for Changes {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let each = self.0.iter().map(|Change { setting, was, is }| format!("{setting} was {was} and is now {is}"));
+        out.write_str(&if self.0.is_empty() { "nothing differs".into() } else { each.collect::<Vec<_>>().join("; ") })
+    }
+}

@@ -1,0 +1,88 @@
+//! A node's folder that is started with other settings, comes from an older release, or is copied.
+
+use std::fs;
+use std::path::Path;
+
+use crate::node::{Node, network, until_status};
+use crate::pipes::shell;
+use crate::submitting::holds;
+
+/// Runs a subcommand on the folder of a stopped node, and returns its exit status and all that it said.
+fn run(node: &Node, command: &str) -> (i32, String) {
+    let script = format!("timeout 20 tidewire {command} --data-dir {} 2>&1", node.folder().display());
+    let (status, output, _) = shell(&node.api(), &script);
+    (status, output)
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.path() {
+            folder if folder.is_dir() => copy_files(&folder, &to.join(entry.file_name())),
+            file => drop(fs::copy(file, to.join(entry.file_name())).unwrap()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_pool_is_refused_under_another_networks_settings_and_left_as_it_is() {
+    let mut node = Node::start("--network staging");
+    let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    node.kill();
+    for (flags, difference) in [
+        ("--network staging --ttl 1ms --max-clock-error 1ms", "ttl was 2h and is now 1ms"),
+        ("--network staging --max-clock-error 5s", "max-clock-error was 2m and is now 5s"),
+        ("", "network was staging and is now kestrel"),
+    ] {
+        let (status, said) = run(&node, &format!("node {flags}"));
+        assert!(status == 1 && said.contains(difference) && said.contains("adopt"), "{status}: {said}");
+    }
+    node.restart();
+    assert!(holds(&node, &id).await);
+}
+
+#[tokio::test]
+async fn new_settings_are_adopted_on_purpose_if_the_pool_is_valid_under_them() {
+    let mut node = Node::start("");
+    let client = network(&[&node]);
+    let parent = client.submit(&[], b"parent").await.unwrap().id;
+    let child = tidewire_client::Transaction::new(parent.created_ms + 61_000, &[parent], b"child").unwrap();
+    client.submit_transaction(&child).await.unwrap();
+    let (status, said) = run(&node, "adopt --ttl 1h");
+    assert!(status == 1 && said.contains("a running node is using the folder"), "{said}");
+
+    node.kill();
+    let (status, said) = run(&node, "adopt --ttl 1m");
+    assert!(status == 1 && said.contains(&child.id().to_string()), "{said}");
+    let (status, said) = run(&node, "adopt --ttl 1h");
+    assert!(status == 0 && said.contains("ttl was 2h and is now 1h"), "{said}");
+    assert_eq!(run(&node, "node").0, 1);
+    let mut changed = Node::absent("--ttl 1h");
+    copy_files(node.folder(), changed.folder());
+    changed.restart();
+    assert!(holds(&changed, child.id()).await);
+}
+
+#[tokio::test]
+async fn a_folder_that_recorded_no_settings_opens_and_keeps_those_that_it_is_given() {
+    let (mut earlier, mut node) = (Node::start("--ttl 1h"), Node::absent("--ttl 1h"));
+    let id = network(&[&earlier]).submit(&[], b"payment").await.unwrap().id;
+    earlier.kill();
+    copy_files(&earlier.folder().join("pool"), &node.folder().join("pool"));
+    node.restart();
+    assert!(holds(&node, &id).await);
+    node.kill();
+    assert_eq!(run(&node, "node").0, 1);
+}
+
+#[tokio::test]
+async fn nodes_whose_folders_were_copied_from_one_are_different_peers() {
+    let (listener, original) = Node::pair();
+    let mut copy = Node::absent(&format!("--seed {}", listener.address()));
+    until_status(&listener, "peers", |peers| peers["inbound"] == 1).await;
+    original.freeze();
+    copy_files(original.folder(), copy.folder());
+    original.thaw();
+    copy.restart();
+    until_status(&listener, "peers", |peers| peers["inbound"] == 2).await;
+}
