@@ -19,6 +19,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [short-ids](short-ids.md) | From 32 bits to about 18 |
 | [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |
 | [wrong-clocks](wrong-clocks.md) | Finding a miss when every probe differs |
+| [trusting-the-clock](trusting-the-clock.md) | Letting peers and the folder refute a node's clock, without letting them set it |
 | [healing](healing.md) | Noticing a partition, and meeting again after it |
 | [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
 | [hostile-peers](hostile-peers.md) | Seventeen attackers, what they broke, one rule against most of them, and making the limits hold |

@@ -27,6 +27,7 @@ mod pace;
 mod small_file;
 mod socket;
 pub mod status;
+mod time_file;
 mod validator;
 
 pub use api::{ApiToken, WeakToken};

@@ -15,11 +15,12 @@ use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
 use crate::api::Api;
-use crate::driver::{self, Driver, GoBetween, Vitals};
+use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
 use crate::identity::Identity;
 use crate::link::Network;
 use crate::pace::Pace;
+use crate::time_file::TimeFile;
 use crate::validator::Checker;
 use crate::{Adoption, Changes, Config, RelayConfig, SystemClock, WallClock, network_file, socket};
 
@@ -98,10 +99,7 @@ impl Node {
         disk: Box<dyn Disk>,
         clock: Arc<dyn WallClock>,
     ) -> Result<Self, StartError> {
-        let name = network_file::greeting_name(&config)?;
-        let store = open_pool(&config, disk)?;
-        network_file::claim(&config, &store)?;
-        config.relay.network = name;
+        let store = claim_pool(&mut config, disk)?;
         let checker = start_checker(&config)?;
 
         let mut relay_runtime = runtime(READERS_MAX + LOOKUPS_MAX);
@@ -148,19 +146,14 @@ impl Node {
             submissions: Default::default(),
         });
 
-        if config.api_token.is_none() && !api_address.ip().is_loopback() {
-            warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
-        }
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
         api_runtime.spawn(api.clone().serve(api_listener, api_address, config.api_token));
-        let reader = store.reader();
-        let mut driver = Driver::new(relay, store, network, addresses, clock, vitals);
+        let (reader, pool) = (store.reader(), DiskPool::new(store, TimeFile::load(&config.data_dir, &relay.lifetime)));
+        let mut driver = Driver::new(relay, pool, network, addresses, clock, vitals);
         driver.go_between = go_between;
-        let (transactions, listen) = (reader.stats().transactions, listen_address.map(tracing::field::display));
-        let version = env!("CARGO_PKG_VERSION");
-        info!(version, api = %api_address, listen, data_dir = %config.data_dir.display(), transactions, "started");
+        log_start(&config, api_address, listen_address, reader.stats().transactions);
 
         let (alive, relaying) = watch::channel(());
         let threads = Threads::start(api, api_runtime, relay_runtime, async move {
@@ -250,10 +243,27 @@ fn lock_pool(config: &Config) -> Result<Box<dyn Disk>, StartError> {
     Ok(Box::new(disk.map_err(|error| StartError::Pool(config.data_dir.clone(), error))?))
 }
 
+/// Opens the pool if it belongs to the configured network, and gives `config` the name that the node greets with.
+fn claim_pool(config: &mut Config, disk: Box<dyn Disk>) -> Result<Store, StartError> {
+    let name = network_file::greeting_name(config)?;
+    let store = open_pool(config, disk)?;
+    network_file::claim(config, &store)?;
+    config.relay.network = name;
+    Ok(store)
+}
+
 /// It hides nothing yet, since what has expired depends on settings and a clock that have still to be checked.
 fn open_pool(config: &Config, disk: Box<dyn Disk>) -> Result<Store, StartError> {
     let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
     Store::open_on(disk, limits, 0).map_err(|error| StartError::Pool(config.data_dir.clone(), error))
+}
+
+fn log_start(config: &Config, api: SocketAddr, listen: Option<SocketAddr>, transactions: u64) {
+    let (version, listen) = (env!("CARGO_PKG_VERSION"), listen.map(tracing::field::display));
+    info!(version, %api, listen, data_dir = %config.data_dir.display(), transactions, "started");
+    if config.api_token.is_none() && !api.ip().is_loopback() {
+        warn!("the API is not on loopback and has no token, so anyone who can reach it can fill the pool");
+    }
 }
 
 /// The seeds, and what earlier runs learnt.

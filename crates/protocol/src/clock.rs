@@ -1,120 +1,120 @@
-//! Time that the node can trust, made from two clocks that it cannot.
+//! The time that the node goes by, when its wall clock may be wrong and its peers may lie.
 //!
-//! - **A paused process** wakes to find every timer overdue, and the answers it was waiting for still unread. Time for
-//!   which it did not run is therefore taken out of the clock that timers use.
-//! - **A wall clock that jumps forward** would expire transactions that were promised a whole `ttl`. So expiry ignores
-//!   a jump until everything admitted before it has lived out its time.
-//! - **A wall clock that is ahead from the start** cannot be told from a long downtime. Expiry goes by it, but nothing
-//!   is deleted until everything found at the start has lived out its time.
+//! The node has two clocks of its own. One is the *wall clock*. The other is *dead reckoning*: the last time that it had
+//! reason to believe, carried forward on the steady clock and kept in the pool's folder between runs. Reckoning misses
+//! downtime, so it can only be slow. While the two agree, there is nothing to decide.
 //!
-//! Either doubt ends sooner as far as most outbound peers' clocks have reached the same time. Peers can only confirm
-//! the wall clock, so even if all of them lie they can take nothing from the pool while it is right.
+//! **When they differ, peers choose between them, and until then the node takes whichever cannot lose a transaction.**
 //!
-//! A clock that is a whole lifetime from theirs is *astray*: they would take nothing that is stamped by it.
+//! - It deletes by the earlier of the two.
+//! - It hides by the earlier too, except after a start. Nothing tells a clock that is ahead from a long downtime, and
+//!   hiding can be undone, so it hides by the wall clock until peers refute that.
+//! - It accepts nothing while the wall clock is [refuted](Clock::refutation): behind the reckoning, or far from its peers'.
+//!
+//! A difference that no peer settles ends after a whole lifetime, when all that the reckoning protected has had its time.
+//!
+//! Peers never move the time beyond the node's own two clocks. So even if all of them lie, a node whose clock is right
+//! expires nothing early. They can make it busy, and [`poll`] says how many that takes.
+//!
+//! Timers are another matter. A paused process wakes to find every one overdue, and the answers it was waiting for still
+//! unread, so the time for which it did not run is taken out of [`Clock::running`].
 
-use std::collections::{BTreeMap, VecDeque};
+mod poll;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::{Instant, LinkId, Now};
+use crate::{Busy, Instant, LinkId, Now};
+use poll::{Estimate, Poll};
 
 /// The node is woken every 100 ms, so it was not running for the part of a gap that is longer than this.
 const GAP_MAX: Duration = Duration::from_millis(600);
-/// The two clocks are not read at quite the same moment, nor to the same precision.
-const JUMP_MIN_MS: u64 = 500;
-/// Beyond this a jump is added to the last, which only makes expiry later.
-const JUMPS_MAX: usize = 64;
-/// The first peers to answer are the nearest, and may have set their clocks from the same wrong source.
-const FIRST_POLL_AFTER: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The wall clock and the steady one are not read at quite the same moment, nor to the same precision.
+const JITTER_MS: i64 = 500;
+
+/// What some clock showed, or would have, when the steady clock showed zero. It changes only when that clock is stepped,
+/// so clocks that were read at different moments can be compared as they are.
+type Offset = i64;
 
 pub(crate) struct Clock {
-    last: Now,
+    lifetime: Lifetime,
+    now: Now,
     paused: Duration,
-    started: Instant,
-    has_outlived_start: bool,
-    /// The forward jumps that expiry ignores, oldest first.
-    jumps: VecDeque<Jump>,
-    /// For each outbound peer, a time that its clock had reached, and when that was heard.
-    witnesses: BTreeMap<LinkId, Now>,
-    poll_at: Instant,
-    /// A time that most of them had reached at the last poll that they answered.
-    witnessed_ms: u64,
-    /// How far the wall clock was beyond that time, if they answered the last poll.
-    ahead_ms: Option<i64>,
-    is_astray: bool,
-}
-
-struct Jump {
-    size_ms: u64,
-    ignored_until: Instant,
+    /// Until then, what is read from a link may have waited there through a pause.
+    backlog_until: Instant,
+    wall: Offset,
+    /// `None` while the node has accepted nothing and met nobody.
+    reckoned: Option<Offset>,
+    /// What hiding goes by: the wall clock, the reckoning, or something between.
+    believed: Offset,
+    /// A reading of the wall clock, and when it will have stood unrefuted for a lifetime.
+    probation: (Offset, Instant),
+    poll: Poll,
+    expiry_ms: u64,
+    leap: Option<Range<u64>>,
 }
 
 impl Clock {
-    pub fn new(now: Now) -> Self {
-        Self {
-            last: now,
+    /// `recorded_ms` is the last run's [`Self::reckoned_ms`]. A pool that holds something and has no such record was
+    /// filled at a time that is not known, which might be any.
+    pub fn new(now: Now, lifetime: Lifetime, recorded_ms: Option<u64>, is_pool_empty: bool) -> Self {
+        let wall = offset(now.unix_ms, now.instant);
+        let mut clock = Self {
+            lifetime,
+            now,
             paused: Duration::ZERO,
-            started: now.instant,
-            has_outlived_start: false,
-            jumps: VecDeque::new(),
-            witnesses: BTreeMap::new(),
-            poll_at: now.instant + FIRST_POLL_AFTER,
-            witnessed_ms: 0,
-            ahead_ms: None,
-            is_astray: false,
+            backlog_until: now.instant,
+            wall,
+            reckoned: recorded_ms.or((!is_pool_empty).then_some(0)).map(|time_ms| offset(time_ms, now.instant)),
+            believed: wall,
+            probation: (wall, now.instant + longest_life(&lifetime)),
+            poll: Poll::new(&lifetime),
+            expiry_ms: recorded_ms.map_or(now.unix_ms, |time_ms| time_ms.min(now.unix_ms)),
+            leap: None,
+        };
+        clock.advance(now);
+        clock
+    }
+
+    /// Takes a reading of both clocks. Every other method answers as of the last.
+    pub fn advance(&mut self, now: Now) {
+        let elapsed = now.instant - self.now.instant;
+        if elapsed > GAP_MAX {
+            self.paused += elapsed - GAP_MAX;
+            self.backlog_until = self.backlog_until.max(now.instant + elapsed);
+        }
+        (self.now, self.wall) = (now, offset(now.unix_ms, now.instant));
+        self.poll.count_if_due(now.instant, self.wall);
+        self.serve_probation();
+        self.reckon();
+        self.believe();
+        self.move_expiry(elapsed);
+    }
+
+    /// A peer's clock shows this time or a later one.
+    pub fn heard(&mut self, link: LinkId, is_outbound: bool, unix_ms: u64) {
+        if self.now.instant >= self.backlog_until || !self.poll.has_heard(link) {
+            self.poll.heard(link, is_outbound, offset(unix_ms, self.now.instant));
         }
     }
 
-    pub fn advance(&mut self, now: Now, lifetime: &Lifetime) {
-        let elapsed = now.instant - self.last.instant;
-        self.paused += elapsed.saturating_sub(GAP_MAX);
-        // The last transaction accepted before a jump or a start may have been stamped a clock error ahead.
-        let longest_life = Duration::from_millis(lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms));
-        let expected_ms = carry_forward(self.last, now.instant);
-        if now.unix_ms > expected_ms.saturating_add(JUMP_MIN_MS) {
-            let merged = if self.jumps.len() == JUMPS_MAX { self.jumps.pop_back() } else { None };
-            let size_ms = (now.unix_ms - expected_ms).saturating_add(merged.map_or(0, |jump| jump.size_ms));
-            self.jumps.push_back(Jump { size_ms, ignored_until: now.instant + longest_life });
-        } else if now.unix_ms.saturating_add(JUMP_MIN_MS) < expected_ms {
-            shrink(self.jumps.iter_mut().rev(), expected_ms - now.unix_ms);
-        }
-        self.jumps.retain(|jump| jump.size_ms > 0 && now.instant < jump.ignored_until);
-        self.has_outlived_start = now.instant - self.started >= longest_life;
-        self.last = now;
+    pub fn link_down(&mut self, link: LinkId) {
+        self.poll.link_down(link);
     }
 
-    /// An outbound peer's clock shows this time or a later one.
-    pub fn heard(&mut self, link: LinkId, unix_ms: u64) {
-        self.witnesses.insert(link, Now { instant: self.last.instant, unix_ms });
-    }
-
-    /// Lets the outbound peers settle doubts about the wall clock, if it is time to ask them.
-    pub fn poll(&mut self, outbound: &[LinkId], lifetime: &Lifetime) {
-        let now = self.last.instant;
-        // It takes all of them, so that one honest link keeps liars from switching the node off.
-        let is_far = |then: &Now| carry_forward(*then, now).abs_diff(self.unix_ms()) > lifetime.span_ms();
-        self.is_astray = outbound.len() > 1 && outbound.iter().all(|link| self.witnesses.get(link).is_some_and(is_far));
-        if now < self.poll_at {
-            return;
-        }
-        self.poll_at = now + POLL_INTERVAL;
-        let heard: Vec<_> = outbound.iter().map(|&link| (link, self.witnesses.get(&link).copied())).collect();
-        self.witnesses = heard.iter().filter_map(|&(link, then)| Some((link, then?))).collect();
-        let mut times: Vec<_> = heard.iter().map(|(_, then)| then.map(|then| carry_forward(then, now))).collect();
-        times.sort_unstable();
-        self.ahead_ms = None;
-        if let Some(&Some(reached_by_most_ms)) = times.get(times.len().saturating_sub(1) / 2) {
-            self.ahead_ms = self.unix_ms().checked_signed_diff(reached_by_most_ms);
-            self.witnessed_ms = reached_by_most_ms.min(self.unix_ms());
-            let confirmed_ms = self.witnessed_ms.saturating_sub(self.expiry_ms());
-            shrink(self.jumps.iter_mut(), confirmed_ms);
-        }
+    /// The node has made a promise by the wall clock. If it had nothing to reckon from, that is where reckoning begins.
+    /// Returns the time to keep for the next run.
+    pub fn accepted(&mut self) -> u64 {
+        let reckoned = *self.reckoned.get_or_insert(self.wall);
+        self.read(reckoned)
     }
 
     /// The time for timers.
     pub fn running(&self) -> Instant {
-        self.last.instant - self.paused
+        self.now.instant - self.paused
     }
 
     /// When a timer is due, on the driver's clock.
@@ -124,108 +124,108 @@ impl Clock {
 
     /// The wall clock as it stands.
     pub fn unix_ms(&self) -> u64 {
-        self.last.unix_ms
+        self.now.unix_ms
     }
 
-    /// How far that is ahead of most outbound peers' clocks, at most. It is only for operators to see.
-    pub fn ahead_ms(&self) -> Option<i64> {
-        self.ahead_ms
-    }
-
-    /// Whether what is stamped by the wall clock could not spread.
-    pub fn is_astray(&self) -> bool {
-        self.is_astray
-    }
-
-    /// The time that expiry goes by.
+    /// The time that hiding goes by. It moves back only when a clock that was far ahead is refuted or put right.
     pub fn expiry_ms(&self) -> u64 {
-        self.jumps.iter().fold(self.last.unix_ms, |time_ms, jump| time_ms.saturating_sub(jump.size_ms))
+        self.expiry_ms
     }
 
-    /// The time that deleting goes by.
+    /// The time that deleting goes by. It is never later than [`Self::expiry_ms`].
     pub fn certain_ms(&self) -> u64 {
-        if self.has_outlived_start { self.expiry_ms() } else { self.expiry_ms().min(self.witnessed_ms) }
-    }
-}
-
-/// What a wall clock that was read `then` shows now, if it has not jumped.
-fn carry_forward(then: Now, now: Instant) -> u64 {
-    then.unix_ms.saturating_add((now - then.instant).as_millis() as u64)
-}
-
-/// Takes so much off the jumps, each in turn.
-fn shrink<'a>(jumps: impl Iterator<Item = &'a mut Jump>, mut rest_ms: u64) {
-    for jump in jumps {
-        let part_ms = jump.size_ms.min(rest_ms);
-        jump.size_ms -= part_ms;
-        rest_ms -= part_ms;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const LIFETIME: Lifetime = Lifetime { ttl_ms: 10_000, max_clock_error_ms: 1000 };
-
-    fn at(steady_ms: u64, unix_ms: u64) -> Now {
-        Now { instant: Instant::from_start(Duration::from_millis(steady_ms)), unix_ms }
+        self.reckoned.map_or(0, |reckoned| self.read(reckoned.min(self.wall)))
     }
 
-    #[test]
-    fn expiry_follows_a_forward_jump_only_after_a_whole_lifetime() {
-        let mut clock = Clock::new(at(0, 50_000));
-        clock.advance(at(100, 950_100), &LIFETIME);
-        clock.advance(at(12_000, 962_000), &LIFETIME);
-        assert_eq!(clock.expiry_ms(), 62_000);
-        clock.advance(at(12_100, 962_100), &LIFETIME);
-        assert_eq!(clock.expiry_ms(), 962_100);
+    /// The time to keep for the next run.
+    pub fn reckoned_ms(&self) -> Option<u64> {
+        self.reckoned.map(|reckoned| self.read(reckoned))
     }
 
-    #[test]
-    fn a_jump_that_is_taken_back_leaves_no_trace() {
-        let mut clock = Clock::new(at(0, 50_000));
-        clock.advance(at(100, 950_100), &LIFETIME);
-        clock.advance(at(200, 50_200), &LIFETIME);
-        assert_eq!(clock.expiry_ms(), 50_200);
-    }
-
-    #[test]
-    fn jumps_that_keep_coming_do_not_add_up() {
-        let mut clock = Clock::new(at(0, 50_000));
-        for step in 1..100 {
-            clock.advance(at(step * 7000, 50_000 + step * 8000), &LIFETIME);
-            assert!(clock.unix_ms() - clock.expiry_ms() <= 2000);
+    /// Why nothing may be accepted by the wall clock, if there is evidence against it.
+    pub fn refutation(&self) -> Option<Busy> {
+        if self.poll.refutes(self.wall) {
+            Some(Busy::ClockAstray)
+        } else {
+            self.reckoned.is_some_and(|reckoned| reckoned > self.wall).then_some(Busy::ClockSetBack)
         }
     }
 
-    #[test]
-    fn a_clock_that_was_back_for_a_while_is_believed_as_far_as_most_peers_confirm_it() {
-        let mut clock = Clock::new(at(0, 950_000));
-        clock.advance(at(10_000, 60_000), &LIFETIME);
-        for (link, heard_ms, expiry_ms) in [(0, u64::MAX, 61_000), (1, 961_000, 961_000), (2, u64::MAX, 963_000)] {
-            clock.advance(at(11_000 + link * 1000, 961_000 + link * 1000), &LIFETIME);
-            clock.heard(LinkId(link), heard_ms);
-            clock.poll(&[0, 1, 2].map(LinkId), &Lifetime::default());
-            assert_eq!(clock.expiry_ms(), expiry_ms);
+    /// The times that [`Self::expiry_ms`] has passed over since the last call, for a correction or a downtime.
+    pub fn take_leap(&mut self) -> Option<Range<u64>> {
+        self.leap.take()
+    }
+
+    /// How far the wall clock is ahead of most outbound peers', at most. It decides nothing here.
+    pub fn ahead_ms(&self) -> Option<i64> {
+        self.poll.outbound_estimate().map(|estimate| self.wall - estimate.earliest)
+    }
+
+    /// Moves the reckoning towards the wall clock, as far as peers confirm that.
+    fn reckon(&mut self) {
+        let (wall, error_ms) = (self.wall, error_ms(&self.lifetime));
+        if let Some(Estimate { earliest, latest }) = self.poll.settled_estimate(self.now.instant) {
+            let reckoned = self.reckoned.unwrap_or(Offset::MIN).max(earliest.min(wall));
+            self.reckoned = Some(if latest <= wall + error_ms { reckoned.min(wall) } else { reckoned });
+        }
+        // Small steps back are followed, or those that keep a fast clock right would add up to a refutation.
+        if self.reckoned.is_some_and(|reckoned| (-JITTER_MS..=error_ms).contains(&(reckoned - wall))) {
+            self.reckoned = Some(wall);
         }
     }
 
-    #[test]
-    fn a_node_with_no_peers_is_certain_of_nothing_until_it_has_run_for_a_whole_lifetime() {
-        let mut clock = Clock::new(at(0, 50_000));
-        clock.advance(at(11_900, 61_900), &LIFETIME);
-        clock.poll(&[], &Lifetime::default());
-        assert_eq!(clock.certain_ms(), 0);
-        clock.advance(at(12_000, 62_000), &LIFETIME);
-        assert_eq!(clock.certain_ms(), 62_000);
+    /// Believes a reading of the wall clock that has stood for a lifetime. The next is taken once that one is settled.
+    fn serve_probation(&mut self) {
+        let (reading, has_passed) = (self.probation.0.min(self.wall), self.now.instant >= self.probation.1);
+        let is_refuted = self.poll.refutes(self.wall);
+        if has_passed && !is_refuted {
+            self.reckoned = self.reckoned.map(|reckoned| reckoned.max(reading));
+            self.believed = self.believed.max(reading);
+        }
+        if has_passed || is_refuted || self.reckoned.unwrap_or(self.believed) + JITTER_MS >= reading {
+            self.probation = (self.wall, self.now.instant + longest_life(&self.lifetime));
+        }
     }
 
-    #[test]
-    fn a_pause_stops_timers_but_not_expiry() {
-        let mut clock = Clock::new(at(0, 50_000));
-        clock.advance(at(30_000, 80_000), &LIFETIME);
-        assert_eq!((clock.running().since_start(), clock.expiry_ms()), (GAP_MAX, 80_000));
-        assert_eq!(clock.for_driver(clock.running()), at(30_000, 0).instant);
+    /// Falls back to the peers' time if they refute the wall clock, but never to before the reckoning.
+    fn believe(&mut self) {
+        let peers = self.poll.estimate().filter(|_| self.poll.refutes(self.wall));
+        let believed = peers.map_or(self.believed, |peers| self.believed.min(peers.latest));
+        let believed = self.reckoned.map_or(believed, |reckoned| believed.max(reckoned));
+        self.believed = if believed >= self.wall - JITTER_MS { self.wall } else { believed };
     }
+
+    fn move_expiry(&mut self, elapsed: Duration) {
+        let Lifetime { ttl_ms, max_clock_error_ms } = self.lifetime;
+        let (believed_ms, due_ms) =
+            (self.read(self.believed), self.expiry_ms.saturating_add(elapsed.as_millis() as u64));
+        // A shorter leap still leaves a whole `ttl` to what was stamped by this clock.
+        if believed_ms > due_ms.saturating_add(max_clock_error_ms) {
+            self.leap = Some(self.leap.take().map_or(due_ms, |earlier| earlier.start.min(due_ms))..believed_ms);
+        }
+        // A clock that wanders within the error that is allowed must not bring back what has expired.
+        let is_overruled = self.believed < self.wall && self.poll.refutes(self.wall);
+        let wander_ms = if is_overruled { JITTER_MS as u64 } else { max_clock_error_ms.saturating_mul(2).min(ttl_ms) };
+        if !(believed_ms..=believed_ms.saturating_add(wander_ms)).contains(&self.expiry_ms) {
+            self.expiry_ms = believed_ms;
+        }
+    }
+
+    fn read(&self, offset: Offset) -> u64 {
+        (self.now.instant.since_start().as_millis() as u64).saturating_add_signed(offset)
+    }
+}
+
+/// Peers can claim any time, so it is capped where no sum or difference of two offsets overflows.
+fn offset(unix_ms: u64, at: Instant) -> Offset {
+    unix_ms.min(1 << 60) as i64 - at.since_start().as_millis() as i64
+}
+
+fn error_ms(lifetime: &Lifetime) -> i64 {
+    lifetime.max_clock_error_ms.min(1 << 60) as i64
+}
+
+/// How long what is accepted now may live, if it is stamped as far ahead as is allowed.
+fn longest_life(lifetime: &Lifetime) -> Duration {
+    Duration::from_millis(lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms))
 }

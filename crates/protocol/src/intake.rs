@@ -144,6 +144,9 @@ impl Intake {
 
     fn admit(&mut self, node: &mut Node<impl Pool>, transaction: &Transaction, source: Source) {
         let entry = node.holdings.admit(transaction, node.clock.unix_ms());
+        if source == Source::Client {
+            node.holdings.pool.record_time(node.clock.accepted());
+        }
         self.admitted.push(Admission { entry, source });
     }
 
@@ -196,7 +199,7 @@ impl Intake {
                 node.answer(&child.note, &Verdict::Busy(Busy::Unreadable));
             } else if !node.is_timely(&id) {
                 node.answer(&child.note, &Verdict::Clock(node.clock.unix_ms()));
-            } else if let Some(busy) = node.lack_of_room() {
+            } else if let Some(busy) = node.refusal() {
                 node.answer(&child.note, &Verdict::Busy(busy));
             } else {
                 self.admit(node, &child.transaction, Source::Client);
@@ -210,9 +213,9 @@ impl Intake {
 
 /// The steps of admitting that need none of [`Intake`]'s own state.
 impl<P: Pool> Node<P> {
-    /// Why a new submission would be refused, as far as the pool goes.
-    pub fn lack_of_room(&self) -> Option<Busy> {
-        (self.holdings.pool.room() != Room::Plenty).then_some(Busy::NoRoom)
+    /// Why a new submission would be refused, as far as the clock and the pool go.
+    pub fn refusal(&self) -> Option<Busy> {
+        self.clock.refutation().or((self.holdings.pool.room() != Room::Plenty).then_some(Busy::NoRoom))
     }
 
     fn oldest_alive_ms(&self) -> u64 {

@@ -141,8 +141,10 @@ pub enum Busy {
     Uplink,
     #[error("the network is carrying more than this node can keep up with")]
     Behind,
-    #[error("this node's clock is so far from its peers' that they would not take the transaction")]
+    #[error("this node's clock is so far from its peers' that they would not keep the transaction for its time")]
     ClockAstray,
+    #[error("this node's clock shows an earlier time than the node has already seen")]
+    ClockSetBack,
 }
 
 /// What a peer has that differs from this node's.

@@ -11,13 +11,20 @@ pub struct MemoryPool {
     held: BTreeMap<TransactionId, (u64, Transaction)>,
     next_position: u64,
     hidden_before: Slice,
+    recorded_time_ms: Option<u64>,
     /// What [`Pool::room`] answers.
     pub room: Room,
 }
 
 impl Default for MemoryPool {
     fn default() -> Self {
-        Self { held: BTreeMap::new(), next_position: 0, hidden_before: Slice(0), room: Room::Plenty }
+        Self {
+            held: BTreeMap::new(),
+            next_position: 0,
+            hidden_before: Slice(0),
+            recorded_time_ms: None,
+            room: Room::Plenty,
+        }
     }
 }
 
@@ -83,6 +90,14 @@ impl Pool for MemoryPool {
 
     fn expire_before(&mut self, slice: Slice) {
         self.held = self.held.split_off(&Stretch::of_slice(slice).ids().start);
+    }
+
+    fn record_time(&mut self, unix_ms: u64) {
+        self.recorded_time_ms = Some(unix_ms);
+    }
+
+    fn recorded_time_ms(&self) -> Option<u64> {
+        self.recorded_time_ms
     }
 
     fn room(&self) -> Room {

@@ -1,5 +1,7 @@
 //! The state that the machines share.
 
+use tidewire_transaction::Slice;
+
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::downloads::Downloads;
@@ -25,10 +27,13 @@ pub(crate) struct Node<P> {
 }
 
 impl<P: Pool> Node<P> {
-    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], pool: P, now: Now) -> Self {
-        let (mut context, clock) = (Context::new(config, seed, now.instant), Clock::new(now));
+    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], mut pool: P, now: Now) -> Self {
+        pool.hide_before(Slice(0));
+        let (recorded_ms, is_empty) = (pool.recorded_time_ms(), pool.first_slice_from(Slice(0)).is_none());
+        let mut clock = Clock::new(now, config.lifetime, recorded_ms, is_empty);
+        let mut context = Context::new(config, seed, now.instant);
         let (mut holdings, downloads) = (Holdings::new(&mut context, pool), Downloads::new(&mut context));
-        holdings.tick(&context, &clock);
+        holdings.tick(&mut context, &mut clock);
         let (effort, uploads, scale) = (Effort::new(now.instant), Uploads::default(), Scale::default());
         Self { effort, context, clock, links: Links::new(key), holdings, downloads, uploads, scale }
     }

@@ -30,12 +30,18 @@ pub trait Pool {
     fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable>;
 
     /// Leaves everything stamped before this slice out of every answer. Called several times a second. The slice moves
-    /// back when a clock that was ahead is put right, and what was hidden and has not been forgotten is
+    /// back when a clock that was ahead is refuted or put right, and what was hidden and has not been forgotten is
     /// then held again.
     fn hide_before(&mut self, slice: Slice);
 
     /// Forgets everything stamped before this slice, which is hidden already. Called as often.
     fn expire_before(&mut self, slice: Slice);
+
+    /// Keeps the time for the next run. Called often. It need not be synced at once, since an earlier time is safe too.
+    fn record_time(&mut self, unix_ms: u64);
+
+    /// The last time that was kept, if any was. Asked once, at the start.
+    fn recorded_time_ms(&self) -> Option<u64>;
 
     /// Whom the pool can take more from.
     fn room(&self) -> Room;

@@ -129,11 +129,12 @@ pub enum Event {
     ListFallback,
     Collision,
     PeerIncompatible,
+    ExpiredByClock,
 }
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Flooded,
         Self::Repaired,
         Self::Parked,
@@ -154,6 +155,7 @@ impl Event {
         Self::ListFallback,
         Self::Collision,
         Self::PeerIncompatible,
+        Self::ExpiredByClock,
     ];
 
     /// The name of its metric, and what that counts.
@@ -179,6 +181,7 @@ impl Event {
             Self::ListFallback => ("list_fallbacks", "Trades in which a list was cheaper than a sketch"),
             Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with one already held"),
             Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),
+            Self::ExpiredByClock => ("clock_expired_transactions", "Expired by a corrected clock, or while down"),
         }
     }
 }

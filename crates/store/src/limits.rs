@@ -95,12 +95,6 @@ impl Room {
         Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(janitor)
     }
 
-    /// Whether deleting would help.
-    pub(crate) fn is_short_of_space(self) -> bool {
-        use Shortage::{DiskUnwritable, PoolFull};
-        matches!(self, Self::PeersOnly(PoolFull) | Self::Full(PoolFull | DiskUnwritable))
-    }
-
     pub(crate) fn least(self, other: Self) -> Self {
         match (self, other) {
             (Self::Plenty, _) | (Self::PeersOnly(_), Self::Full(_)) => other,

@@ -111,13 +111,12 @@ impl Store {
         self.shared.catalog().hide_before(slice);
     }
 
-    /// Hides everything stamped before this slice and lets it be deleted, with all else that is hidden if the room is
-    /// needed. Call it at least every second, even with nothing to give up: it is also the store's only clock.
+    /// Hides everything stamped before this slice and lets it be deleted. Nothing else is, however full the pool. Call
+    /// it at least every second, even with nothing to give up: it is also the store's only clock.
     pub fn expire_before(&mut self, slice: Slice) {
-        let needs_room = self.room().is_short_of_space();
         let mut catalog = self.shared.catalog();
-        let floor = catalog.floor().max(slice);
-        catalog.expire_before(if needs_room { floor } else { slice });
+        catalog.expire_before(slice);
+        let floor = catalog.floor();
         let damaged = catalog.needs_mending(self.active.number());
         drop(catalog);
         // The janitor leaves the active segment alone, so one that needs it must end.

@@ -28,6 +28,7 @@ pub(crate) struct LeanPool {
     synced: u32,
     size: u64,
     size_max: u64,
+    recorded_time_ms: Option<u64>,
     /// What the disk allows, whatever the pool's size.
     pub disk_room: Room,
     /// What has been admitted and the checker has yet to be told of, in order.
@@ -50,6 +51,7 @@ impl LeanPool {
             synced: 0,
             size: 0,
             size_max,
+            recorded_time_ms: None,
             disk_room: Room::Plenty,
             unreported: Vec::new(),
             scanned: 0,
@@ -180,7 +182,7 @@ impl Pool for LeanPool {
         Ok(summary)
     }
 
-    /// Forgets at once, as a pool that needs the room may.
+    /// Forgets at once, to keep a simulated node small.
     fn hide_before(&mut self, slice: Slice) {
         let later = &self.catalog.shelves[self.stocked.start..];
         let earlier = self.catalog.shelves[..self.stocked.start].iter().rev();
@@ -195,6 +197,14 @@ impl Pool for LeanPool {
     }
 
     fn expire_before(&mut self, _slice: Slice) {}
+
+    fn record_time(&mut self, unix_ms: u64) {
+        self.recorded_time_ms = Some(unix_ms);
+    }
+
+    fn recorded_time_ms(&self) -> Option<u64> {
+        self.recorded_time_ms
+    }
 
     fn room(&self) -> Room {
         match self.disk_room {

@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay};
-use tidewire_store::{DiskError, Store};
+use tidewire_store::DiskError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::{debug, info, warn};
@@ -27,8 +27,7 @@ use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
 pub use go_between::GoBetween;
-use pool::DiskPool;
-pub(crate) use pool::{SYNC_PATIENCE, Synced};
+pub(crate) use pool::{DiskPool, SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
 pub(crate) use submission::{Claim, Submission};
 pub use vitals::CLOCK_TOLERANCE_MS;
@@ -68,7 +67,7 @@ struct Link {
 impl Driver {
     pub fn new(
         config: RelayConfig,
-        store: Store,
+        pool: DiskPool,
         network: Network,
         addresses: AddressFile,
         wall: Arc<dyn WallClock>,
@@ -76,7 +75,7 @@ impl Driver {
     ) -> Self {
         let clocks = Clocks { start: Instant::now(), wall };
         Self {
-            relay: Relay::new(config, network.identity.key, rand::random(), DiskPool::new(store), clocks.now()),
+            relay: Relay::new(config, network.identity.key, rand::random(), pool, clocks.now()),
             go_between: None,
             network,
             addresses,
@@ -125,6 +124,7 @@ impl Driver {
             self.take_leave(inbox, deadline).await;
         }
         self.addresses.close(self.relay.remembered()).await;
+        self.relay.pool_mut().time.close().await;
         self.relay.into_pool().store.close()
     }
 
@@ -213,6 +213,7 @@ impl Driver {
         self.handle(now, Input::Tick);
         self.note_catching_up();
         self.check_vitals();
+        self.relay.pool_mut().time.save_if_due();
         self.addresses.save_if_due(|| self.relay.remembered());
         Ok(())
     }

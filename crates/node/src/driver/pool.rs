@@ -7,6 +7,8 @@ use tidewire_protocol::{Pool, Room, Unreadable};
 use tidewire_store::{DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
+use crate::time_file::TimeFile;
+
 /// How long a client is kept waiting for a sync. It is looked at ten times a second, so that the client has one answer or
 /// the other within a second.
 pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(800);
@@ -14,8 +16,9 @@ pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(800);
 const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 
 /// A store that also turns clients away while its syncs are stalling.
-pub(super) struct DiskPool {
+pub(crate) struct DiskPool {
     pub store: Store,
+    pub time: TimeFile,
     /// How many transactions it has taken since the start.
     pub admitted: u64,
     /// When each unfinished sync was asked for, oldest first. The writer keeps its waiter alive until it has finished.
@@ -44,8 +47,8 @@ impl Waiter {
 }
 
 impl DiskPool {
-    pub fn new(store: Store) -> Self {
-        Self { store, admitted: 0, syncs: VecDeque::new(), sync_overdue: false }
+    pub fn new(store: Store, time: TimeFile) -> Self {
+        Self { store, time, admitted: 0, syncs: VecDeque::new(), sync_overdue: false }
     }
 
     /// Whether there is any point in waiting for a sync.
@@ -113,6 +116,14 @@ impl Pool for DiskPool {
 
     fn expire_before(&mut self, slice: Slice) {
         self.store.expire_before(slice);
+    }
+
+    fn record_time(&mut self, unix_ms: u64) {
+        self.time.time_ms = Some(unix_ms);
+    }
+
+    fn recorded_time_ms(&self) -> Option<u64> {
+        self.time.time_ms
     }
 
     fn room(&self) -> Room {

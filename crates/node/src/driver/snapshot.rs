@@ -58,6 +58,7 @@ impl Driver {
         let received_bytes = messages + meter.transport_received.load(Relaxed);
         Totals {
             admitted: self.relay.pool().admitted,
+            expired_by_clock: counters.events(Event::ExpiredByClock),
             repaired: counters.events(Event::Repaired),
             received_bytes,
             overhead_bytes: received_bytes - counters.received(Traffic::Transactions),

@@ -27,6 +27,7 @@ pub(crate) const STOPPING: &str = "the node is stopping";
 pub(crate) struct Totals {
     pub admitted: u64,
     pub repaired: u64,
+    pub expired_by_clock: u64,
     pub received_bytes: u64,
     pub overhead_bytes: u64,
     pub sent_bytes: u64,
@@ -77,6 +78,10 @@ impl Vitals {
     /// Takes a sample, and logs what has gone wrong or come right.
     pub fn check(&mut self, status: &Status, shortage: Option<Shortage>, totals: Totals) {
         let now = Instant::now();
+        let transactions = totals.expired_by_clock - self.samples.back().map_or(0, |(_, last)| last.expired_by_clock);
+        if transactions > 0 {
+            warn!(transactions, "the time has leapt past their expiry: the node was down, or its clock has changed");
+        }
         if self.samples.len() == SAMPLES_MAX {
             self.samples.pop_front();
         }

@@ -11,7 +11,7 @@ use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::wire::{Claim, Naming};
-use crate::{Instant, LinkId, Pool, Room, Salt, Stretch, Unreadable};
+use crate::{Event, Instant, LinkId, Pool, Room, Salt, Stretch, Unreadable};
 use flux::Flux;
 use latecomers::Latecomers;
 pub(crate) use parked::Note;
@@ -93,7 +93,7 @@ impl<P: Pool> Holdings<P> {
     }
 
     /// The slices that may hold a transaction now.
-    /// Its start moves back only when a clock that was far ahead is put right.
+    /// Its start moves back only when a clock that was far ahead is refuted or put right.
     pub fn span(&self) -> Stretch {
         self.span
     }
@@ -123,21 +123,24 @@ impl<P: Pool> Holdings<P> {
         self.tree.invalidate(slice);
     }
 
-    pub fn tick(&mut self, context: &Context, clock: &Clock) {
+    pub fn tick(&mut self, context: &mut Context, clock: &mut Clock) {
         let lifetime = context.config.lifetime;
         let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
-        // A clock that wanders within the error that is allowed must not bring back what has expired.
-        let wander_ms = lifetime.max_clock_error_ms.saturating_mul(2).min(lifetime.ttl_ms);
-        let mut start = floor_at(clock.expiry_ms());
-        if floor_at(clock.expiry_ms().saturating_add(wander_ms)) < self.span.start {
+        if let Some(leap) = clock.take_leap() {
+            let expired = self.count_slowly(Stretch { start: floor_at(leap.start), end: floor_at(leap.end) });
+            context.counters.count(Event::ExpiredByClock, expired as usize);
+        }
+        let start = floor_at(clock.expiry_ms());
+        if start < self.span.start {
             self.tree = Tree::default();
-        } else {
-            start = start.max(self.span.start);
         }
         let latest_ms = clock.unix_ms().saturating_add(lifetime.ttl_ms.max(lifetime.max_clock_error_ms));
         self.span = Stretch { start, end: Slice::containing(latest_ms).next() };
         self.pool.hide_before(start);
         self.pool.expire_before(floor_at(clock.certain_ms()));
+        if let Some(reckoned_ms) = clock.reckoned_ms() {
+            self.pool.record_time(reckoned_ms);
+        }
         self.tree.expire_before(start);
         self.latecomers.tick(context.now);
         self.flux.tick(context.now);
@@ -198,6 +201,15 @@ impl<P: Pool> Holdings<P> {
             return None;
         }
         Some(Gap { theirs: claim.count, ours: admitted + self.parked.credible_in(stretch), held_back })
+    }
+
+    /// Counts slice by slice, and leaves nothing in the tree.
+    fn count_slowly(&mut self, stretch: Stretch) -> u64 {
+        let (mut count, mut from) = (0, stretch.start);
+        while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
+            (count, from) = (count + self.pool.count(slice), slice.next());
+        }
+        count
     }
 
     fn is_in_flux(&self, stretch: Stretch, held_back: u64) -> bool {

@@ -70,7 +70,7 @@ impl<P: Pool> Relay<P> {
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Now, input: Input) {
-        self.node.clock.advance(now, &self.node.context.config.lifetime);
+        self.node.clock.advance(now);
         self.node.context.now = self.node.clock.running();
         self.readiness.advance(now.instant);
         if self.tick_at <= self.node.context.now {
@@ -145,7 +145,8 @@ impl<P: Pool> Relay<P> {
             peers: peers.collect(),
             known_addresses: self.node.links.known_addresses(),
             backlog: self.readiness.backlog_left(),
-            caught_up: self.readiness.is_caught_up(),
+            // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.
+            caught_up: self.readiness.is_caught_up() && self.node.clock.refutation().is_none(),
             busy: self.busy(),
             parked_bytes: self.node.holdings.parked.children().size(),
             downloads: self.node.downloads.len(),
@@ -193,9 +194,7 @@ impl<P: Pool> Relay<P> {
 
     /// Which slices have expired, and which have settled.
     fn tick_time(&mut self) {
-        let outbound: Vec<_> = self.node.links.outbound().map(|(link, _)| link).collect();
-        self.node.clock.poll(&outbound, &self.node.context.config.lifetime);
-        self.node.holdings.tick(&self.node.context, &self.node.clock);
+        self.node.holdings.tick(&mut self.node.context, &mut self.node.clock);
         self.settling.tick(self.node.context.now);
         self.node.scale.tick(self.node.context.now);
     }
@@ -288,6 +287,7 @@ impl<P: Pool> Relay<P> {
             self.node.context.output(Output::Close { link, reason });
         }
         self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
+        self.node.clock.link_down(link);
         self.node.uploads.link_down(link);
         self.node.effort.link_down(link);
         self.feeds.link_down(link);
@@ -313,8 +313,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn busy(&self) -> Option<Busy> {
-        let astray = self.node.clock.is_astray().then_some(Busy::ClockAstray);
-        astray.or(self.node.lack_of_room()).or(self.pressure.busy())
+        self.node.refusal().or(self.pressure.busy())
     }
 
     fn terms(&self) -> Terms {

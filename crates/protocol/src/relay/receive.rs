@@ -120,9 +120,7 @@ impl<P: Pool> Relay<P> {
     fn receive_probe(&mut self, link: LinkId, probe: Probe) {
         if let Some(peer) = self.node.links.get_mut(link) {
             peer.audience = probe.audience;
-            if peer.is_outbound() {
-                self.node.clock.heard(link, Bounds::sent_no_sooner_than_ms(&probe));
-            }
+            self.node.clock.heard(link, peer.is_outbound(), Bounds::sent_no_sooner_than_ms(&probe));
         }
         self.readiness.heard(link, &probe);
         if !self.probes.keeps_pace(link, self.node.context.now) {

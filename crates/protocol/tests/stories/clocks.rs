@@ -1,8 +1,24 @@
-use tidewire_protocol::{Busy, Config, Pool, Verdict};
+use tidewire_protocol::{Busy, Config, Event, MemoryPool, Pool, Verdict};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::Network;
 use crate::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Submits what is stamped by the clock of a node that is so far out, as a client that asks it for the time does.
+fn submit_by_its_clock(network: &mut Network, node: usize, error_ms: i64) -> Option<Verdict> {
+    let transaction = network.stamped(network.now_ms().saturating_add_signed(error_ms), &[]);
+    let ticket = network.submit(node, &transaction);
+    network.verdict(ticket)
+}
+
+/// Starts a node again, with an empty folder and a clock that is so far out.
+fn start_afresh(network: &mut Network, node: usize, error_ms: i64) {
+    *network.pool(node) = MemoryPool::default();
+    network.set_clock_error(node, error_ms);
+    network.restart(node);
+}
 
 fn short_lived(_node: usize, config: &mut Config) {
     config.lifetime.ttl_ms = 150_000;
@@ -94,17 +110,16 @@ fn a_node_that_started_hours_ahead_works_once_its_clock_is_set_right() {
 }
 
 #[test]
-fn a_start_hours_ahead_hides_what_was_accepted_and_a_right_clock_brings_it_back() {
+fn a_start_hours_ahead_hides_what_was_accepted_only_until_a_peer_refutes_the_clock() {
     let mut network = Network::line(2);
-    network.meddle(BOB, crate::network::withhold_bodies);
+    network.cut_off([BOB]);
     let transactions = network.load(&[BOB], 10, seconds(5));
-    network.set_clock_error(BOB, 8 * 3_600_000);
+    network.set_clock_error(BOB, 8 * HOUR_MS);
     network.restart(BOB);
     network.run_for(seconds(60));
-    assert!(network.pool(BOB).admitted().is_empty() && network.pool(ALICE).admitted().is_empty());
-    network.set_clock_error(BOB, 0);
-    network.meddle(BOB, |_, message| Some(message));
-    network.run_for(seconds(60));
+    assert!(network.pool(BOB).admitted().is_empty());
+    network.heal();
+    network.run_for(seconds(30));
     network.assert_everywhere(&transactions);
 }
 
@@ -136,4 +151,88 @@ fn a_node_whose_clock_is_a_lifetime_out_accepts_nothing_that_could_not_spread() 
         network.run_for(seconds(6));
         network.accept(ALICE, &by_her_clock);
     }
+}
+
+#[test]
+fn one_outbound_peer_or_only_inbound_ones_are_enough_to_refute_a_clock() {
+    let (dials_one, is_dialled): (&[&[usize]], &[&[usize]]) =
+        (&[&[BOB], &[], &[BOB]], &[&[], &[ALICE, 2], &[ALICE, BOB]]);
+    for seeds in [dials_one, is_dialled] {
+        // At the last of these a payment would reach the peers, and live there for half a minute.
+        for error_ms in [3 * HOUR_MS, -3 * HOUR_MS, -2 * HOUR_MS - 90_000] {
+            let mut network = Network::new(seeds, |_, _| {});
+            start_afresh(&mut network, ALICE, error_ms);
+            network.run_for(seconds(3));
+            assert_eq!(submit_by_its_clock(&mut network, ALICE, error_ms), Some(Verdict::Busy(Busy::ClockAstray)));
+            assert_eq!(submit_by_its_clock(&mut network, BOB, 0), Some(Verdict::Held));
+            network.run_for(seconds(30));
+            assert!(!network.status(ALICE).caught_up);
+
+            network.cut_off([ALICE]);
+            network.run_for(seconds(30));
+            assert_eq!(submit_by_its_clock(&mut network, ALICE, error_ms), Some(Verdict::Busy(Busy::ClockAstray)));
+            network.set_clock_error(ALICE, 0);
+            assert_eq!(submit_by_its_clock(&mut network, ALICE, 0), Some(Verdict::Held));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_knows_from_its_folder_that_its_clock_is_behind() {
+    let mut network = Network::line(1);
+    let transactions = network.load(&[ALICE], 10, seconds(1));
+    network.set_clock_error(ALICE, -3 * HOUR_MS);
+    for _ in 0..2 {
+        network.restart(ALICE);
+        network.run_for(seconds(20));
+        assert!(matches!(submit_by_its_clock(&mut network, ALICE, -3 * HOUR_MS), Some(Verdict::Busy(_))));
+        network.assert_everywhere(&transactions);
+    }
+    network.set_clock_error(ALICE, 0);
+    assert_eq!(submit_by_its_clock(&mut network, ALICE, 0), Some(Verdict::Held));
+}
+
+#[test]
+fn a_fresh_node_that_is_cut_off_trusts_its_clock_and_counts_what_the_correction_expires() {
+    let mut network = Network::line(2);
+    network.cut_off([BOB]);
+    start_afresh(&mut network, BOB, -3 * HOUR_MS);
+    (0..200).for_each(|_| assert_eq!(submit_by_its_clock(&mut network, BOB, -3 * HOUR_MS), Some(Verdict::Held)));
+    network.set_clock_error(BOB, 0);
+    network.heal();
+    network.run_for(seconds(30));
+    assert!(network.pool(BOB).admitted().is_empty());
+    assert_eq!(network.events(BOB, Event::ExpiredByClock), 200);
+}
+
+#[test]
+fn a_minority_of_liars_neither_stops_a_node_nor_expires_anything_even_when_only_they_are_left() {
+    for error_ms in [8 * HOUR_MS, -8 * HOUR_MS] {
+        let mut network = Network::mesh(7, |_, _| {});
+        let transactions = network.load(&[ALICE], 10, seconds(1));
+        [1, 2].into_iter().for_each(|liar| start_afresh(&mut network, liar, error_ms));
+        network.run_for(seconds(15));
+        network.cut_off([ALICE, 1, 2]);
+        for _ in 0..30 {
+            assert_eq!(submit_by_its_clock(&mut network, ALICE, 0), Some(Verdict::Held));
+            network.run_for(seconds(1));
+        }
+        assert!(transactions.iter().all(|transaction| network.holds(ALICE, transaction)));
+    }
+}
+
+#[test]
+fn a_child_that_waited_is_not_accepted_by_a_clock_that_has_since_been_refuted() {
+    let mut network = Network::line(2);
+    let parent = network.stamped(network.now_ms() - 100_000, &[]);
+    network.cut_off([BOB]);
+    network.accept(ALICE, &parent);
+    network.run_for(seconds(200));
+    start_afresh(&mut network, BOB, -300_000);
+    let child = network.stamped(parent.id().created_ms, &[&parent]);
+    let ticket = network.submit(BOB, &child);
+    network.heal();
+    network.run_for(seconds(8));
+    assert!(network.holds(BOB, &parent));
+    assert_eq!(network.verdict(ticket), Some(Verdict::Busy(Busy::ClockAstray)));
 }

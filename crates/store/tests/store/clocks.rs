@@ -29,12 +29,15 @@ fn opening_with_a_clock_far_ahead_hides_everything_and_deletes_nothing() {
 }
 
 #[test]
-fn what_is_hidden_is_deleted_when_the_room_is_needed() {
+fn what_is_only_hidden_is_not_deleted_even_when_the_room_is_needed() {
     let disk = SimulatedDisk::default();
-    fill(&mut open(&disk, START_MS), START_MS, 62, 60_000);
+    let held = fill(&mut open(&disk, START_MS), START_MS, 62, 60_000);
     let mut store = open(&disk, WRONG_MS);
-    assert_ne!(store.room(), Room::Plenty);
     store.expire_before(Slice(0));
+    store.tidy().unwrap();
+    assert_ne!(store.room(), Room::Plenty);
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+    store.expire_before(floor_at(WRONG_MS));
     store.tidy().unwrap();
     assert_eq!(store.room(), Room::Plenty);
 }

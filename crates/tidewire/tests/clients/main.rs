@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod clocks;
 mod folders;
 mod following;
 mod node;

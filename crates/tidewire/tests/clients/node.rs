@@ -84,7 +84,11 @@ impl Node {
     }
 
     pub fn kill(&mut self) {
-        self.embedded = None;
+        if self.embedded.take().map(drop).is_some() {
+            // A process that another test is just starting shares the node's lock and ports until it has been loaded.
+            let pool = std::fs::File::open(self.folder().join(POOL_FOLDER)).unwrap();
+            pool.lock().and_then(|()| pool.unlock()).unwrap();
+        }
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
             process.wait().unwrap();

@@ -1,0 +1,58 @@
+//! The time between runs: the latest that the node had reason to believe, to check the next run's clock against.
+
+use std::path::{Path, PathBuf};
+use tidewire_transaction::Lifetime;
+use tokio::task::JoinHandle;
+use tracing::warn;
+
+use crate::small_file;
+
+/// An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind. So no trouble
+/// with the file stops the node, and no client waits for it.
+pub(crate) struct TimeFile {
+    path: PathBuf,
+    /// How stale the file may be: well within what clocks may differ by anyway.
+    lag_max_ms: u64,
+    pub time_ms: Option<u64>,
+    saved_ms: Option<u64>,
+    saving: Option<JoinHandle<()>>,
+}
+
+impl TimeFile {
+    pub fn load(data_dir: &Path, lifetime: &Lifetime) -> Self {
+        let path = data_dir.join("time");
+        let parse = |text: String| text.trim().parse().map_err(std::io::Error::other);
+        let time_ms = small_file::read(&path).and_then(|text| text.map(parse).transpose()).unwrap_or_else(|error| {
+            warn!(path = %path.display(), %error, "cannot read when the node last ran");
+            None
+        });
+        Self { path, lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000), time_ms, saved_ms: time_ms, saving: None }
+    }
+
+    /// Saves in the background, if the file is stale.
+    pub fn save_if_due(&mut self) {
+        let Some(time_ms) = self.time_ms else { return };
+        let is_stale = self.saved_ms.is_none_or(|saved_ms| saved_ms.abs_diff(time_ms) > self.lag_max_ms);
+        if is_stale && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
+            let path = self.path.clone();
+            self.saved_ms = Some(time_ms);
+            self.saving = Some(tokio::task::spawn_blocking(move || save(&path, time_ms)));
+        }
+    }
+
+    /// Saves for the last time.
+    pub async fn close(&mut self) {
+        if let Some(saving) = self.saving.take() {
+            let _ = saving.await;
+        }
+        if let Some(time_ms) = self.time_ms {
+            save(&self.path, time_ms);
+        }
+    }
+}
+
+fn save(path: &Path, time_ms: u64) {
+    if let Err(error) = small_file::replace(path, &format!("{time_ms}\n")) {
+        warn!(path = %path.display(), %error, "cannot record the time");
+    }
+}

@@ -1,0 +1,248 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const LIFETIME: Lifetime = Lifetime { ttl_ms: 100_000, max_clock_error_ms: 10_000 };
+const LONGEST_LIFE_S: u64 = 120;
+const START_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+
+/// A clock under test, with the true time and its peers' errors. Every error is how far ahead of the true time.
+struct Bench {
+    clock: Clock,
+    elapsed_ms: u64,
+    error_ms: i64,
+    /// For each link in order, whether it is outbound and its error.
+    peers: Vec<(bool, i64)>,
+}
+
+impl Bench {
+    fn start(error_ms: i64, recorded_error_ms: Option<i64>) -> Self {
+        let now = Now { instant: Instant::default(), unix_ms: START_MS.saturating_add_signed(error_ms) };
+        let recorded_ms = recorded_error_ms.map(|error_ms| START_MS.saturating_add_signed(error_ms));
+        Self { clock: Clock::new(now, LIFETIME, recorded_ms, true), elapsed_ms: 0, error_ms, peers: Vec::new() }
+    }
+
+    fn set_peers(&mut self, outbound: &[i64], inbound: &[i64]) {
+        (0..self.peers.len()).for_each(|link| self.clock.link_down(LinkId(link as u64)));
+        self.peers = outbound.iter().map(|&it| (true, it)).chain(inbound.iter().map(|&it| (false, it))).collect();
+    }
+
+    fn step(&mut self, step_ms: u64) {
+        self.elapsed_ms += step_ms;
+        let instant = Instant::from_start(Duration::from_millis(self.elapsed_ms));
+        self.clock.advance(Now { instant, unix_ms: self.time_ms(self.error_ms) });
+        for (link, &(is_outbound, error_ms)) in self.peers.iter().enumerate() {
+            self.clock.heard(LinkId(link as u64), is_outbound, self.time_ms(error_ms));
+        }
+    }
+
+    fn run(&mut self, seconds: u64) {
+        (0..2 * seconds).for_each(|_| self.step(500));
+    }
+
+    fn time_ms(&self, error_ms: i64) -> u64 {
+        (START_MS + self.elapsed_ms).saturating_add_signed(error_ms)
+    }
+
+    /// The errors of the times that hiding and deleting go by.
+    fn errors(&self) -> (i64, i64) {
+        let error = |time_ms: u64| time_ms as i64 - self.time_ms(0) as i64;
+        (error(self.clock.expiry_ms()), error(self.clock.certain_ms()))
+    }
+}
+
+#[test]
+fn a_step_forward_that_nobody_confirms_is_followed_only_after_a_lifetime() {
+    let mut bench = Bench::start(0, Some(0));
+    bench.run(50);
+    bench.error_ms = HOUR_MS;
+    bench.run(LONGEST_LIFE_S);
+    assert_eq!((bench.errors(), bench.clock.refutation(), bench.clock.take_leap()), ((0, 0), None, None));
+    bench.step(500);
+    assert_eq!(bench.errors(), (HOUR_MS, HOUR_MS));
+    assert_eq!(bench.clock.take_leap(), Some(bench.time_ms(0)..bench.time_ms(HOUR_MS)));
+}
+
+#[test]
+fn a_step_that_is_taken_back_leaves_no_trace() {
+    for error_ms in [HOUR_MS, -HOUR_MS] {
+        let mut bench = Bench::start(0, Some(0));
+        bench.error_ms = error_ms;
+        bench.run(5);
+        assert_eq!(bench.clock.refutation(), (error_ms < 0).then_some(Busy::ClockSetBack));
+        bench.error_ms = 0;
+        bench.run(1);
+        assert_eq!((bench.errors(), bench.clock.refutation()), ((0, 0), None));
+    }
+}
+
+#[test]
+fn small_steps_that_keep_coming_do_not_add_up() {
+    for step_ms in [1000, -1000] {
+        let mut bench = Bench::start(0, Some(0));
+        for _ in 0..100 {
+            bench.error_ms += step_ms;
+            bench.run(LONGEST_LIFE_S / 2);
+            assert!(bench.error_ms - bench.errors().1 <= 4000 && bench.clock.refutation().is_none());
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_wanders_back_brings_back_nothing() {
+    let mut bench = Bench::start(10_000, None);
+    bench.error_ms = -9000;
+    bench.run(1);
+    assert_eq!(bench.clock.expiry_ms(), START_MS + 10_000);
+}
+
+#[test]
+fn a_start_that_is_ahead_hides_at_once_and_deletes_once_the_peers_have_had_time_to_object() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    assert_eq!(bench.clock.take_leap(), Some(bench.time_ms(-HOUR_MS)..bench.time_ms(0)));
+    bench.run(30);
+    bench.set_peers(&[0], &[]);
+    bench.run(10);
+    assert_eq!(bench.errors(), (0, -HOUR_MS));
+    bench.run(2);
+    assert_eq!(bench.errors(), (0, 0));
+}
+
+#[test]
+fn a_pool_with_no_record_is_deleted_from_only_after_a_lifetime_whatever_is_accepted() {
+    let mut bench = Bench::start(0, None);
+    bench.clock = Clock::new(bench.clock.now, LIFETIME, None, false);
+    bench.clock.accepted();
+    bench.run(LONGEST_LIFE_S - 1);
+    assert!(bench.errors().1 < -HOUR_MS);
+    bench.run(1);
+    assert_eq!(bench.errors(), (0, 0));
+}
+
+#[test]
+fn a_refuted_clock_is_not_believed_however_long_it_runs() {
+    for recorded_error_ms in [None, Some(-60_000)] {
+        let mut bench = Bench::start(HOUR_MS, recorded_error_ms);
+        bench.set_peers(&[0, 0, HOUR_MS], &[]);
+        bench.run(1);
+        assert_eq!((bench.errors().0, bench.clock.refutation()), (0, Some(Busy::ClockAstray)));
+        bench.run(3 * LONGEST_LIFE_S);
+        assert_eq!((bench.errors(), bench.clock.ahead_ms()), ((0, 0), Some(HOUR_MS)));
+    }
+}
+
+#[test]
+fn a_record_that_is_ahead_refutes_the_clock_until_peers_say_that_the_record_is_wrong() {
+    let mut bench = Bench::start(0, Some(HOUR_MS));
+    bench.run(3 * LONGEST_LIFE_S);
+    assert_eq!((bench.errors(), bench.clock.refutation()), ((0, 0), Some(Busy::ClockSetBack)));
+    bench.set_peers(&[0], &[]);
+    bench.run(12);
+    assert_eq!((bench.clock.reckoned_ms(), bench.clock.refutation()), (Some(bench.time_ms(0)), None));
+}
+
+#[test]
+fn it_takes_most_outbound_peers_to_refute_a_clock_and_all_inbound_ones_count_as_one() {
+    const FAR: i64 = HOUR_MS;
+    let cases: [(&[i64], &[i64], bool); 12] = [
+        (&[FAR], &[], true),
+        (&[FAR, 0], &[], false),
+        (&[FAR, FAR, 0], &[], true),
+        (&[FAR, -FAR, 0], &[], false),
+        (&[], &[FAR, FAR], true),
+        (&[], &[FAR, FAR, FAR, 0], false),
+        (&[0], &[FAR; 100], false),
+        (&[FAR], &[0], false),
+        (&[10_000], &[], false),
+        (&[10_001], &[], true),
+        (&[-20_000], &[], false),
+        (&[-20_001], &[], true),
+    ];
+    for (outbound, inbound, is_refuted) in cases {
+        let mut bench = Bench::start(0, None);
+        bench.set_peers(outbound, inbound);
+        bench.run(2);
+        assert_eq!(bench.clock.refutation().is_some(), is_refuted, "{outbound:?} and {inbound:?}");
+    }
+}
+
+#[test]
+fn a_confirmed_clock_is_refuted_only_by_a_majority_of_those_who_confirmed_it() {
+    for (confirmers, liars, is_refuted) in [(1, 1, false), (1, 2, true), (32, 16, false), (32, 17, true)] {
+        let mut bench = Bench::start(0, None);
+        bench.set_peers(&vec![0; confirmers], &[]);
+        bench.run(2);
+        bench.set_peers(&vec![HOUR_MS; liars], &[]);
+        bench.run(LONGEST_LIFE_S - 2);
+        assert_eq!(bench.clock.refutation().is_some(), is_refuted, "{liars} after {confirmers}");
+        bench.run(4);
+        assert_eq!(bench.clock.refutation(), Some(Busy::ClockAstray));
+    }
+}
+
+#[test]
+fn a_refutation_outlasts_the_peers_by_a_lifetime() {
+    let mut bench = Bench::start(-HOUR_MS, None);
+    bench.set_peers(&[0], &[]);
+    bench.run(2);
+    bench.set_peers(&[], &[]);
+    bench.run(LONGEST_LIFE_S - 2);
+    assert_eq!(bench.clock.refutation(), Some(Busy::ClockAstray));
+    bench.run(4);
+    assert_eq!(bench.clock.refutation(), None);
+}
+
+#[test]
+fn a_pause_stops_timers_but_not_expiry_and_what_waited_through_it_refutes_nothing() {
+    let mut bench = Bench::start(0, None);
+    bench.set_peers(&[0, 0, 0], &[]);
+    bench.run(1);
+    bench.peers.fill((true, -60_000));
+    bench.step(60_000);
+    assert_eq!((bench.clock.running().since_start(), bench.errors().0), (Duration::from_secs(1) + GAP_MAX, 0));
+    assert_eq!(bench.clock.for_driver(bench.clock.running()).since_start(), Duration::from_secs(61));
+    bench.run(5);
+    assert_eq!((bench.clock.refutation(), bench.clock.take_leap()), (None, None));
+}
+
+/// Runs five lifetimes in which `change` strikes every few seconds, and checks every second.
+fn at_random(mut change: impl FnMut(&mut Bench, &mut ChaCha8Rng), check: impl Fn(&Bench) -> bool) {
+    for seed in 0..50 {
+        let (mut bench, mut random) = (Bench::start(0, Some(0)), ChaCha8Rng::seed_from_u64(seed));
+        for second in 0..5 * LONGEST_LIFE_S {
+            if second == 0 || random.random_ratio(1, 8) {
+                change(&mut bench, &mut random);
+            }
+            bench.run(1);
+            assert!(check(&bench), "seed {seed}, second {second}: {:?}", bench.errors());
+        }
+    }
+}
+
+fn any_error(random: &mut ChaCha8Rng) -> i64 {
+    [i64::MIN, -HOUR_MS, -15_000, 0, 15_000, HOUR_MS, i64::MAX][random.random_range(0..7)]
+}
+
+#[test]
+fn whatever_all_peers_say_a_right_clock_expires_on_time() {
+    let lie = |bench: &mut Bench, random: &mut ChaCha8Rng| {
+        let lies = [any_error(random); 5];
+        bench.set_peers(&lies[random.random_range(0..=5)..], &lies[random.random_range(0..=5)..]);
+    };
+    at_random(lie, |bench| bench.errors() == (0, 0));
+}
+
+#[test]
+fn whatever_the_wall_clock_and_a_minority_say_nothing_expires_early_or_is_accepted_by_a_far_clock() {
+    let go_wrong = |bench: &mut Bench, random: &mut ChaCha8Rng| {
+        let lie = any_error(random);
+        bench.error_ms = [-HOUR_MS, 0, HOUR_MS][random.random_range(0..3)];
+        bench.set_peers(&[0, 0, 0, 0, lie, lie], &[lie; 20]);
+    };
+    at_random(go_wrong, |bench| {
+        let (hiding, deleting) = bench.errors();
+        deleting <= hiding && hiding <= 0 && bench.clock.refutation().is_some() == (bench.error_ms != 0)
+    });
+}

@@ -1,0 +1,93 @@
+//! Nodes whose clocks are hours out, and the clients that use them.
+
+use std::time::Duration;
+use tidewire_client::{Answer, SubmitError, Transaction};
+use tokio::time::sleep;
+
+use crate::node::{HOUR_MS, Node, network, until_status};
+use crate::submitting::{fill, holds};
+
+/// Stamps by the node's clock without checking it, as another client may.
+async fn submit_by_its_clock(node: &Node) -> Answer {
+    let time_ms = node.client().status().await.unwrap().time_ms;
+    node.client().submit(&Transaction::new(time_ms, &[], b"payment").unwrap()).await.unwrap()
+}
+
+fn blames_the_clock(answer: &Answer) -> bool {
+    matches!(answer, Answer::Busy { detail } if detail.contains("clock"))
+}
+
+#[tokio::test]
+async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
+    let mut node = Node::start("--max-pool-size 4MiB");
+    fill(&node).await;
+    let held = node.client().status().await.unwrap().transactions;
+    // The second start must not take the first one's word for the time.
+    for _ in 0..2 {
+        node.restart_with_clock_error(8 * HOUR_MS);
+        sleep(Duration::from_millis(1500)).await;
+    }
+    node.restart();
+    assert_eq!(node.client().status().await.unwrap().transactions, held);
+}
+
+#[tokio::test]
+async fn a_node_that_starts_hours_ahead_serves_what_it_accepted_once_a_peer_refutes_its_clock() {
+    let mut peer = Node::absent("--listen {ip}:17400");
+    let mut node = Node::start(&format!("--seed {}", peer.address()));
+    let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    node.restart_with_clock_error(8 * HOUR_MS);
+    peer.restart();
+    until_status(&peer, "transactions", |count| count == 1).await;
+    assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
+}
+
+#[tokio::test]
+async fn a_node_whose_only_peer_is_inbound_stops_accepting_by_a_clock_that_is_hours_behind() {
+    let mut node = Node::absent("--listen {ip}:17400");
+    node.restart_with_clock_error(-3 * HOUR_MS);
+    let _peer = Node::start(&format!("--seed {}", node.address()));
+    until_status(&node, "busy", |reason| reason.as_str().is_some_and(|reason| reason.contains("clock"))).await;
+    assert!(blames_the_clock(&submit_by_its_clock(&node).await));
+}
+
+#[tokio::test]
+async fn a_node_that_is_alone_knows_from_its_folder_that_its_clock_is_behind() {
+    let mut node = Node::absent("");
+    node.restart_with_clock_error(0);
+    let id = network(&[&node]).submit(&[], b"earlier").await.unwrap().id;
+    node.restart_with_clock_error(-3 * HOUR_MS);
+    assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
+}
+
+#[tokio::test]
+async fn what_a_correction_expires_is_counted() {
+    let mut node = Node::absent("");
+    node.restart_with_clock_error(-3 * HOUR_MS);
+    while !matches!(submit_by_its_clock(&node).await, Answer::Accepted { .. }) {}
+    let held = node.client().status().await.unwrap().transactions;
+    node.restart();
+    let expected = format!("tidewire_clock_expired_transactions_total {held}");
+    assert!(node.client().metrics().await.unwrap().lines().any(|line| line == expected));
+}
+
+#[tokio::test]
+async fn a_client_does_not_stamp_by_a_clock_that_only_its_node_believes() {
+    let (mut wrong, right) = (Node::absent(""), Node::start(""));
+    wrong.restart_with_clock_error(-3 * HOUR_MS);
+    let outcome = network(&[&wrong]).with_patience(Duration::ZERO).submit(&[], b"payment").await;
+    assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.is_empty()), "{outcome:?}");
+    let receipt = network(&[&wrong, &right]).submit(&[], b"payment").await.unwrap();
+    assert!(holds(&right, &receipt.id).await);
+}
+
+#[tokio::test]
+async fn a_client_does_not_pay_again_on_the_word_of_a_clock_that_is_ahead() {
+    let (mut right, mut fast) = (Node::start(""), Node::absent(""));
+    fast.restart_with_clock_error(HOUR_MS);
+    let network = network(&[&right, &fast]);
+    network.wrap(&[], b"reads the clock").await.unwrap();
+    right.kill();
+    let outcome = network.with_patience(Duration::from_secs(2)).submit(&[], b"payment").await;
+    assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.len() == 1), "{outcome:?}");
+}

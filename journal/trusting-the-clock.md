@@ -1,0 +1,80 @@
+# Trusting the clock
+
+Expiry goes by the wall clock, so a wrong clock could lose accepted payments. A node that started eight hours ahead deleted
+all 248 transactions of its full pool, and one that was three hours behind said OK to 200 that no peer would take. Peers
+could confirm a clock, but hardly refute one.
+
+Now a node has a second clock of its own, *dead reckoning*: the last time that it had reason to believe, carried forward
+and kept in its folder. When the two differ, peers choose between them, and until they have, the node takes whichever cannot
+lose a transaction. The same two nodes keep 248 of 248, and accept 0 of 200. Peers cannot move the time beyond the node's
+own two clocks, so even if all of them lie, a right clock expires nothing early.
+
+## What was wrong
+
+The old clock had three rules, each made for one failure. A jump forward was ignored for a lifetime. After a start nothing was
+deleted until peers confirmed the time, unless the pool was full or a write had failed. And a node was `busy` if all its
+outbound peers, two at the least, were a whole lifetime away. An outside audit walked through the gaps between them.
+
+These are real processes, with the clock and the failed write from `audit/shim.c`, one run each, before and after:
+
+| The node | Before | After |
+|---|---|---|
+| Starts 8 h ahead with a full pool, and is then put right | 0 of 248 kept | 248 |
+| Starts 8 h ahead, and a write fails | 0 of 200 kept | 200 |
+| Starts 8 h ahead among three right peers | 404 for all 200 that it had accepted | Serves all 200 after 0.19 s, and 503 until then |
+| Is 3 h behind, with one outbound peer; with only inbound ones | Ready, and accepts 200 of 200 | Not ready, and accepts none |
+| Is 2 h 1.5 min behind, so that a payment would live 30 s | Ready, and accepts 200 of 200 | Not ready, and accepts none |
+| Is alone, and is killed and started 3 h behind | Accepts 200 of 200 | None |
+| Is new, cut off and 3 h behind, and our own client submits | 200 OKs, all lost | The client sends nothing, and says why |
+| The same, and a client stamps by the node's clock unchecked | 200 lost, unlogged | 200 lost, logged and counted |
+
+The last row stays, because such a node has no evidence at all, and a node that is cut off has to accept. The same cases are in
+`cargo test -p tidewire clocks::` and `cargo test -p tidewire-protocol clock`.
+
+## The options
+
+**Go by the peers' median**, as Bitcoin Core did until version 27, within 70 minutes of its own clock. It mends a wrong clock
+instead of refusing to work with it. But whoever has most of a node's links could then expire its pool, and a limit on
+the adjustment only limits how early. I did not build it: no measurement would have made that acceptable.
+
+**Keep confirming only, and close each gap.** Dropping the exception for a full pool is one line. But then a node with no peers
+deletes nothing for a lifetime after each start, and one that restarts every hour never does. That exception existed because the
+node forgot the time when it stopped.
+
+**Remember the time.** With a record in the folder, a node that is alone expires its pool at the pace that it would have if it had
+never been down. The record also refutes a clock that has gone back, and a jump while running becomes the same case as a
+jump across a restart. This was chosen.
+
+The record cannot be the last wall time, or the last time of admission, which the log already has. A node that started ahead would
+write its error down, and believe it at the second start. So it holds the reckoning, which moves ahead of the steady clock only
+when peers confirm a time, or the wall clock has stood unrefuted for a lifetime.
+
+## Who votes
+
+Each outbound peer has a vote, and all inbound peers share one, which says only what all of them say. So a node with only inbound
+peers can be refuted, and a hundred inbound attackers weigh no more than one honest outbound peer.
+
+A majority of the peers that are present is not enough. In a story with seven nodes, of which two lie, a partition that left a node
+with the two liars made it `busy`, under the old rule too. So a clock that has been confirmed, and not stepped since, is refuted only by a
+majority of as many as confirmed it. That also settles most cases of two nodes that disagree: the one whose clock stepped gives way.
+
+A reading from a peer is a lower bound, since it may have waited in a queue. So "this node is behind" needs no slack, and "this node
+is ahead" gets 10 s. What waited through a pause is not counted at all. Otherwise a node that was paused for three minutes
+and then cut off would stay refuted by its own backlog.
+
+## What it costs
+
+- A node that is alone, with a full pool, stays `busy` after a long downtime until the pool would have had room without the downtime.
+- Two nodes that start with clocks far apart, and have only each other, are both `busy`.
+- A node that starts ahead still hides its pool until a peer refutes it. Nothing tells that from a long downtime, after which
+  it must not serve what has expired.
+- If a node's clock is ahead and most of its peers confirm the error, it deletes early. An attacker who is all of a node's peers can do that.
+
+## Wrong guesses
+
+- I had the reckoning recorded at each tick of 100 ms. A test that accepted one payment and stopped at once left no record, so it is
+  now handed to the pool at each acceptance. It is written in the background: a kill within a moment of a new folder's first OK
+  leaves none, which delays deleting and loses nothing.
+- I expected the client to need only its own clock as a check. That would have locked out every phone with a wrong clock, which
+  stamping by the node's time was meant to help. It takes a node's time if the node's peers *or* its own clock agree. The same check
+  now guards wrapping a payment anew, which a node an hour ahead could provoke by calling a good stamp too old.
