@@ -50,4 +50,5 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [fleet](fleet.md) | One verdict from many machines that never compare notes |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](html-report.md) | A page that may be forwarded without its author |
+| [sweep](sweep.md) | Every scenario over many seeds, shrunk; and a simulator in which processors and paths can be slow |
 | [simulator](simulator.md), [baselines](baselines.md), [bugs-found-by-search](bugs-found-by-search.md) | The same protocol in virtual time |

@@ -1,0 +1,44 @@
+# A simulator in which things can be slow, and one table for all of it
+
+The protocol kept its promises in the simulator and broke them on real machines, where processors fill and paths lengthen. And a
+change was judged on a few scenarios and a seed or two, so mending one case often broke another unseen. Now simulated nodes pay for
+their CPU, and `tidewire-lab sweep` runs every scenario, shrunk to 1,000 tx/s, and prints one table. A shrunk case still shows its
+fault: with 600 ms added to every round trip, 40 nodes take 23 s at p99, as 100 had at the full rate.
+
+## Shrinking
+
+A heal of 100 nodes at 7,000 tx/s is 95 million admissions, and of 40 at 1,000 it is 5 million. The options were to shorten time, or
+to shrink the network and the load. Time cannot shrink, since the protocol's timers and the promises do not. So the load shrinks, and
+every capacity with it: lines, disks, pools and processors are as full as before, and a backlog takes as long to clear.
+
+Three things do not simply follow the load.
+
+- **Links need listeners.** Of 40 nodes 16 listen, so "32 links" would be 16. At 32 links a network keeps 90 nodes.
+- **A thin uplink is thin against what its own node is offered.** Ten submitters become four, so each takes 250 tx/s in place of 700,
+  and not 100. Scaled with the whole load, the uplink would be 2.5 times as overloaded as was meant.
+- **Costs for each second stay.** Overhead is higher in a shrunk run. The limits are left as written, so there it is stricter.
+
+The shrinking is a list of ordinary `--set` flags, and not a mode of the simulator. The command that replays a failure is then long, but it
+hides nothing, and any of it can be edited.
+
+## The price of CPU
+
+Timing the simulated node itself would be exact, but no seed would replay. A price for each kind of message would have to follow every
+change of the wire. So the prices are for what can be seen from outside any protocol: frames, bytes, admissions, and entries read from
+the pool. The protocol reports only one number, its sketch decodes.
+
+They are fitted to real nodes on direct links, 40 to a machine, which took 3.75% of a core each at 7,000 tx/s and 1.5% at 1,000. The slope
+is 3.75 µs for each transaction, which I split by guess between bytes and admission. The rest goes to frames. A decode costs
+[what was measured](../docs/results-scale.md#sketches) for 16 differences.
+
+| `peak.toml`, 100 nodes, seed 1 | Real | A frame at 9.4 µs | At 16 µs (kept) |
+|---|---|---|---|
+| Of a core, at 7,000 tx/s | 3.75% | 3.28% | 3.73% |
+| At 1,000 tx/s | 1.5% | | 0.9% |
+
+My first price came from the 600 packets a second that a real node sends. But those include TCP's acknowledgements, and a node gets only
+about 340 frames. The fit at the peak is by construction. At 1,000 tx/s it is 40% too low, since a real node also pays for waking on its
+timers, which is not charged. On one crowded machine real nodes take twice these figures.
+
+A node may run a millisecond ahead of its processor, so an idle one needs no event for each input, and the flood's timing in a quiet
+network is as it was: 1.13 s at p99, before and after.
