@@ -285,8 +285,10 @@ mod tests {
         let (last, others) = clients.split_last().unwrap();
         let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
         assert_eq!(readers.len(), Reading.reservations_max());
-        assert!(last.reserve_seat(Submitting).is_some());
-        drop(readers);
+        assert!(!crowd.is_submitter_waiting());
+        let submitter = last.reserve_seat(Submitting).unwrap();
+        assert!(crowd.is_submitter_waiting());
+        drop((readers, submitter));
         assert_eq!(crowd.lock().reserved, [0, 0]);
         assert!(crowd.lock().seats.values().all(|seat| !seat.is_reserved));
     }

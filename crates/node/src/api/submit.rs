@@ -245,6 +245,39 @@ mod tests {
     use super::*;
     use crate::api::answer::Code;
     use crate::api::crowd::Crowd;
+    use std::convert::Infallible;
+
+    /// A body that does not say beforehand how long it is.
+    fn in_chunks(count: usize, size: usize) -> Body {
+        let chunk = Bytes::from(vec![0; size]);
+        Body::from_stream(futures_util::stream::iter(vec![Ok::<_, Infallible>(chunk); count]))
+    }
+
+    #[tokio::test]
+    async fn a_body_is_counted_as_it_comes() {
+        let serve = async |client| {
+            let (bytes, loan) = receive(&client, in_chunks(10, 10), "batch", 100).await.unwrap();
+            assert_eq!((bytes.len(), loan.size()), (100, 100));
+            let refusal = receive(&client, in_chunks(11, 10), "batch", 100).await.err();
+            assert_eq!(refusal.map(|why| why.code()), Some(Code::Invalid));
+        };
+        Crowd::default().seat(serve).await;
+    }
+
+    #[tokio::test]
+    async fn bodies_that_wait_for_the_driver_use_up_the_memory_for_more() {
+        let serve = async |client| {
+            let largest = async || receive(&client, in_chunks(4, BATCH_SIZE_MAX / 4), "batch", BATCH_SIZE_MAX).await;
+            let mut waiting = Vec::new();
+            for _ in 0..6 {
+                waiting.push(largest().await.unwrap());
+            }
+            assert_eq!(largest().await.err().map(|why| why.code()), Some(Code::Busy));
+            waiting.pop();
+            assert!(largest().await.is_ok());
+        };
+        Crowd::default().seat(serve).await;
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_comes_may_be_sent_again() {

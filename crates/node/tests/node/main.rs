@@ -8,6 +8,7 @@ mod operating;
 mod overload;
 mod secrets;
 mod stopping;
+mod submitting;
 mod validator;
 
 use std::io::{Read, Write};

@@ -1,5 +1,5 @@
-use tidewire_protocol::{Busy, Room, Verdict};
-use tidewire_transaction::Invalid;
+use tidewire_protocol::{Busy, Room, Traffic, Verdict};
+use tidewire_transaction::{Invalid, Transaction};
 
 use crate::network::Network;
 use crate::*;
@@ -86,4 +86,67 @@ fn short_cuts_in_a_row_are_not_taken_for_overload() {
     transactions.extend(network.load(&[ALICE, BOB], 100, seconds(3)));
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
+}
+
+#[test]
+fn only_so_many_clients_wait_on_one_child() {
+    let mut network = Network::line(1);
+    let parent = network.transaction();
+    let child = network.child_of(&[&parent]);
+    let tickets = [(); 65].map(|()| network.submit(ALICE, &child));
+    network.accept(ALICE, &parent);
+    assert!(tickets[..64].iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
+    assert_eq!(network.verdict(tickets[64]), Some(Verdict::Busy(Busy::TooManyWaiting)));
+}
+
+#[test]
+fn children_that_wait_take_only_so_much_memory() {
+    let mut network = Network::line(1);
+    let (parent, now_ms) = (network.transaction(), network.now_ms());
+    let large = |serial: u16| Transaction::new(now_ms, &[*parent.id()], &serial.to_be_bytes().repeat(32_000)).unwrap();
+    let tickets: Vec<_> = (0..500).map(|serial| network.submit(ALICE, &large(serial))).collect();
+    assert_eq!(network.verdict(tickets[300]), None);
+    assert_eq!(network.verdict(tickets[499]), Some(Verdict::Busy(Busy::TooManyWaiting)));
+}
+
+/// Alice has a new transaction, and Bob has asked for it but not got it yet.
+fn request_one(network: &mut Network) -> Transaction {
+    let transaction = network.transaction();
+    network.accept(ALICE, &transaction);
+    for _ in 0..1000 {
+        network.run_for(milliseconds(1));
+        if network.status(BOB).downloads > 0 {
+            return transaction;
+        }
+    }
+    panic!("Bob never asked");
+}
+
+#[test]
+fn what_a_client_submits_while_a_peer_is_sending_it_is_admitted_once() {
+    let mut network = Network::line(2);
+    let transaction = request_one(&mut network);
+    network.accept(BOB, &transaction);
+    network.run_for(seconds(1));
+    assert_eq!(network.pool(BOB).admitted(), [&transaction]);
+    assert_eq!(network.received(BOB, Traffic::Duplicates), transaction.size() as u64);
+}
+
+#[test]
+fn what_comes_after_the_pool_has_filled_is_not_admitted() {
+    let mut network = Network::line(2);
+    let transaction = request_one(&mut network);
+    network.pool(BOB).room = Room::Full;
+    network.run_for(seconds(1));
+    assert!(!network.holds(BOB, &transaction));
+}
+
+#[test]
+fn what_expires_on_its_way_is_not_admitted() {
+    let mut network = Network::mesh(2, |_, it| (it.lifetime.ttl_ms, it.lifetime.max_clock_error_ms) = (500, 500));
+    let transaction = request_one(&mut network);
+    network.hold_up(milliseconds(1500));
+    network.run_for(seconds(3));
+    let received = [Traffic::Transactions, Traffic::Duplicates].map(|traffic| network.received(BOB, traffic));
+    assert_eq!(received, [0, transaction.size() as u64]);
 }

@@ -1,0 +1,79 @@
+//! The corners of the submit path.
+
+use std::io::Write;
+use std::thread::sleep;
+use std::time::Duration;
+use tidewire_transaction::Transaction;
+
+use crate::harness::{Health, Tap, TestNode, answer, eventually, framed, payment};
+
+#[test]
+fn a_malformed_batch_is_refused_whole() {
+    let (node, member) = (TestNode::start(|_| {}), framed(&payment(100)));
+    for (batch, status, hint) in [
+        ([&member[..], &member[..50]].concat(), 400, "within transaction 2"),
+        ([&member[..], &member[..], &member[..3]].concat(), 400, "within transaction 3"),
+        (member.repeat(1001), 413, "at most 1000"),
+    ] {
+        let problem = node.json("POST", "/v1/batches", &batch);
+        assert!(problem["status"] == status && problem["detail"].as_str().unwrap().contains(hint), "{problem}");
+    }
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 0);
+}
+
+#[test]
+fn a_child_waits_for_its_parent_for_longer_than_for_the_driver_however_many_have_waited_before() {
+    let node = TestNode::start(|_| {});
+    // Together these are more than may wait at once. In each, the last member waits until the parent is sent.
+    let stale = framed(&Transaction::new(0, &[], b"").unwrap()).repeat(999);
+    let send_child = |others: &[u8]| {
+        let parent = payment(8);
+        let batch =
+            [others, &framed(&Transaction::new(parent.id().created_ms, &[*parent.id()], b"").unwrap())].concat();
+        let mut client = node.begin("POST", "/v1/batches", batch.len());
+        client.write_all(&batch).unwrap();
+        (client, parent)
+    };
+    let earlier: Vec<_> = (0..40).map(|_| send_child(&stale)).collect();
+    for (client, parent) in earlier {
+        node.accept(&parent);
+        answer(client).unwrap();
+    }
+
+    eventually("the child is accepted", || {
+        let (client, parent) = send_child(b"");
+        sleep(Duration::from_millis(1500));
+        node.accept(&parent);
+        String::from_utf8(answer(client).unwrap().1).unwrap().contains("accepted")
+    });
+}
+
+#[test]
+fn a_client_that_hangs_up_withdraws_what_the_driver_has_not_come_to() {
+    let tap = Tap::default();
+    let node = TestNode::start_tapped(&tap, |_| {});
+    let (stall, transaction) = (tap.stall(), payment(100));
+    let mut client = node.begin("POST", "/v1/transactions", transaction.size());
+    client.write_all(transaction.bytes()).unwrap();
+    // The API has one thread, so by its answer to a later client it has seen what this one did.
+    node.request("GET", "/healthz", b"");
+    drop(client);
+    assert_eq!(node.submit(&payment(100)), "busy");
+    drop(stall);
+    node.accept(&payment(100));
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 1);
+}
+
+#[test]
+fn while_syncs_hang_the_saved_members_of_a_batch_are_still_confirmed() {
+    let (node, saved, unsaved) = (TestNode::start(|_| {}), payment(100), payment(100));
+    node.accept(&saved);
+    node.faults.set_disk(Health::SyncsHang);
+    let batch = [framed(&saved), framed(&unsaved)].concat();
+    eventually("it tells the two apart", || {
+        let results = node.json("POST", "/v1/batches", &batch)["results"].take();
+        assert_ne!(results[1]["code"], "accepted");
+        results[0]["code"] == "accepted"
+    });
+    node.faults.set_disk(Health::Sound);
+}
