@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::filter::Filter;
+use crate::locator::{Locator, Locators};
 use crate::segment::Segment;
 use crate::table::{Listing, Share};
 use crate::{ReadError, Stats};
@@ -22,6 +23,7 @@ const FILTER_BYTES_MAX: usize = 3 << 20;
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
     slices: BTreeMap<Slice, Contents>,
+    locators: Locators,
     /// The first slice that is not hidden.
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
@@ -88,6 +90,7 @@ impl Catalog {
         Self {
             segments: BTreeMap::new(),
             slices: BTreeMap::new(),
+            locators: Locators::default(),
             floor,
             kept_from: Slice(0),
             writing: 0,
@@ -144,6 +147,7 @@ impl Catalog {
     pub fn remove(&mut self, number: u64) {
         let shares = self.take_out(number);
         self.note_losses(shares, &[]);
+        self.locators.retain(|slice| self.slices.contains_key(slice));
     }
 
     /// Moves the floor, up or down.
@@ -244,10 +248,26 @@ impl Catalog {
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
     pub fn candidates(&self, id: &TransactionId) -> SmallVec<[Arc<Segment>; 4]> {
-        let shares = self.visible(id.slice()).into_iter().flat_map(|contents| contents.shares.iter().rev());
-        let holders = shares.map(|(number, _)| &self.segments[number]);
+        let Some(contents) = self.visible(id.slice()) else { return SmallVec::new() };
+        let locator = self.locators.get(id.slice());
+        let is_beyond_locator = |number: &u64| locator.is_none_or(|locator| *number >= locator.end);
+        let newer = contents.shares.iter().rev().map(|(number, _)| *number).take_while(is_beyond_locator);
+        let numbers = newer.chain(locator.into_iter().flat_map(|locator| locator.segments(id)));
+        let holders = numbers.filter_map(|number| self.segments.get(&number));
         let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));
         candidates.map(|filed| filed.segment.clone()).collect()
+    }
+
+    /// Counts indexes that a look-up has read in vain. Once that pays for a locator, returns the segments to build it from.
+    pub fn waste_reads(&mut self, slice: Slice, reads: u64) -> Option<Vec<Arc<Segment>>> {
+        let shares = &self.slices.get(&slice)?.shares;
+        let finished = &shares[..shares.partition_point(|(number, _)| *number < self.writing)];
+        let is_due = self.locators.waste(slice, reads, finished.iter().map(|(_, share)| share));
+        is_due.then(|| finished.iter().map(|(number, _)| self.segments[number].segment.clone()).collect())
+    }
+
+    pub fn set_locator(&mut self, slice: Slice, locator: Locator) {
+        self.locators.insert(slice, locator);
     }
 
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {

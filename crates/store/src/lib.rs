@@ -19,6 +19,7 @@ mod filter;
 mod folder;
 mod janitor;
 mod limits;
+mod locator;
 mod manifest;
 mod reader;
 mod record;

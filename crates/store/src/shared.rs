@@ -9,6 +9,7 @@ use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::catalog::Catalog;
 use crate::folder::Identity;
+use crate::locator::Locator;
 use crate::record::{Checksum, Position, Record};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
@@ -54,13 +55,18 @@ impl Shared {
     }
 
     pub fn find(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
-        let candidates = self.catalog().candidates(id);
+        let (candidates, mut found, mut wasted_reads) = (self.catalog().candidates(id), None, 0);
         for segment in candidates {
             if let Some(place) = self.ask(&segment, |segment| segment.find(id))? {
-                return Ok(Some((segment, place)));
+                found = Some((segment, place));
+                break;
             }
+            wasted_reads += u64::from(segment.is_sealed());
         }
-        Ok(None)
+        if wasted_reads > 0 {
+            self.build_locator_if_due(id.slice(), wasted_reads)?;
+        }
+        Ok(found)
     }
 
     /// The transaction at a place on the disk, or `None` if it is damaged.
@@ -76,11 +82,7 @@ impl Shared {
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);
-        for segment in &holders {
-            let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            entries.extend(self.ask(segment, |segment| segment.slice(slice))?.into_iter().map(entry));
-        }
-        Ok(())
+        self.entries_in(&holders, slice, entries)
     }
 
     /// The IDs in a slice, each once, in ascending order of hash.
@@ -188,6 +190,23 @@ impl Shared {
 
     pub fn is_closing(&self) -> bool {
         self.closing.load(Ordering::SeqCst)
+    }
+
+    fn entries_in(&self, segments: &[Arc<Segment>], slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+        for segment in segments {
+            let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
+            entries.extend(self.ask(segment, |segment| segment.slice(slice))?.into_iter().map(entry));
+        }
+        Ok(())
+    }
+
+    fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<(), ReadError> {
+        let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(()) };
+        let mut entries = Vec::new();
+        self.entries_in(&segments, slice, &mut entries)?;
+        let locator = Locator::new(&entries);
+        self.catalog().set_locator(slice, locator);
+        Ok(())
     }
 
     /// Puts a question to a segment, and passes on to the janitor what that shows about its file.

@@ -96,6 +96,11 @@ impl Share {
     /// What a sealed segment takes beyond its shares, with the last page of its file rounded up.
     pub const SEGMENT_OVERHEAD: u64 = 4096 + 64;
 
+    /// About how many blocks of the index it reaches into.
+    pub fn blocks(&self) -> u64 {
+        1 + u64::from(self.count) / BLOCK_ROWS as u64
+    }
+
     /// What it takes in a sealed segment, rounded up: a row's part of its block's checksum and fence counts as a byte.
     pub fn disk_bytes(&self) -> u64 {
         let per_record = u64::from(HEADER_SIZE) + ROW_SIZE as u64 + 1;

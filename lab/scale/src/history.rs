@@ -73,7 +73,7 @@ pub fn add(pool: &Path, lifetime: Lifetime, transactions: &[Transaction]) -> Res
     Ok(store.tidy()?)
 }
 
-fn open(pool: &Path, lifetime: Lifetime, now_ms: u64) -> Result<Store> {
+pub fn open(pool: &Path, lifetime: Lifetime, now_ms: u64) -> Result<Store> {
     Ok(Store::open(pool, Config { max_size: 32 << 30, lifetime }, now_ms)?)
 }
 

@@ -13,6 +13,7 @@ mod ledger;
 mod load;
 mod node;
 mod short_ttl;
+mod time_bomb;
 mod times;
 mod traffic;
 
@@ -37,6 +38,8 @@ enum Measurement {
     ShortTtl,
     /// How soon one node answers at a steady rate.
     Intake(intake::Options),
+    /// CPU and memory during a minute of which an attacker has put a little into every segment.
+    TimeBomb(time_bomb::Options),
 }
 
 /// Measures the `tidewire` that was built beside this program.
@@ -48,6 +51,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::FullPool(options) => full_pool::measure(folder.path(), options).await,
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
+            Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
         }
     };
     // Returning, rather than dying of the signal, is what stops the nodes and removes their folders.

@@ -85,9 +85,15 @@ impl Load {
 
     /// Waits for the last answers, and enters all that was accepted in the ledger.
     pub async fn stop(self, ledger: &mut Ledger) -> Result<Answers> {
+        self.stop_beside(Vec::new(), ledger).await
+    }
+
+    /// The same, where the node holds `others` from the same time.
+    pub async fn stop_beside(self, mut others: Vec<TransactionId>, ledger: &mut Ledger) -> Result<Answers> {
         self.shared.is_stopping.store(true, Ordering::Relaxed);
         self.sender.await??;
-        ledger.enter(mem::take(&mut self.shared.accepted.lock()));
+        others.append(&mut self.shared.accepted.lock());
+        ledger.enter(others);
         Ok(mem::take(&mut self.shared.answers.lock()))
     }
 }

@@ -7,6 +7,7 @@ mod model;
 mod power;
 mod real;
 mod room;
+mod scattered;
 mod simulated;
 mod support;
 mod unreadable;

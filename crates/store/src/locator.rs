@@ -1,0 +1,102 @@
+//! Finding a transaction in a slice that lies in many segments, without reading all their indexes.
+//!
+//! Stamps are the sender's to choose. One tiny transaction a segment is enough to spread a slice over the whole log, and
+//! each look-up in it would then read hundreds of indexes. So a slice can have a *locator* in memory, which says from a
+//! fingerprint of an ID which segment to read.
+//!
+//! Building one reads all of the slice's rows. That is done once look-ups have wasted as many reads on the slice as it
+//! would take, as in the ski rental problem. Ordinary slices never get one, and however locators are evicted, look-ups
+//! read at most twice what they would without.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use tidewire_transaction::{Entry, Slice, TransactionId};
+
+use crate::record::Position;
+use crate::table::Share;
+
+/// Rows in all locators, at 8 B each. It is enough for three minutes of slices that each lie in 300 segments.
+const ROWS_MAX: usize = 1 << 20;
+/// Building a locator of this size holds up its caller for some 20 ms. A slice that has more rows gets none, but to stuff
+/// it takes more transactions than the 450 honest ones in it will then cause reads.
+const SLICE_ROWS_MAX: u64 = 1 << 18;
+
+/// Which segment has each of a slice's transactions, among the segments that were finished when it was built.
+///
+/// Those only ever lose transactions, so it never goes wrong, and needs no upkeep.
+pub(crate) struct Locator {
+    /// It covers the segments before this one.
+    pub end: u64,
+    /// Keyed, since IDs can be ground.
+    hasher: RandomState,
+    /// Sorted. Each is a fingerprint in the high 26 bits, and the number of a segment in the rest.
+    rows: Vec<u64>,
+}
+
+impl Locator {
+    const SEGMENT_MASK: u64 = Position::SEGMENT_LIMIT;
+
+    /// The entries are all of the slice's in some of the oldest segments.
+    pub fn new(entries: &[Entry]) -> Self {
+        let segment = |entry: &Entry| Position(entry.position).segment();
+        let end = entries.iter().map(|entry| segment(entry) + 1).max().unwrap_or(0);
+        let mut locator = Self { end, hasher: RandomState::default(), rows: Vec::new() };
+        locator.rows = entries.iter().map(|entry| locator.fingerprint(&entry.id) | segment(entry)).collect();
+        locator.rows.sort_unstable();
+        locator
+    }
+
+    /// The segments that may hold a transaction: nearly always the one that does, or none.
+    pub fn segments(&self, id: &TransactionId) -> impl Iterator<Item = u64> {
+        let fingerprint = self.fingerprint(id);
+        let from = &self.rows[self.rows.partition_point(|&row| row < fingerprint)..];
+        from.iter().take_while(move |&row| row & !Self::SEGMENT_MASK == fingerprint).map(|row| row & Self::SEGMENT_MASK)
+    }
+
+    fn fingerprint(&self, id: &TransactionId) -> u64 {
+        self.hasher.hash_one(id.hash) & !Self::SEGMENT_MASK
+    }
+}
+
+const _: () = assert!((Locator::SEGMENT_MASK + 1).is_power_of_two());
+
+/// The locators that there are, and the reads wasted on the way to the next ones.
+#[derive(Default)]
+pub(crate) struct Locators {
+    built: BTreeMap<Slice, Locator>,
+    rows: usize,
+    /// At most one entry for each slice that holds anything.
+    wasted_reads: BTreeMap<Slice, u64>,
+}
+
+impl Locators {
+    pub fn get(&self, slice: Slice) -> Option<&Locator> {
+        self.built.get(&slice)
+    }
+
+    /// Returns whether the reads wasted on the slice now pay for a locator of these shares, and if so starts over.
+    pub fn waste<'a>(&mut self, slice: Slice, reads: u64, shares: impl Iterator<Item = &'a Share>) -> bool {
+        let (rows, price) =
+            shares.fold((0, 0), |(rows, price), share| (rows + u64::from(share.count), price + share.blocks()));
+        let wasted = self.wasted_reads.entry(slice).or_default();
+        *wasted += reads;
+        rows <= SLICE_ROWS_MAX && *wasted >= price && self.wasted_reads.remove(&slice).is_some()
+    }
+
+    /// When memory runs out all the others go, and those that are still needed soon pay for themselves again.
+    pub fn insert(&mut self, slice: Slice, locator: Locator) {
+        if self.rows + locator.rows.len() > ROWS_MAX {
+            (self.built, self.rows) = Default::default();
+        }
+        self.rows += locator.rows.len();
+        self.rows -= self.built.insert(slice, locator).map_or(0, |older| older.rows.len());
+    }
+
+    pub fn retain(&mut self, mut is_held: impl FnMut(&Slice) -> bool) {
+        self.wasted_reads.retain(|slice, _| is_held(slice));
+        self.built.retain(|slice, _| is_held(slice));
+        self.rows = self.built.values().map(|locator| locator.rows.len()).sum();
+    }
+}
