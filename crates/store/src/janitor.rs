@@ -170,6 +170,8 @@ impl Janitor {
         let lost = self.shared.catalog().replace(rewritten, &listings);
         self.shared.catalog().set_filter(segment.number(), filter);
         if lost > 0 {
+            // Else followers would be told of what is no longer held, and again when it has been fetched.
+            self.shared.tail().forget_through(segment.number());
             tracing::error!(segment = segment.number(), lost, "dropped bad records; what is missing will be fetched");
         }
         Ok(())

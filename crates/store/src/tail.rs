@@ -121,6 +121,13 @@ impl Tail {
         self.written = batch.last().map_or(self.written, |record| record.position);
     }
 
+    /// Drops the records of this finished segment and of those before it.
+    pub fn forget_through(&mut self, segment: u64) {
+        while self.records.front().is_some_and(|oldest| oldest.position.segment() <= segment) {
+            self.drop_oldest();
+        }
+    }
+
     pub fn is_written(&self, position: Position) -> bool {
         position <= self.written
     }
@@ -191,9 +198,14 @@ impl Tail {
             && oldest.position <= self.written
             && (self.bytes > KEPT_BYTES || oldest.admitted_at_ms.abs_diff(now_ms) > KEPT_MS)
         {
-            self.bytes -= weight(oldest);
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        if let Some(oldest) = self.records.pop_front() {
+            self.bytes -= weight(&oldest);
             self.dropped = oldest.position;
-            self.records.pop_front();
         }
     }
 }

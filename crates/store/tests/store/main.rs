@@ -2,6 +2,7 @@
 
 mod clocks;
 mod damage;
+mod faults;
 mod forgery;
 mod model;
 mod power;

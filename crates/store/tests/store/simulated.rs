@@ -116,7 +116,11 @@ impl SimulatedDisk {
     }
 
     pub fn set_faults(&self, faults: Faults) {
-        self.state().faults = faults;
+        self.change_faults(|old| *old = faults);
+    }
+
+    pub fn change_faults(&self, change: impl FnOnce(&mut Faults)) {
+        change(&mut self.state().faults);
         self.0.1.notify_all();
     }
 
@@ -152,10 +156,16 @@ impl SimulatedDisk {
 
     /// Changes a file behind the store's back.
     pub fn tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
-        let (inode, mut state) = (self.inode(name), self.state());
-        let inode = Arc::make_mut(&mut state.image.inodes[inode]);
+        self.try_tamper(name, change).expect("there is such a file");
+    }
+
+    /// The same, for a file that the janitor may just have deleted.
+    pub fn try_tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+        let Image { inodes, names, .. } = &mut self.state().image;
+        let inode = Arc::make_mut(&mut inodes[*names.get(name)?]);
         change(&mut inode.cached);
         inode.durable = inode.cached.clone();
+        Some(())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

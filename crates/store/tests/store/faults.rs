@@ -1,0 +1,349 @@
+//! All the faults at once, drawn from a seed: crashes, full and failing disks, damage, vanished files and wrong clocks.
+//!
+//! The test plays the node's part, and that of peers who offer every transaction again at any time. Throughout, the store
+//! may fail to answer but never answers wrongly, and stores nothing twice. It loses an acknowledged transaction only from
+//! a file that was injured, and never silently. Once the faults end it holds everything, and a follower has seen it all.
+//!
+//! `STORE_SEEDS=2000 cargo test -p tidewire-store faults` searches further. A failing thread is named after its seed,
+//! which fixes the faults but not the timing of the store's own threads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tidewire_store::{Admissions, Cursor, Disk, Flaw, Progress, Room, Store, verify};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+
+const SEEDS: u64 = 48;
+const STEPS: usize = 200;
+
+type Step = fn(&mut World);
+
+const WORK: [Step; 9] = [
+    World::submit,
+    World::submit,
+    World::offer_again,
+    World::acknowledge,
+    World::wait,
+    World::tidy,
+    World::follow,
+    World::ask,
+    World::end_faults,
+];
+
+const FAULTS: [Step; 10] = [
+    World::kill,
+    World::lose_power,
+    World::fill_disk,
+    World::fail_a_sync,
+    World::fail_reads,
+    World::restart_while_reads_fail,
+    World::set_clock_wrong,
+    World::injure,
+    World::injure_while_stopped,
+    World::recover,
+];
+
+struct World {
+    random: StdRng,
+    disk: SimulatedDisk,
+    store: Store,
+    now_ms: u64,
+    clock_error_ms: i64,
+    /// All that was ever inserted and has not expired.
+    known: BTreeMap<TransactionId, Known>,
+    serial: usize,
+    /// The segments whose files have been tampered with.
+    injured: BTreeSet<u64>,
+    /// Damage that earlier runs have reported, and all that had been by the last recovery.
+    reported_by_earlier_runs: u64,
+    reported_at_recovery: u64,
+    may_open_slowly: bool,
+    follower: Admissions,
+    cursor: Option<Cursor>,
+}
+
+struct Known {
+    transaction: Transaction,
+    segment: u64,
+    is_acknowledged: bool,
+    was_followed: bool,
+}
+
+#[test]
+fn faults_cost_time_but_never_a_right_answer_or_what_was_acknowledged() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    // Most of the time goes into waiting for the store's timers.
+    for first in (0..seeds).step_by(SEEDS as usize) {
+        std::thread::scope(|scope| {
+            for seed in first..seeds.min(first + SEEDS) {
+                std::thread::Builder::new()
+                    .name(format!("seed {seed}"))
+                    .spawn_scoped(scope, move || run(seed))
+                    .unwrap();
+            }
+        });
+    }
+}
+
+fn run(seed: u64) {
+    let mut world = World::new(seed);
+    // Each seed leaves some faults out, so that no fault always covers the tracks of another.
+    let faults: Vec<_> = FAULTS.into_iter().filter(|_| world.random.random_bool(0.7)).collect();
+    for _ in 0..STEPS {
+        let steps = if world.random.random_bool(0.25) { &faults[..] } else { &WORK };
+        steps.choose(&mut world.random).inspect(|step| step(&mut world));
+        if world.store.failure().is_some() {
+            world.kill();
+        }
+        world.tick();
+    }
+    world.recover();
+    while world.follow_one_step() == Progress::More {}
+    assert!(world.known.values().all(|known| known.was_followed), "the follower skipped one");
+}
+
+/// What a node and its peers do.
+impl World {
+    fn new(seed: u64) -> Self {
+        let disk = SimulatedDisk::default();
+        let store = open(&disk, START_MS);
+        Self {
+            random: seeded(seed),
+            follower: store.reader().admissions(None, NonZeroU64::MIN),
+            disk,
+            store,
+            now_ms: START_MS,
+            clock_error_ms: 0,
+            known: BTreeMap::new(),
+            serial: 0,
+            injured: BTreeSet::new(),
+            reported_by_earlier_runs: 0,
+            reported_at_recovery: 0,
+            may_open_slowly: true,
+            cursor: None,
+        }
+    }
+
+    fn clock_ms(&self) -> u64 {
+        self.now_ms.saturating_add_signed(self.clock_error_ms)
+    }
+
+    /// The node's clock decides what is hidden, but only a time that has surely come what may be deleted.
+    fn tick(&mut self) {
+        self.store.hide_before(floor_at(self.clock_ms()));
+        self.store.expire_before(floor_at(self.clock_ms().min(self.now_ms)));
+    }
+
+    fn wait(&mut self) {
+        self.now_ms += self.random.random_range(0..3_000);
+        self.known.retain(|id, _| id.slice() >= floor_at(self.now_ms));
+    }
+
+    fn submit(&mut self) {
+        for _ in 0..self.random.random_range(1..120) {
+            let stamp_ms = self.now_ms + self.random.random_range(0..10) * 1_000 - 2_000;
+            self.serial += 1;
+            let transaction = transaction(stamp_ms, self.serial, self.random.random_range(0..1_200));
+            self.offer(transaction);
+        }
+    }
+
+    fn offer_again(&mut self) {
+        let transactions: Vec<_> = self.known.values().map(|known| known.transaction.clone()).collect();
+        transactions.into_iter().for_each(|transaction| self.offer(transaction));
+    }
+
+    fn offer(&mut self, transaction: Transaction) {
+        let id = *transaction.id();
+        if self.is_hidden(&id) || matches!(self.store.room(), Room::Full(_)) || self.store.contains(&id) != Ok(false) {
+            return;
+        }
+        assert!(!self.is_owed(&id), "{id:?} is denied");
+        let segment = self.store.insert(&transaction, self.clock_ms()).position >> 26;
+        let was_followed = self.known.get(&id).is_some_and(|known| known.was_followed);
+        self.known.insert(id, Known { transaction, segment, is_acknowledged: false, was_followed });
+    }
+
+    fn acknowledge(&mut self) {
+        if sync(&self.store).is_ok() {
+            self.known.iter_mut().for_each(|(id, known)| known.is_acknowledged |= self.store.is_synced(id));
+        }
+    }
+
+    fn tidy(&mut self) {
+        _ = self.store.tidy();
+    }
+
+    fn follow(&mut self) {
+        self.follow_one_step();
+    }
+
+    fn follow_one_step(&mut self) -> Progress {
+        let mut lines = Vec::new();
+        let progress = self.follower.read(&mut lines);
+        for line in lines {
+            self.cursor = Some(line.cursor);
+            self.known.entry(*line.transaction.id()).and_modify(|known| known.was_followed = true);
+        }
+        progress
+    }
+}
+
+/// What goes wrong.
+impl World {
+    fn kill(&mut self) {
+        self.reopen(SimulatedDisk::holding(self.disk.image()));
+    }
+
+    fn lose_power(&mut self) {
+        let survival = *[0.0, 0.5, 0.95].choose(&mut self.random).unwrap();
+        let image = self.disk.image().after_power_loss(survival, &mut self.random);
+        self.reopen(SimulatedDisk::holding(image));
+    }
+
+    fn fill_disk(&mut self) {
+        let capacity = self.disk.size() + self.random.random_range(0..50_000);
+        self.disk.change_faults(|faults| faults.capacity = Some(capacity));
+    }
+
+    fn fail_a_sync(&mut self) {
+        let syncs = self.random.random_range(0..8);
+        self.disk.change_faults(|faults| faults.syncs_until_failure = Some(syncs));
+    }
+
+    fn fail_reads(&mut self) {
+        let outage = self.draw_outage();
+        self.disk.change_faults(|faults| faults.read_outage = outage);
+    }
+
+    /// At most once, since opening may wait 5 s for the disk to come back.
+    fn restart_while_reads_fail(&mut self) {
+        let disk = SimulatedDisk::holding(self.disk.image());
+        if std::mem::take(&mut self.may_open_slowly) {
+            disk.set_faults(Faults { read_outage: self.draw_outage(), ..Faults::default() });
+        }
+        self.reopen(disk);
+    }
+
+    fn draw_outage(&mut self) -> (usize, usize) {
+        (self.random.random_range(0..30), *[1, 3, 50, 1_000, usize::MAX].choose(&mut self.random).unwrap())
+    }
+
+    fn set_clock_wrong(&mut self) {
+        let size_ms = *[2_000, SPAN_MS as i64, 100 * SPAN_MS as i64].choose(&mut self.random).unwrap();
+        self.clock_error_ms = if self.random.random() { size_ms } else { -size_ms };
+    }
+
+    fn injure(&mut self) {
+        self.injure_a_segment(&self.disk.clone());
+    }
+
+    fn injure_while_stopped(&mut self) {
+        let disk = SimulatedDisk::holding(self.disk.image());
+        let owed = self.known.iter().filter(|(id, _)| self.is_owed(id));
+        let owing: BTreeSet<_> = owed.map(|(_, known)| known.segment).collect();
+        if self.injure_a_segment(&disk).is_some_and(|emptied| owing.contains(&emptied)) {
+            assert!(flaws(&disk).iter().any(|flaw| flaw.is_damage()), "`verify` missed a vanished segment");
+        }
+        self.reopen(disk);
+    }
+
+    /// Returns the segment's number if nothing is left of it.
+    fn injure_a_segment(&mut self, disk: &SimulatedDisk) -> Option<u64> {
+        let name = disk.segments().into_iter().choose(&mut self.random)?;
+        let (number, place) = (name.strip_suffix(".segment")?.parse().ok()?, self.random.random::<f64>());
+        let at = |bytes: &[u8]| (bytes.len() as f64 * place) as usize;
+        let flip = |bytes: &mut Vec<u8>| _ = (at(bytes)..bytes.len()).next().map(|at| bytes[at] ^= 1);
+        self.injured.insert(number);
+        match self.random.random_range(0..4) {
+            0 => disk.remove(&name).ok().and(Some(number)),
+            1 => disk.try_tamper(&name, Vec::clear).and(Some(number)),
+            2 => disk.try_tamper(&name, |bytes| bytes.truncate(at(bytes))).and(None),
+            _ => disk.try_tamper(&name, flip).and(None),
+        }
+    }
+
+    fn reopen(&mut self, disk: SimulatedDisk) {
+        let store = Store::open_on(Box::new(disk.clone()), CONFIG, self.clock_ms()).unwrap_or_else(|_| {
+            disk.set_faults(Faults::default());
+            open(&disk, self.clock_ms())
+        });
+        let old_reader = std::mem::replace(&mut self.store, store).reader();
+        self.reported_by_earlier_runs += old_reader.stats().damage_found;
+        self.follower = self.store.reader().admissions(self.cursor, NonZeroU64::MIN);
+        self.disk = disk;
+    }
+
+    fn end_faults(&mut self) {
+        self.disk.set_faults(Faults::default());
+        self.clock_error_ms = 0;
+    }
+}
+
+/// What must hold.
+impl World {
+    fn is_hidden(&self, id: &TransactionId) -> bool {
+        id.slice() < floor_at(self.clock_ms())
+    }
+
+    fn is_owed(&self, id: &TransactionId) -> bool {
+        self.known.get(id).is_some_and(|known| known.is_acknowledged && !self.injured.contains(&known.segment))
+    }
+
+    fn ask(&mut self) {
+        let reader = self.store.reader();
+        let listing: Result<BTreeSet<_>, _> = reader.ids(0..u64::MAX).collect();
+        for (id, known) in self.known.iter().filter(|(id, _)| self.is_owed(id) && !self.is_hidden(id)) {
+            assert!(listing.as_ref().map_or(true, |listing| listing.contains(id)), "{id:?} is not listed");
+            assert!(
+                reader.get(id).map_or(true, |found| found.as_ref() == Some(&known.transaction)),
+                "{id:?} is denied"
+            );
+            assert!(
+                self.store.summary(id.slice()).map_or(true, |summary| summary.count > 0),
+                "{id:?} is not summed up"
+            );
+        }
+    }
+
+    /// Ends the faults, has the store meet and mend its damage, and lets the peers make up for what it lacks.
+    fn recover(&mut self) {
+        self.end_faults();
+        if self.store.tidy().is_err() {
+            self.kill();
+        }
+        self.tick();
+        self.store.reader().read(&all_entries(&self.store));
+        admitted(&self.store, None);
+        for _ in 0..2 {
+            self.store.tidy().unwrap();
+            self.tick();
+        }
+
+        let reported = self.reported_by_earlier_runs + self.store.reader().stats().damage_found;
+        let has_lost =
+            self.known.iter().any(|(id, known)| known.is_acknowledged && self.store.contains(id) != Ok(true));
+        assert!(!has_lost || reported > self.reported_at_recovery, "a loss was not reported");
+        assert!(reported == 0 || !self.injured.is_empty(), "a fault that destroys nothing was taken for damage");
+        self.reported_at_recovery = reported;
+
+        self.offer_again();
+        self.store.tidy().unwrap();
+        let mut held = admitted(&self.store, None);
+        assert_holds(&self.store, &held);
+        held.sort_unstable_by_key(|transaction| *transaction.id());
+        assert!(held.iter().eq(self.known.values().map(|known| &known.transaction)), "it does not hold each once");
+        let flaws = flaws(&SimulatedDisk::holding(self.disk.image()));
+        assert!(!self.injured.is_empty() || !flaws.iter().any(|flaw| flaw.is_damage()), "{flaws:?}");
+    }
+}
+
+fn flaws(disk: &SimulatedDisk) -> Vec<Flaw> {
+    verify(disk, |_, _| ()).unwrap().flaws.into_iter().map(|(_, flaw)| flaw).collect()
+}
