@@ -134,11 +134,14 @@ impl Catalog {
     }
 
     /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
-    pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing]) -> u64 {
+    ///
+    /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.
+    pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing], copied_from: Slice) -> u64 {
         let was_damaged = self.filed_mut(rewritten.number()).damaged;
         let shares = self.take_out(rewritten.number());
         self.insert(rewritten, listings, 0);
-        let lost = self.note_losses(shares, listings);
+        let losses = self.note_losses(shares, listings);
+        let lost = losses.iter().filter(|(slice, _)| *slice >= copied_from).map(|(_, count)| u64::from(*count)).sum();
         self.stats.damage_found += u64::from(lost > 0 && !was_damaged);
         lost
     }
@@ -350,9 +353,9 @@ impl Catalog {
         shares
     }
 
-    /// Compares what a segment had with what it has now, and returns how many living transactions are missing.
-    fn note_losses(&mut self, had: Vec<(Slice, Share)>, has: &[Listing]) -> u64 {
-        let mut lost = 0;
+    /// Compares what a segment had with what it has now, and returns how many are missing from each living slice.
+    fn note_losses(&mut self, had: Vec<(Slice, Share)>, has: &[Listing]) -> Vec<(Slice, u32)> {
+        let mut losses = Vec::new();
         for (slice, old) in had {
             let listed = has.binary_search_by_key(&slice, |listing| listing.slice);
             let new = listed.map_or(Share::default(), |at| has[at].share);
@@ -362,10 +365,10 @@ impl Catalog {
             self.slices.entry(slice).and_modify(|contents| contents.summary = None);
             if slice >= self.kept_from {
                 self.damaged_slices.insert(slice);
-                lost += u64::from(old.count.saturating_sub(new.count));
+                losses.push((slice, old.count.saturating_sub(new.count)));
             }
         }
-        lost
+        losses
     }
 
     /// Adds to a segment's share of a slice.

@@ -7,6 +7,8 @@ use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use tidewire_transaction::Slice;
+
 use crate::catalog::{Catalog, Filed};
 use crate::folder::Folder;
 use crate::record::Scanner;
@@ -80,6 +82,10 @@ impl Janitor {
     /// rewriting it loses nothing.
     pub fn check_files(&self) {
         let folder = self.folder.lock().expect(POISONED);
+        if self.shared.tail().failure().is_some() {
+            // A rewrite may have been left half done.
+            return;
+        }
         let catalog = self.shared.catalog();
         let finished = catalog.finished().map(|filed| (filed.segment.clone(), filed.segment.file_size_min()));
         let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0))).collect();
@@ -153,7 +159,8 @@ impl Janitor {
             BadSectors::WaitFor => segment.scan(0..u32::MAX),
             BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
         };
-        let written = self.copy_survivors(segment, records, &*draft).and_then(|rows| {
+        let kept_from = self.shared.catalog().kept_from();
+        let written = self.copy_survivors(segment, records, kept_from, &*draft).and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
@@ -167,7 +174,7 @@ impl Janitor {
         folder.sync().map_err(DiskError::failed)?;
 
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
-        let lost = self.shared.catalog().replace(rewritten, &listings);
+        let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
         self.shared.catalog().set_filter(segment.number(), filter);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
@@ -178,8 +185,13 @@ impl Janitor {
     }
 
     /// Copies the records that are intact and alive, and that no older segment has too.
-    fn copy_survivors(&self, segment: &Segment, mut records: Scanner, draft: &dyn File) -> Result<Rows, DiskError> {
-        let kept_from = self.shared.catalog().kept_from();
+    fn copy_survivors(
+        &self,
+        segment: &Segment,
+        mut records: Scanner,
+        kept_from: Slice,
+        draft: &dyn File,
+    ) -> Result<Rows, DiskError> {
         let (mut rows, mut buffer) = (Rows::default(), Vec::new());
         let write =
             |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
