@@ -261,7 +261,7 @@ impl Catalog {
         candidates.map(|filed| filed.segment.clone()).collect()
     }
 
-    /// Counts indexes that a look-up has read in vain. Once that pays for a locator, returns the segments to build it from.
+    /// Counts indexes that a look-up reads in vain. Once that pays for a locator, returns the segments to build it from.
     pub fn waste_reads(&mut self, slice: Slice, reads: u64) -> Option<Vec<Arc<Segment>>> {
         let shares = &self.slices.get(&slice)?.shares;
         let finished = &shares[..shares.partition_point(|(number, _)| *number < self.writing)];

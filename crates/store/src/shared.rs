@@ -55,18 +55,18 @@ impl Shared {
     }
 
     pub fn find(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
-        let (candidates, mut found, mut wasted_reads) = (self.catalog().candidates(id), None, 0);
-        for segment in candidates {
+        let (mut candidates, mut has_missed) = (self.catalog().candidates(id).into_iter(), false);
+        while let Some(segment) = candidates.next() {
             if let Some(place) = self.ask(&segment, |segment| segment.find(id))? {
-                found = Some((segment, place));
-                break;
+                return Ok(Some((segment, place)));
             }
-            wasted_reads += u64::from(segment.is_sealed());
+            // The rest are counted in advance, since most look-ups are for something new.
+            let is_first_miss = segment.is_sealed() && !std::mem::replace(&mut has_missed, true);
+            if is_first_miss && self.build_locator_if_due(id.slice(), 1 + candidates.len() as u64)? {
+                candidates = self.catalog().candidates(id).into_iter();
+            }
         }
-        if wasted_reads > 0 {
-            self.build_locator_if_due(id.slice(), wasted_reads)?;
-        }
-        Ok(found)
+        Ok(None)
     }
 
     /// The transaction at a place on the disk, or `None` if it is damaged.
@@ -200,13 +200,13 @@ impl Shared {
         Ok(())
     }
 
-    fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<(), ReadError> {
-        let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(()) };
+    fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
+        let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
         let mut entries = Vec::new();
         self.entries_in(&segments, slice, &mut entries)?;
         let locator = Locator::new(&entries);
         self.catalog().set_locator(slice, locator);
-        Ok(())
+        Ok(true)
     }
 
     /// Puts a question to a segment, and passes on to the janitor what that shows about its file.
