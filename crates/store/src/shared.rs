@@ -80,8 +80,7 @@ impl Shared {
 
     /// Appends everything in a slice, in no order.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
-        let (holders, count) = self.catalog().holders(slice);
-        entries.reserve(count as usize);
+        let holders = self.catalog().holders(slice, entries);
         self.entries_in(&holders, slice, entries)
     }
 
