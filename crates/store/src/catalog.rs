@@ -243,13 +243,10 @@ impl Catalog {
         self.segments.range(number..).next().map(|(_, filed)| filed.segment.clone())
     }
 
-    /// Appends the entries of a slice that are in memory, and returns the segments that hold the rest, oldest first.
-    pub fn holders(&self, slice: Slice, entries: &mut Vec<tidewire_transaction::Entry>) -> Vec<Arc<Segment>> {
-        let Some(contents) = self.visible(slice) else { return Vec::new() };
-        entries.reserve(contents.count() as usize);
-        let end = self.locators.get(slice).inspect(|locator| entries.extend(&locator.rows)).map_or(0, |it| it.end);
-        let newer = contents.shares.iter().filter(|(number, _)| *number >= end);
-        newer.map(|(number, _)| self.segments[number].segment.clone()).collect()
+    /// The segments that hold part of a slice, oldest first, and how many transactions they hold of it.
+    pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
+        let Some(contents) = self.visible(slice) else { return (Vec::new(), 0) };
+        (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
     }
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
@@ -273,11 +270,7 @@ impl Catalog {
     }
 
     pub fn set_locator(&mut self, slice: Slice, locator: Locator) {
-        let shares = self.slices.get(&slice).into_iter().flat_map(|contents| &contents.shares);
-        let count: u32 = shares.filter(|(number, _)| *number < locator.end).map(|(_, share)| share.count).sum();
-        if count as usize == locator.rows.len() {
-            self.locators.insert(slice, locator);
-        }
+        self.locators.insert(slice, locator);
     }
 
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
@@ -369,7 +362,6 @@ impl Catalog {
             if new == old {
                 continue;
             }
-            self.locators.remove(slice);
             self.slices.entry(slice).and_modify(|contents| contents.summary = None);
             if slice >= self.kept_from {
                 self.damaged_slices.insert(slice);

@@ -9,41 +9,58 @@
 //! read at most twice what they would without.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
+use foldhash::fast::RandomState;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use crate::record::Position;
 use crate::table::Share;
 
-/// Rows in all locators, at 56 B each. It is enough for half a minute of slices that each lie in 300 segments.
-const ROWS_MAX: usize = 150_000;
+/// Rows in all locators, at 8 B each. It is enough for three minutes of slices that each lie in 300 segments.
+const ROWS_MAX: usize = 1 << 20;
 /// Building a locator of this size holds up its caller for some 20 ms. A slice that has more rows gets none, but to stuff
 /// it takes more transactions than the 450 honest ones in it will then cause reads.
-const SLICE_ROWS_MAX: u64 = 1 << 16;
+const SLICE_ROWS_MAX: u64 = 1 << 18;
 
-/// A slice's rows in the segments that were finished when it was built.
+/// Which segment has each of a slice's transactions, among the segments that were finished when it was built.
+///
+/// Those only ever lose transactions, so it never goes wrong, and needs no upkeep.
 pub(crate) struct Locator {
     /// It covers the segments before this one.
     pub end: u64,
-    /// In order of hash.
-    pub rows: Vec<Entry>,
+    /// Keyed, since IDs can be ground.
+    hasher: RandomState,
+    /// Sorted. Each is a fingerprint in the high 26 bits, and the number of a segment in the rest.
+    rows: Vec<u64>,
 }
 
 impl Locator {
+    const SEGMENT_MASK: u64 = Position::SEGMENT_LIMIT;
+
     /// The entries are all of the slice's in some of the oldest segments.
     pub fn new(entries: &[Entry]) -> Self {
-        let end = entries.iter().map(|entry| Position(entry.position).segment() + 1).max().unwrap_or(0);
-        let mut rows = entries.to_vec();
-        rows.sort_unstable_by_key(|entry| entry.id.hash);
-        Self { end, rows }
+        let segment = |entry: &Entry| Position(entry.position).segment();
+        let end = entries.iter().map(|entry| segment(entry) + 1).max().unwrap_or(0);
+        let mut locator = Self { end, hasher: RandomState::default(), rows: Vec::new() };
+        locator.rows = entries.iter().map(|entry| locator.fingerprint(&entry.id) | segment(entry)).collect();
+        locator.rows.sort_unstable();
+        locator
     }
 
-    /// The segment that holds a transaction, if any.
-    pub fn segments(&self, id: &TransactionId) -> Option<u64> {
-        let at = self.rows.binary_search_by_key(&id.hash, |entry| entry.id.hash).ok()?;
-        Some(Position(self.rows[at].position).segment())
+    /// The segments that may hold a transaction: nearly always the one that does, or none.
+    pub fn segments(&self, id: &TransactionId) -> impl Iterator<Item = u64> {
+        let fingerprint = self.fingerprint(id);
+        let from = &self.rows[self.rows.partition_point(|&row| row < fingerprint)..];
+        from.iter().take_while(move |&row| row & !Self::SEGMENT_MASK == fingerprint).map(|row| row & Self::SEGMENT_MASK)
+    }
+
+    fn fingerprint(&self, id: &TransactionId) -> u64 {
+        self.hasher.hash_one(id.hash) & !Self::SEGMENT_MASK
     }
 }
+
+const _: () = assert!((Locator::SEGMENT_MASK + 1).is_power_of_two());
 
 /// The locators that there are, and the reads wasted on the way to the next ones.
 #[derive(Default)]
@@ -75,10 +92,6 @@ impl Locators {
         }
         self.rows += locator.rows.len();
         self.rows -= self.built.insert(slice, locator).map_or(0, |older| older.rows.len());
-    }
-
-    pub fn remove(&mut self, slice: Slice) {
-        self.rows -= self.built.remove(&slice).map_or(0, |locator| locator.rows.len());
     }
 
     pub fn retain(&mut self, mut is_held: impl FnMut(&Slice) -> bool) {

@@ -80,7 +80,8 @@ impl Shared {
 
     /// Appends everything in a slice, in no order.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
-        let holders = self.catalog().holders(slice, entries);
+        let (holders, count) = self.catalog().holders(slice);
+        entries.reserve(count as usize);
         self.entries_in(&holders, slice, entries)
     }
 
