@@ -12,6 +12,7 @@
 //! - Any number of [`Reader`]s fetch bodies, list IDs and follow the [`Admissions`].
 
 mod admissions;
+mod block_cache;
 mod catalog;
 mod disk;
 mod error;

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 
 use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
+use crate::block_cache::BlockCache;
 use crate::record::{Checksum, HEADER_SIZE, Position, Record, Scanner};
 use crate::rows::Rows;
 use crate::shared::POISONED;
@@ -119,16 +120,16 @@ impl Segment {
 
     pub fn find(&self, id: &TransactionId) -> Result<Option<Place>, ReadError> {
         let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().find(id)) };
-        Ok(match table.rows(&**self.file(), self.checksum, Key(*id)..=Key(*id))? {
+        Ok(match table.rows(&**self.file(), self.checksum, Key(*id)..=Key(*id), None)? {
             Some(rows) => rows.iter().find(|(held, _)| held == id).map(|(_, place)| *place),
             None => self.rescue(rescued)?.find(id),
         })
     }
 
     /// Its share of a slice.
-    pub fn slice(&self, slice: Slice) -> Result<Vec<(TransactionId, Place)>, ReadError> {
+    pub fn slice(&self, slice: Slice, cache: Option<&BlockCache>) -> Result<Vec<(TransactionId, Place)>, ReadError> {
         let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().slice(slice)) };
-        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice))?;
+        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice), cache)?;
         rows.map_or_else(|| Ok(self.rescue(rescued)?.slice(slice)), Ok)
     }
 

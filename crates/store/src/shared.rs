@@ -1,12 +1,13 @@
 //! The state that all threads share, and the questions that take more than one part of it to answer.
 //!
-//! No thread holds both locks, or either while it touches the disk.
+//! No thread holds two locks, or any while it touches the disk.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
+use crate::block_cache::BlockCache;
 use crate::catalog::Catalog;
 use crate::folder::Identity;
 use crate::locator::Locator;
@@ -20,12 +21,16 @@ use crate::{Config, DiskError, ReadError};
 
 pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
+/// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
+const ORDINARY_HOLDERS_MAX: usize = 16;
+
 pub(crate) struct Shared {
     pub config: Config,
     identity: Identity,
     pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
+    blocks: BlockCache,
     /// The writer waits on this with the tail, and the janitor on the next with the catalog.
     pub writer_bell: Condvar,
     pub janitor_bell: Condvar,
@@ -40,6 +45,7 @@ impl Shared {
             runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
+            blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             janitor_bell: Condvar::new(),
             closing: false.into(),
@@ -193,9 +199,10 @@ impl Shared {
     }
 
     fn entries_in(&self, segments: &[Arc<Segment>], slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+        let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            entries.extend(self.ask(segment, |segment| segment.slice(slice))?.into_iter().map(entry));
+            entries.extend(self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry));
         }
         Ok(())
     }

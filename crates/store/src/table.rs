@@ -4,11 +4,13 @@
 //! quarter of a byte for each transaction however the stamps fall, and one read finds a row or a whole slice.
 
 use std::cmp::Ordering;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
+use crate::block_cache::BlockCache;
 use crate::record::{Checksum, HEADER_SIZE, Position};
 use crate::rows::Rows;
 use crate::unreadable::read;
@@ -21,6 +23,8 @@ const FENCE_SIZE: usize = 16;
 const LISTING_SIZE: usize = 52;
 const TRAILER_SIZE: usize = Checksum::SIZE + 13;
 const BLOCKS_PER_WRITE: usize = 64;
+/// Rows that fill more blocks than this are worth a read of their own, and are not cached.
+const CACHED_BLOCKS_MAX: usize = 2;
 
 /// An ID that sorts by slice and then by hash, which is the order that a [`Summary`] needs.
 #[derive(Debug, Clone, Copy)]
@@ -240,17 +244,29 @@ impl Table {
         file: &dyn File,
         checksum: Checksum,
         keys: RangeInclusive<Key>,
+        cache: Option<&BlockCache>,
     ) -> Result<Option<Vec<(TransactionId, Place)>>, ReadError> {
         let first = self.fences.partition_point(|fence| *fence < keys.start().fence()).saturating_sub(1);
         let end = self.fences.partition_point(|fence| *fence <= keys.end().fence());
-        let offset = self.trailer.block_offset(first);
-        let bytes = read(file, offset, (self.trailer.block_offset(end) - offset) as usize)?;
-        let mut found = Vec::with_capacity(bytes.len() / ROW_SIZE);
-        for (block, offset) in bytes.chunks(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE)) {
-            let Some((rows, _)) = checksum.verify(offset, block).map(<[u8]>::as_chunks) else { return Ok(None) };
-            let start = rows.partition_point(|row| Key(decode_row(row).0) < *keys.start());
-            let end = rows.partition_point(|row| Key(decode_row(row).0) <= *keys.end());
-            found.extend(rows[start..end].iter().map(decode_row));
+        let read_blocks = |blocks: Range<usize>| {
+            let offset = self.trailer.block_offset(blocks.start);
+            read(file, offset, (self.trailer.block_offset(blocks.end) - offset) as usize)
+        };
+        let mut found = Vec::new();
+        if let Some(cache) = cache.filter(|_| end - first <= CACHED_BLOCKS_MAX) {
+            for block in first..end {
+                let offset = self.trailer.block_offset(block);
+                let read = || Ok(checksum.verify(offset, &read_blocks(block..block + 1)?).map(Arc::from));
+                let id = (checksum.segment(), offset, self.trailer.records_end);
+                let Some(rows) = cache.get_or_read(id, read)? else { return Ok(None) };
+                found.extend(rows_within(&rows, &keys));
+            }
+        } else {
+            found.reserve((end - first) * BLOCK_ROWS);
+            for (bytes, block) in read_blocks(first..end)?.chunks(BLOCK_SIZE).zip(first..) {
+                let Some(rows) = checksum.verify(self.trailer.block_offset(block), bytes) else { return Ok(None) };
+                found.extend(rows_within(rows, &keys));
+            }
         }
         Ok(found.iter().all(|(_, place)| place.is_possible(self.trailer.records_end)).then_some(found))
     }
@@ -288,6 +304,12 @@ impl Table {
         });
         bytes
     }
+}
+
+fn rows_within(block: &[u8], keys: &RangeInclusive<Key>) -> impl Iterator<Item = (TransactionId, Place)> {
+    let rows = block.as_chunks().0;
+    let start = rows.partition_point(|row| Key(decode_row(row).0) < *keys.start());
+    rows[start..].iter().map(decode_row).take_while(|(id, _)| Key(*id) <= *keys.end())
 }
 
 fn encode_row(id: TransactionId, place: Place, fields: &mut Vec<u8>) {

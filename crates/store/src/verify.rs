@@ -107,7 +107,7 @@ impl Verification {
     fn check_sealed(&mut self, file: &dyn File, checksum: Checksum, table: &Table) {
         let records = Scanner::new(file, checksum, 0..table.records_end());
         let rows: Rows = records.reading_around(&mut Unreadable::default()).collect();
-        let listed = table.rows(file, checksum, Key::ALL).ok().flatten();
+        let listed = table.rows(file, checksum, Key::ALL, None).ok().flatten();
         let intact = match &listed {
             Some(listed) => listed.iter().filter(|(id, _)| rows.find(id).is_some()).count() as u64,
             None => rows.count().into(),
@@ -150,7 +150,7 @@ impl Verification {
         for (&slice, segments) in holders.iter().filter(|(_, segments)| segments.len() > 1) {
             let mut seen = HashSet::new();
             for segment in segments {
-                for _ in segment.slice(slice).into_iter().flatten().filter(|(id, _)| !seen.insert(*id)) {
+                for _ in segment.slice(slice, None).into_iter().flatten().filter(|(id, _)| !seen.insert(*id)) {
                     *duplicates.entry(segment.number()).or_default() += 1;
                 }
             }

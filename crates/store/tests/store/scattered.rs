@@ -46,6 +46,24 @@ fn a_look_up_reads_about_one_index_however_many_segments_share_its_slice() {
 }
 
 #[test]
+fn neighbouring_slices_are_summed_up_again_without_reading_every_segment_for_each() {
+    let (disk, mut store, mut held) = time_bomb(32);
+    let before = disk.reads();
+    for slice in 0..32 {
+        held.push(transaction(FUTURE_MS + slice * Slice::MS, SEGMENTS, 400));
+        let entry = store.insert(held.last().unwrap(), START_MS);
+        assert_eq!(store.summary(entry.id.slice()).unwrap().count, SEGMENTS as u64 + 1);
+    }
+    assert!(disk.reads() - before <= SEGMENTS, "{} reads", disk.reads() - before);
+
+    // What is kept of a segment must not outlive its rewriting.
+    disk.tamper(&disk.segments()[0], |bytes| bytes[0] ^= 1);
+    assert_eq!(store.reader().get(held[0].id()), Ok(None));
+    store.tidy().unwrap();
+    assert_holds(&store, &held[1..]);
+}
+
+#[test]
 fn reads_that_fail_at_any_point_of_a_look_up_hide_nothing_from_the_next() {
     let (disk, _, held) = time_bomb(1);
     for successes in (0..3 * SEGMENTS).step_by(50) {
