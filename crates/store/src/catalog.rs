@@ -11,14 +11,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
-use crate::filter::Filter;
 use crate::locator::{Locator, Locators};
 use crate::segment::Segment;
 use crate::table::{Listing, Share};
 use crate::{ReadError, Stats};
-
-/// The newest segments keep their filters: enough for the four minutes that wrong clocks span, at 7,000 tx/s.
-const FILTER_BYTES_MAX: usize = 3 << 20;
 
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
@@ -42,7 +38,6 @@ pub(crate) struct Filed {
     pub segment: Arc<Segment>,
     pub usage: Usage,
     damaged: bool,
-    filter: Option<Filter>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -106,7 +101,7 @@ impl Catalog {
         let (number, sealed) = (segment.number(), segment.is_sealed());
         let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
         self.stats.disk_bytes += usage.size;
-        self.segments.insert(number, Filed { segment, usage, damaged: false, filter: None });
+        self.segments.insert(number, Filed { segment, usage, damaged: false });
         for listing in listings {
             usage = self.account(number, listing);
         }
@@ -167,16 +162,6 @@ impl Catalog {
     pub fn expire_before(&mut self, slice: Slice) {
         self.hide_before(self.floor.max(slice));
         self.keep_from(self.kept_from.max(slice));
-    }
-
-    /// Gives a segment its filter, and takes theirs from any that are too old to keep one.
-    pub fn set_filter(&mut self, number: u64, filter: Filter) {
-        self.filed_mut(number).filter = Some(filter);
-        let mut bytes = 0;
-        for filed in self.segments.values_mut().rev() {
-            bytes += filed.filter.as_ref().map_or(0, Filter::size);
-            filed.filter.take_if(|_| bytes > FILTER_BYTES_MAX);
-        }
     }
 
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
@@ -256,9 +241,7 @@ impl Catalog {
         let is_beyond_locator = |number: &u64| locator.is_none_or(|locator| *number >= locator.end);
         let newer = contents.shares.iter().rev().map(|(number, _)| *number).take_while(is_beyond_locator);
         let numbers = newer.chain(locator.into_iter().flat_map(|locator| locator.segments(id)));
-        let holders = numbers.filter_map(|number| self.segments.get(&number));
-        let candidates = holders.filter(|filed| filed.filter.as_ref().is_none_or(|filter| filter.may_hold(id)));
-        candidates.map(|filed| filed.segment.clone()).collect()
+        numbers.filter_map(|number| self.segment(number)).collect()
     }
 
     /// Counts indexes that a look-up reads in vain. Once that pays for a locator, returns the segments to build it from.

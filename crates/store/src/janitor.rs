@@ -145,10 +145,7 @@ impl Janitor {
         let listings = segment.rows().listings();
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
-        let filter = segment.rows().filter();
-        let mut catalog = self.shared.catalog();
-        catalog.seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
-        catalog.set_filter(segment.number(), filter);
+        self.shared.catalog().seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
         Ok(())
     }
 
@@ -166,16 +163,15 @@ impl Janitor {
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
             folder.set_count(segment.number(), Some(rows.count())).map_err(DiskError::stalled)?;
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
-            Ok((table, listings, rows.filter()))
+            Ok((table, listings))
         });
         // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let (table, listings, filter) = written.inspect_err(|_| drop(folder.remove_draft()))?;
+        let (table, listings) = written.inspect_err(|_| drop(folder.remove_draft()))?;
         // Else the damaged original could come back after what it lost had been fetched and stored again.
         folder.sync().map_err(DiskError::failed)?;
 
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
         let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
-        self.shared.catalog().set_filter(segment.number(), filter);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
             self.shared.tail().forget_through(segment.number());

@@ -16,7 +16,6 @@ mod block_cache;
 mod catalog;
 mod disk;
 mod error;
-mod filter;
 mod folder;
 mod janitor;
 mod limits;

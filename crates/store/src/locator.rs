@@ -1,12 +1,12 @@
 //! Finding a transaction in a slice that lies in many segments, without reading all their indexes.
 //!
-//! Stamps are the sender's to choose. One tiny transaction a segment is enough to spread a slice over the whole log, and
-//! each look-up in it would then read hundreds of indexes. So a slice can have a *locator* in memory, which says from a
-//! fingerprint of an ID which segment to read.
+//! Every new transaction is first looked for, and stamps are the sender's to choose. A few clients with fast clocks put
+//! part of the present slice into each of the last several segments, and an attacker can put it into hundreds. So a slice
+//! can have a *locator* in memory, which says from a fingerprint of an ID which segment to read.
 //!
 //! Building one reads all of the slice's rows. That is done once look-ups have wasted as many reads on the slice as it
-//! would take, as in the ski rental problem. Ordinary slices never get one, and however locators are evicted, look-ups
-//! read at most twice what they would without.
+//! would take, as in the ski rental problem. Few slices ever get one, and however locators are evicted, a look-up for
+//! something new reads at most twice what it would without.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;

@@ -10,7 +10,6 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewire_transaction::{Slice, TransactionId};
 
-use crate::filter::Filter;
 use crate::record::Record;
 use crate::table::{Key, Listing, Place, Share};
 
@@ -71,10 +70,6 @@ impl Rows {
     /// All rows, in the order of their keys.
     pub fn sorted(&self) -> impl Iterator<Item = (TransactionId, Place)> {
         self.slices.values().flat_map(|rows| in_order_of_hash(&rows.list, |(id, _)| *id)).copied()
-    }
-
-    pub fn filter(&self) -> Filter {
-        Filter::new(self.count() as usize, self.slices.values().flat_map(|rows| &rows.list).map(|(id, _)| id))
     }
 
     /// One for each slice, in order, without summaries.
