@@ -71,6 +71,7 @@ fn reads_that_fail_at_any_point_of_a_look_up_hide_nothing_from_the_next() {
         let store = open(&disk, START_MS);
         disk.set_faults(Faults { read_outage: (successes, 1), ..Faults::default() });
         let answers = held.iter().map(|transaction| store.contains(transaction.id()));
-        assert!(answers.filter(|answer| *answer != Ok(true)).map(|answer| answer.unwrap_err()).count() <= 1);
+        let others: Vec<_> = answers.filter(|answer| *answer != Ok(true)).collect();
+        assert!(matches!(others[..], [] | [Err(_)]), "{others:?}");
     }
 }

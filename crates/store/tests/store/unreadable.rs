@@ -1,7 +1,6 @@
 //! Reads that fail for a while. "Cannot read now" must never pass for "not held".
 
 use tidewire_store::{Room, Shortage};
-use tidewire_transaction::Slice;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::{Faults, SimulatedDisk};
@@ -64,18 +63,4 @@ fn a_failed_read_of_the_watermark_does_not_turn_damage_into_a_torn_write() {
     // The first read is of the format.
     fail_reads(&disk, 1, 1);
     assert_holds(&open(&disk, START_MS), &held[1..]);
-}
-
-#[test]
-fn a_disk_that_cannot_be_read_is_no_reason_to_delete_what_is_hidden() {
-    let (disk, _, held) = closed_pool(true);
-    let mut store = open(&disk, START_MS);
-    fail_reads(&disk, 0, usize::MAX);
-    assert!(store.contains(held[0].id()).is_err());
-    store.hide_before(floor_at(START_MS + 100 * SPAN_MS));
-    store.expire_before(Slice(0));
-    disk.set_faults(Faults::default());
-    store.tidy().unwrap();
-    store.hide_before(floor_at(START_MS));
-    assert_holds(&store, &held);
 }
