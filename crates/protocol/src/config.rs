@@ -1,9 +1,11 @@
 //! What an operator, or an experiment, may choose.
 
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
+use crate::wire::{Features, VERSIONS};
 use crate::{Address, NetworkName};
 
 /// The settings of one node.
@@ -25,17 +27,22 @@ pub struct Config {
     pub max_inbound: usize,
     /// The most bytes a second that it sends to all peers together.
     pub max_upload: Option<NonZeroU64>,
-    /// How many peers it asks to announce everything to it. With none, it learns by reconciliation alone.
+    /// How many near peers a listener subscribes to. It adds a random one half of the time, and a node that only dials
+    /// takes one at most. With none, it learns by reconciliation alone.
     pub feeds: usize,
-    /// How many peers may have this node as a feed, if they have no other.
-    /// Each costs about half the network's traffic in upload.
+    /// How many peers may subscribe to this node, if they find no other. One that does not listen costs the whole of
+    /// the network's traffic in upload.
     pub max_subscribers: usize,
-    /// How many peers, beside its subscribers, hear of a transaction that this node accepted from a client.
+    /// How many peers are sent a transaction that this node accepted from a client.
     pub first_announcements: usize,
-    /// How long announcements are collected when traffic is heavy. When it is light they wait three times as long.
+    /// How long the flood collects transactions before it passes them on. When there are few it waits up to 200 ms.
     pub batch_interval: Duration,
     /// The width of the short IDs that this node asks for, from 8 to 28. Narrower ones leave more to the repair.
     pub short_id_bits: u8,
+    /// The versions of the protocol that it offers to speak.
+    pub versions: RangeInclusive<u64>,
+    /// The optional parts of the protocol that it offers to use.
+    pub features: Features,
 }
 
 impl Default for Config {
@@ -51,9 +58,11 @@ impl Default for Config {
             max_upload: None,
             feeds: 2,
             max_subscribers: 24,
-            first_announcements: 4,
-            batch_interval: Duration::from_millis(40),
+            first_announcements: 3,
+            batch_interval: Duration::from_millis(60),
             short_id_bits: 20,
+            versions: VERSIONS,
+            features: Features::ALL,
         }
     }
 }

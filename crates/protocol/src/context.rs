@@ -6,11 +6,12 @@ use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::upload_cap::UploadCap;
-use crate::{Config, Counters, Instant, LinkId, Message, Output, Salt};
+use crate::measure::TokenBucket;
+use crate::uploads::Class;
+use crate::{Config, Counters, Event, Instant, LinkId, Message, Output, Salt};
 
 /// Peers choose the keys of these tables, so each is hashed under a secret from the node's seed.
-pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
+pub(crate) type HashSet<K> = std::collections::HashSet<K, FixedState>;
 
 /// The time, the settings, the dice and the way out.
 pub(crate) struct Context {
@@ -19,31 +20,47 @@ pub(crate) struct Context {
     pub random: ChaCha12Rng,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
-    pub upload_cap: UploadCap,
+    /// The operator's limit on all that the node sends. Everything is counted, but only parcels are held back: the
+    /// rest is small, and keeps the links alive.
+    upload_cap: Option<TokenBucket>,
 }
 
 /// A peer did what no correct peer does, and its link must go.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Violation(pub &'static str);
 
 impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs) = Default::default();
-        let upload_cap = UploadCap::new(config.max_upload, now);
+        // Parcels that were held back leave at the next tick. Two ticks' worth lets either class use the whole rate.
+        let upload_cap =
+            config.max_upload.map(|rate| TokenBucket::full(0.2 * rate.get() as f64, rate.get() as f64, now));
         Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
     }
 
     pub fn output(&mut self, output: Output) {
-        self.upload_cap.spend(|| match &output {
-            Output::Send { message, .. } => message.encoded_size(),
-            Output::Serve { parcel, .. } => parcel.entries.iter().map(|entry| entry.size as usize).sum(),
-            _ => 0,
-        });
+        match (&mut self.upload_cap, &output) {
+            (Some(cap), Output::Send { message, .. }) => cap.spend(message.encoded_size() as f64),
+            (Some(cap), Output::Serve { parcel, .. }) => {
+                cap.spend(parcel.entries.iter().map(|it| f64::from(it.size)).sum())
+            }
+            _ => {}
+        }
         self.outputs.push_back(output);
     }
 
     pub fn send(&mut self, link: LinkId, message: Message) {
         self.output(Output::Send { link, message });
+    }
+
+    /// The repair may use only the upper half of the cap's balance, so it gets just what the flood leaves.
+    pub fn may_upload(&mut self, class: Class) -> bool {
+        let reserve = if class == Class::Flood { 0.0 } else { 0.5 };
+        self.upload_cap.as_mut().is_none_or(|cap| cap.level(self.now) > reserve)
+    }
+
+    pub fn count(&mut self, event: Event, times: usize) {
+        self.counters.count(event, times);
     }
 
     pub fn new_salt(&mut self) -> Salt {

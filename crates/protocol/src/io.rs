@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, TransactionId};
 
-use crate::wire::{Lane, Message, VERSION};
+use crate::wire::{Message, Reason};
 use crate::{Address, NetworkName, Remembered};
 
 /// Something that happened.
@@ -60,12 +60,6 @@ pub const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-impl LinkId {
-    /// No link has this name. It stands for none in the tables that have a row for each transaction, where an `Option`
-    /// would cost as much again.
-    pub const NOBODY: Self = Self(u64::MAX);
-}
-
 /// The driver's name for a submission.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
@@ -95,19 +89,19 @@ pub struct Connection {
 pub struct Parcel {
     /// What to read. Any that can no longer be read are left out.
     pub entries: Vec<Entry>,
-    pub(crate) lane: Lane,
-    pub(crate) ends_request: bool,
+    /// Why they are sent.
+    pub reason: Reason,
 }
 
 impl Parcel {
     /// Whether it is part of a catch-up.
     pub fn is_backlog(&self) -> bool {
-        self.lane == Lane::Bulk
+        self.reason == Reason::Pulled
     }
 
     /// The message that carries what was read.
     pub fn into_message(self, transactions: Vec<Transaction>) -> Message {
-        Message::Bodies { lane: self.lane, ends_request: self.ends_request, transactions }
+        Message::Bodies { reason: self.reason, transactions }
     }
 }
 
@@ -151,8 +145,8 @@ pub enum Busy {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Mismatch {
-    #[error("the peer speaks version {0} of the protocol, and this node version {VERSION}")]
-    Version(u64),
+    #[error("the peer speaks versions {0} to {1} of the protocol, and this node none of those")]
+    Versions(u64, u64),
     #[error("the peer belongs to another network, \"{0}\"")]
     Network(NetworkName),
     #[error(
@@ -181,7 +175,7 @@ pub enum CloseReason {
     NoRoom,
     #[error("the peer fell silent")]
     Silent,
-    #[error("the peer does not read what it asked for, and too many others do the same")]
+    #[error("the peer does not read what it asked for")]
     Deaf,
     #[error("the peer broke the protocol: {0}")]
     Violation(&'static str),

@@ -4,61 +4,49 @@
 //! and carries out its [`Output`]s; the node and the simulator are two such drivers. `docs/protocol.md` specifies what
 //! goes over the wire.
 //!
-//! Each concern is a small machine of its own, and `relay` only passes events between them:
+//! One principle runs through it: **do not judge whose fault a delay is. Keep little outstanding, so that a wrong guess
+//! is cheap.** Each concern is a small machine of its own, and `relay` only passes events between them:
 //!
 //! | Module      | Decides                                                                       |
 //! |-------------|-------------------------------------------------------------------------------|
 //! | `links`     | which listeners to know of and dial, whom to let in, and when a link is dead  |
-//! | `flood`     | which peers feed this node, and what it announces to whom                     |
-//! | `repair`    | where its pool differs from a peer's, and which differences to pay for        |
-//! | `downloads` | which one peer each transaction is coming from                                |
-//! | `deferrals` | when the repair stops leaving a transaction to another peer                   |
-//! | `uploads`   | in what order requested transactions leave                                    |
+//! | `flood`     | whom new transactions are passed on to, and of whom they are asked            |
+//! | `repair`    | where the pool differs from a peer's, and what is pulled from whom            |
+//! | `uploads`   | in what order transactions leave                                              |
 //! | `intake`    | whether a transaction is admitted now, after its parents, or not at all       |
-//! | `pressure`  | when the network is too loaded to take more from clients                      |
-//! | `standing`  | how far each peer's word is trusted                                           |
-//! | `effort`    | how much work peers may ask of the node                                       |
-//! | `ration`    | what still leaves while the uplink is clogged                                 |
+//! | `pace`      | whether the node keeps up with the flood                                      |
+//! | `admission` | how much it takes from clients while the whole network does not               |
+//! | `work`      | how much processor time peers may cost it                                     |
 //! | `clock`     | how far the wall clock is believed, and so what has expired                   |
-//! | `parking`   | which early children are kept                                                 |
-//! | `parents`   | when a parked child's parent has to be asked for                              |
-//! | `holdings`  | nothing: it is the pool, with the views of it that the others need            |
-//! | `node`      | nothing: it is the state that the others share                                |
+//! | `measure`   | nothing: round trips, rates, and what a peer is worth                         |
+//! | `holdings`  | nothing: it is the pool, with the views of it that the repair needs           |
 
 #![warn(clippy::iter_over_hash_type)]
 
 mod address;
-mod allowance;
+mod admission;
 mod clock;
 mod config;
 mod context;
-mod deferrals;
-mod downloads;
-mod effort;
 mod flood;
 mod holdings;
 mod intake;
 mod io;
 mod links;
+mod measure;
 mod memory_pool;
+mod names;
 mod network_name;
-mod node;
-mod parents;
-mod parking;
+mod pace;
 mod pool;
-mod pressure;
-mod ration;
+mod range;
 mod relay;
 mod repair;
-mod scale;
-mod short_id;
-mod standing;
 mod status;
-mod stretch;
 mod time;
-mod upload_cap;
 mod uploads;
 pub mod wire;
+mod work;
 
 pub use address::{Address, MalformedAddress, is_local};
 pub use config::Config;
@@ -67,11 +55,11 @@ pub use io::{
 };
 pub use links::{MalformedEntry, Remembered};
 pub use memory_pool::MemoryPool;
+pub use names::{Key, Salt, ShortId};
 pub use network_name::{MalformedNetworkName, NetworkName};
 pub use pool::{Pool, Room, Unreadable};
+pub use range::SliceRange;
 pub use relay::Relay;
-pub use short_id::{Salt, ShortId};
 pub use status::{Counters, Event, PeerStatus, Status, Traffic};
-pub use stretch::Stretch;
 pub use time::{Instant, Now};
 pub use wire::{MESSAGE_SIZE_MAX, Message, WireError};

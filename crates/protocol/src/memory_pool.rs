@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
-use crate::{Pool, Room, Stretch, Unreadable};
+use crate::{Pool, Room, SliceRange, Unreadable};
 
 /// A pool that keeps everything in memory, for tests and for trying things out.
 #[derive(Debug, Clone)]
@@ -36,7 +36,7 @@ impl MemoryPool {
 
     /// Everything held, in the order admitted.
     pub fn admitted(&self) -> Vec<&Transaction> {
-        let held = self.held.range(Stretch::of_slice(self.hidden_before).ids().start..);
+        let held = self.held.range(SliceRange::of_slice(self.hidden_before).ids().start..);
         let by_position: BTreeMap<_, _> = held.map(|(_, (position, held))| (position, held)).collect();
         by_position.into_values().collect()
     }
@@ -47,7 +47,7 @@ impl MemoryPool {
     }
 
     fn in_slice(&self, slice: Slice) -> impl Iterator<Item = (&TransactionId, &(u64, Transaction))> {
-        self.held.range(Stretch::of_slice(slice).ids()).filter(move |_| slice >= self.hidden_before)
+        self.held.range(SliceRange::of_slice(slice).ids()).filter(move |_| slice >= self.hidden_before)
     }
 }
 
@@ -71,7 +71,10 @@ impl Pool for MemoryPool {
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
-        self.held.range(Stretch::of_slice(slice.max(self.hidden_before)).ids().start..).next().map(|(id, _)| id.slice())
+        self.held
+            .range(SliceRange::of_slice(slice.max(self.hidden_before)).ids().start..)
+            .next()
+            .map(|(id, _)| id.slice())
     }
 
     fn count(&mut self, slice: Slice) -> u64 {
@@ -89,7 +92,7 @@ impl Pool for MemoryPool {
     }
 
     fn expire_before(&mut self, slice: Slice) {
-        self.held = self.held.split_off(&Stretch::of_slice(slice).ids().start);
+        self.held = self.held.split_off(&SliceRange::of_slice(slice).ids().start);
     }
 
     fn record_time(&mut self, unix_ms: u64) {

@@ -36,7 +36,7 @@ pub struct PeerStatus {
     pub link: LinkId,
     /// The address that was dialled, if the link is outbound.
     pub dialled: Option<Address>,
-    /// As measured when the link was made.
+    /// Smoothed, and with the queues at both ends.
     pub round_trip: Duration,
     /// The peer announces everything to this node.
     pub is_feed: bool,
@@ -57,15 +57,13 @@ pub enum Traffic {
     Announcements,
     /// Requests for transactions.
     Requests,
-    /// The periodic counts and digests.
+    /// Probes and their echoes.
     Probes,
     /// Narrowing down where two pools differ.
-    Surveys,
-    /// Estimates, sketches and lists.
+    Fingerprints,
+    /// Pulls, with their sketches and filters.
     Sketches,
-    /// The short IDs that a reconciliation found.
-    Offers,
-    /// Greetings and subscriptions.
+    /// Greetings, subscriptions and credit.
     Control,
     /// Where listeners are.
     Addresses,
@@ -73,16 +71,15 @@ pub enum Traffic {
 
 impl Traffic {
     /// Every kind, in the order that reports show them.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 10] = [
         Self::Transactions,
         Self::Duplicates,
         Self::Framing,
         Self::Announcements,
         Self::Requests,
         Self::Probes,
-        Self::Surveys,
+        Self::Fingerprints,
         Self::Sketches,
-        Self::Offers,
         Self::Control,
         Self::Addresses,
     ];
@@ -96,9 +93,8 @@ impl Traffic {
             Self::Announcements => "announcements",
             Self::Requests => "requests",
             Self::Probes => "probes",
-            Self::Surveys => "surveys",
+            Self::Fingerprints => "fingerprints",
             Self::Sketches => "sketches",
-            Self::Offers => "offers",
             Self::Control => "control",
             Self::Addresses => "addresses",
         }
@@ -111,49 +107,47 @@ impl Traffic {
 pub enum Event {
     Flooded,
     Repaired,
-    Parked,
-    ParkedDropped,
-    ParentRequested,
-    DownloadStalled,
+    Orphaned,
+    OrphanDropped,
+    RequestStalled,
     AnnouncementSkipped,
-    Relaunched,
-    FeedReplaced,
-    InformantTaken,
-    Letdown,
-    WorkRefused,
-    Survey,
-    Trade,
-    TradeFruitless,
-    TradeRefused,
-    DecodeFailed,
-    ListFallback,
     Collision,
+    CollisionUnsolved,
+    PushSuspended,
+    Rebroadcast,
+    UpstreamReplaced,
+    Trial,
+    FellBehind,
+    Split,
+    Pull,
+    FilterSent,
+    DecodeFailed,
+    WorkRefused,
     PeerIncompatible,
     ExpiredByClock,
 }
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 20] = [
         Self::Flooded,
         Self::Repaired,
-        Self::Parked,
-        Self::ParkedDropped,
-        Self::ParentRequested,
-        Self::DownloadStalled,
+        Self::Orphaned,
+        Self::OrphanDropped,
+        Self::RequestStalled,
         Self::AnnouncementSkipped,
-        Self::Relaunched,
-        Self::FeedReplaced,
-        Self::InformantTaken,
-        Self::Letdown,
-        Self::WorkRefused,
-        Self::Survey,
-        Self::Trade,
-        Self::TradeFruitless,
-        Self::TradeRefused,
-        Self::DecodeFailed,
-        Self::ListFallback,
         Self::Collision,
+        Self::CollisionUnsolved,
+        Self::PushSuspended,
+        Self::Rebroadcast,
+        Self::UpstreamReplaced,
+        Self::Trial,
+        Self::FellBehind,
+        Self::Split,
+        Self::Pull,
+        Self::FilterSent,
+        Self::DecodeFailed,
+        Self::WorkRefused,
         Self::PeerIncompatible,
         Self::ExpiredByClock,
     ];
@@ -163,23 +157,22 @@ impl Event {
         match self {
             Self::Flooded => ("flooded_transactions", "Transactions that the flood brought"),
             Self::Repaired => ("repaired_transactions", "Transactions that reconciliation brought"),
-            Self::Parked => ("parked_transactions", "Transactions that came before a parent"),
-            Self::ParkedDropped => ("parked_drops", "Parked transactions given up, and left to reconciliation"),
-            Self::ParentRequested => ("parent_requests", "Parents requested by their full ID"),
-            Self::DownloadStalled => ("download_stalls", "Times a peer was too slow to answer requests"),
-            Self::AnnouncementSkipped => ("skipped_announcements", "Announcements ignored for lack of room"),
-            Self::Relaunched => ("relaunched_transactions", "Submissions named again, as no peer seemed to have them"),
-            Self::FeedReplaced => ("feed_replacements", "Feeds given up as silent, lagging or withholding"),
-            Self::InformantTaken => ("informants", "Near feeds given up for a peer that has what the flood misses"),
-            Self::Letdown => ("letdowns", "Times a peer lost its standing by failing to send what it said it had"),
-            Self::WorkRefused => ("refused_work", "Messages ignored or refused because a peer had asked for too much"),
-            Self::Survey => ("surveys", "Surveys started, to find where a peer's pool differs"),
-            Self::Trade => ("trades", "Trades started, to find what a peer has in one stretch of time"),
-            Self::TradeFruitless => ("fruitless_trades", "Trades that brought nothing"),
-            Self::TradeRefused => ("refused_trades", "Trades that the peer was too busy for"),
+            Self::Orphaned => ("orphaned_transactions", "Transactions that came before a parent"),
+            Self::OrphanDropped => ("dropped_orphans", "Orphans given up, and left to reconciliation"),
+            Self::RequestStalled => ("stalled_requests", "Requests and pulls that others were asked for instead"),
+            Self::AnnouncementSkipped => ("skipped_announcements", "Announcements left to reconciliation"),
+            Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with another"),
+            Self::CollisionUnsolved => ("unsolved_collisions", "Announcements whose checksum stayed wrong"),
+            Self::PushSuspended => ("push_suspensions", "Times a peer lost its credit for pushing duplicates"),
+            Self::Rebroadcast => ("rebroadcast_transactions", "Submissions announced again, as no peer had them"),
+            Self::UpstreamReplaced => ("upstream_replacements", "Upstream peers dropped as silent or after a trial"),
+            Self::Trial => ("upstream_trials", "Peers subscribed to on trial"),
+            Self::FellBehind => ("times_behind", "Times the node could not keep up with the flood"),
+            Self::Split => ("range_splits", "Rounds of narrowing down where a peer differs"),
+            Self::Pull => ("pulls", "Pulls sent"),
+            Self::FilterSent => ("filters", "Slices pulled with a filter and not a sketch"),
             Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
-            Self::ListFallback => ("list_fallbacks", "Trades in which a list was cheaper than a sketch"),
-            Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with one already held"),
+            Self::WorkRefused => ("refused_work", "Comparisons refused because a peer had asked for too much"),
             Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),
             Self::ExpiredByClock => ("clock_expired_transactions", "Expired by a corrected clock, or while down"),
         }

@@ -1,195 +1,173 @@
-//! Answering requests for transactions, at the pace of each link.
+//! The order in which transactions leave.
 //!
-//! Requests queue here as entries, not bodies, and leave in parcels as the driver reports the earlier ones gone. So a
-//! peer that reads slowly ties up little memory and slows nobody else. Bulk parcels are let out only a couple at a
-//! time, which keeps a catch-up from queueing ahead of live traffic on the same link. Under the operator's cap the
-//! links take turns, and all live traffic goes before any catch-up.
+//! They queue here as entries, not bodies, and go to the driver in parcels as it reports the earlier ones gone. So a
+//! peer that reads slowly ties up little memory and slows nobody else. On each link the flood goes before the repair.
+//! Under the operator's cap the links take turns, and the repair gets only what the flood leaves.
 
 use rand::seq::SliceRandom;
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
-use crate::links::Links;
-use crate::ration::Ration;
-use crate::wire::Lane;
-use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
+use crate::measure::Window;
+use crate::wire::{Outcome, Reason};
+use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output, Parcel};
 
 /// A parcel is closed once it holds this many bytes.
 const PARCEL_SIZE: usize = 60 * 1024;
-/// How many parcels may be with the driver for a link before the next of each lane must wait.
-const LIVE_PARCELS_MAX: usize = 8;
-const BULK_PARCELS_MAX: usize = 2;
-/// The most requests that a peer may have open, and the most transactions in them. They cost at most 3.7 MB a link.
-pub(crate) const REQUESTS_MAX: usize = 1024;
-pub(crate) const REQUESTED_MAX: usize = 65_536;
-/// The same for all peers together, in 11 MB. Beyond it, the one that has asked for most gets no more of that.
-const ALL_REQUESTED_MAX: usize = 200_000;
-/// Each link that is not read ties up a parcel or two, about 160 kB. So many may have been stuck for so long.
-const STUCK_MAX: usize = 24;
-const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// How many parcels may be with the driver for a link before the flood's next must wait, and the repair's.
+const PARCELS_MAX: [usize; 2] = [8, 2];
+/// What one peer may have waiting: both its windows, and its credit.
+const QUEUED_MAX: usize = 3 * Window::SIZE_MAX;
+const JOBS_MAX: usize = 4096;
+/// The entries that may wait for all peers together, in 11 MB. Beyond it, pulls get little.
+const ALL_QUEUED_MAX: usize = 200_000;
+/// A link is backed up while a parcel has waited this long for the kernel to take it.
+const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
+/// A peer that takes nothing for this long is not reading.
+const DEAF_AFTER: Duration = Duration::from_secs(10);
 
 const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
+
+/// A priority class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Flood,
+    Repair,
+}
+
+/// What is to be sent, and why.
+pub(crate) enum Purpose {
+    Request,
+    Push(Option<crate::wire::Receipt>),
+    Pull(Vec<Outcome>),
+}
 
 #[derive(Default)]
 pub(crate) struct Uploads {
     /// Only links with something to send.
-    links: BTreeMap<LinkId, Upload>,
-    /// Only while the uplink is clogged.
-    pub ration: Option<Ration>,
+    links: BTreeMap<LinkId, Queue>,
 }
 
 #[derive(Default)]
-struct Upload {
-    lanes: [VecDeque<Request>; 2],
-    requested: usize,
-    /// For each parcel that is with the driver, since when it has been waiting. A backlog is meant to take its time, so
-    /// its parcels count only from when they were handed over.
+struct Queue {
+    jobs: [VecDeque<Job>; 2],
+    entries: usize,
+    /// When each parcel that is with the driver was given to it.
     leaving: VecDeque<Instant>,
 }
 
-struct Request {
-    entries: VecDeque<Entry>,
-    since: Instant,
+struct Job {
+    entries: std::vec::IntoIter<Entry>,
+    purpose: Purpose,
 }
 
 impl Uploads {
-    /// Answers one request, even if with nothing.
-    pub fn serve(
+    /// Queues an answer, even an empty one, or a push.
+    pub fn add(
         &mut self,
         context: &mut Context,
         link: LinkId,
-        lane: Lane,
+        purpose: Purpose,
         mut entries: Vec<Entry>,
     ) -> Result<(), Violation> {
-        let upload = self.links.entry(link).or_default();
-        upload.requested += entries.len();
-        if upload.requested > REQUESTED_MAX || upload.lanes.iter().map(VecDeque::len).sum::<usize>() >= REQUESTS_MAX {
-            return Err(Violation("too many open requests"));
+        let queue = self.links.entry(link).or_default();
+        let class = if matches!(purpose, Purpose::Pull(_)) { Class::Repair } else { Class::Flood };
+        queue.entries += entries.len();
+        if queue.entries > QUEUED_MAX || queue.jobs[class as usize].len() >= JOBS_MAX {
+            return Err(Violation("it asks for more than it reads"));
         }
         entries.sort_unstable_by_key(|entry| entry.position);
-        upload.lanes[lane as usize].push_back(Request { entries: entries.into(), since: context.now });
-        upload.dispatch(context, link, &mut self.ration);
-        if self.requested() > ALL_REQUESTED_MAX
-            && let Some((&greediest, _)) = self.links.iter().max_by_key(|(_, upload)| upload.requested)
-        {
-            [Lane::Live, Lane::Bulk].into_iter().for_each(|lane| self.cancel(greediest, lane));
-        }
+        queue.jobs[class as usize].push_back(Job { entries: entries.into_iter(), purpose });
+        self.dispatch(context, link);
         Ok(())
     }
 
-    /// Empties the lane's requests. Each is still ended in its turn, so that both ends keep count.
-    pub fn cancel(&mut self, link: LinkId, lane: Lane) {
-        let Some(upload) = self.links.get_mut(&link) else { return };
-        for request in &mut upload.lanes[lane as usize] {
-            upload.requested -= std::mem::take(&mut request.entries).len();
-        }
-    }
-
+    /// The driver has handed a link's oldest parcel to the network.
     pub fn served(&mut self, context: &mut Context, link: LinkId) {
-        let Some(upload) = self.links.get_mut(&link) else { return };
-        upload.leaving.pop_front();
-        upload.dispatch(context, link, &mut self.ration);
-        if upload.leaving.is_empty() && upload.lanes.iter().all(VecDeque::is_empty) {
-            self.links.remove(&link);
-        }
+        self.links.get_mut(&link).map(|queue| queue.leaving.pop_front());
+        self.dispatch(context, link);
     }
 
-    pub fn tick(&mut self, is_clogged: bool, now: Instant) {
-        self.ration = is_clogged.then(|| self.ration.take().unwrap_or_default());
-        self.ration.iter_mut().for_each(|ration| ration.tick(now));
-    }
-
-    /// Lets out what the operator's cap held back.
-    pub fn resume(&mut self, context: &mut Context) {
-        if context.config.max_upload.is_none() {
-            return;
-        }
-        for lane in [Lane::Live, Lane::Bulk] {
+    /// Lets out what the operator's cap held back, and returns the links whose peers do not read.
+    pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
+        for class in [Class::Flood, Class::Repair]
+            .into_iter()
+            .filter(|_| context.config.max_upload.is_some())
+            .collect::<Vec<_>>()
+        {
             let mut turns: Vec<_> = self.links.iter_mut().collect();
             turns.shuffle(&mut context.random);
             while !turns.is_empty() {
-                turns.retain_mut(|(link, upload)| upload.dispatch_one(context, **link, lane, &mut self.ration));
+                turns.retain_mut(|(link, queue)| queue.dispatch_one(context, **link, class));
             }
         }
+        self.waiting_for(DEAF_AFTER, context.now).collect()
     }
 
     pub fn link_down(&mut self, link: LinkId) {
         self.links.remove(&link);
     }
 
-    /// How long what is next to leave on a link has been waiting.
-    pub fn delay(&self, link: LinkId, now: Instant) -> Duration {
-        let oldest = self.links.get(&link).and_then(|upload| upload.leaving.iter().min());
-        oldest.map_or(Duration::ZERO, |&since| now - since)
+    /// Whether more is asked of the node than leaves it. Peers that do not read can fake that, so it may only ever
+    /// send other peers elsewhere for a moment.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.waiting_for(BACKED_UP_AFTER, now).next().is_some()
     }
 
-    /// Whether all live traffic that a peer had requested by then has been handed to the network.
-    pub fn has_answered(&self, link: LinkId, by: Instant) -> bool {
-        self.links.get(&link).is_none_or(|upload| {
-            let queued = upload.lanes[Lane::Live as usize].front().map(|request| &request.since);
-            upload.leaving.iter().chain(queued).all(|&since| since > by)
-        })
+    /// How many more entries a peer's pull may queue: a share of what is free, and always a few.
+    pub fn room_for_pull(&self, link: LinkId) -> usize {
+        let free = ALL_QUEUED_MAX.saturating_sub(self.links.values().map(|queue| queue.entries).sum());
+        let queued = self.links.get(&link).map_or(0, |queue| queue.entries);
+        (free / 4).clamp(256, Window::SIZE_MAX).saturating_sub(queued)
     }
 
-    /// The link to close if too many are stuck: of those of the lowest rank, the one that has been for longest.
-    pub fn deafest(&self, links: &Links, now: Instant) -> Option<LinkId> {
-        let stuck = || self.links.keys().copied().filter(|&link| self.delay(link, now) > STUCK_AFTER);
-        stuck().nth(STUCK_MAX)?;
-        stuck().max_by_key(|&link| (Reverse(links.rank(link, now)), self.delay(link, now)))
+    fn waiting_for(&self, time: Duration, now: Instant) -> impl Iterator<Item = LinkId> {
+        let is_waiting = move |queue: &Queue| queue.leaving.front().is_some_and(|&since| now - since > time);
+        self.links.iter().filter(move |(_, queue)| is_waiting(queue)).map(|(&link, _)| link)
     }
 
-    /// How many transactions are waiting to be sent.
-    pub fn requested(&self) -> usize {
-        self.links.values().map(|upload| upload.requested).sum()
-    }
-
-    /// The links that have bulk requests waiting.
-    pub fn catching_up(&self) -> impl Iterator<Item = LinkId> {
-        self.links
-            .iter()
-            .filter(|(_, upload)| upload.lanes[Lane::Bulk as usize].iter().any(|it| !it.entries.is_empty()))
-            .map(|(&link, _)| link)
+    fn dispatch(&mut self, context: &mut Context, link: LinkId) {
+        let Some(queue) = self.links.get_mut(&link) else { return };
+        for class in [Class::Flood, Class::Repair] {
+            while queue.dispatch_one(context, link, class) {}
+        }
+        if queue.leaving.is_empty() && queue.jobs.iter().all(VecDeque::is_empty) {
+            self.links.remove(&link);
+        }
     }
 }
 
-impl Upload {
-    fn dispatch(&mut self, context: &mut Context, link: LinkId, ration: &mut Option<Ration>) {
-        for lane in [Lane::Live, Lane::Bulk] {
-            while self.dispatch_one(context, link, lane, ration) {}
-        }
-    }
-
-    /// Returns whether a parcel could leave.
-    fn dispatch_one(&mut self, context: &mut Context, link: LinkId, lane: Lane, ration: &mut Option<Ration>) -> bool {
-        let parcels_max = if lane == Lane::Live { LIVE_PARCELS_MAX } else { BULK_PARCELS_MAX };
-        let requests = &mut self.lanes[lane as usize];
-        let Some(request) = requests.front_mut() else { return false };
-        if self.leaving.len() >= parcels_max || !context.upload_cap.allows(lane, context.now) {
+impl Queue {
+    /// Returns whether anything could leave.
+    fn dispatch_one(&mut self, context: &mut Context, link: LinkId, class: Class) -> bool {
+        let jobs = &mut self.jobs[class as usize];
+        let Some(job) = jobs.front_mut() else { return false };
+        if self.leaving.len() >= PARCELS_MAX[class as usize] || !context.may_upload(class) {
             return false;
         }
-        let mut size = 0;
-        let fitting = request.entries.iter().take_while(|entry| {
-            let has_room = size < PARCEL_SIZE;
+        let (mut entries, mut size) = (Vec::new(), 0);
+        while size < PARCEL_SIZE
+            && let Some(entry) = job.entries.next()
+        {
             size += entry.size as usize;
-            has_room
-        });
-        let mut entries: Vec<_> = request.entries.drain(..fitting.count()).collect();
-        let ends_request = request.entries.is_empty();
-        if request.entries.len() < request.entries.capacity() / 2 {
-            request.entries.shrink_to_fit();
+            entries.push(entry);
         }
-        self.requested -= entries.len();
-        if let Some(ration) = ration {
-            entries.retain(|entry| ration.lets_out(entry));
+        let is_last = job.entries.len() == 0;
+        let reason = match job.purpose {
+            Purpose::Request => Reason::Requested { is_last },
+            Purpose::Push(receipt) => Reason::Pushed { receipt: receipt.filter(|_| is_last) },
+            Purpose::Pull(_) => Reason::Pulled,
+        };
+        self.entries -= entries.len();
+        if !entries.is_empty() || reason != Reason::Pulled {
+            self.leaving.push_back(context.now);
+            context.output(Output::Serve { link, parcel: Parcel { entries, reason } });
         }
-        self.leaving.push_back(if lane == Lane::Live { request.since } else { context.now });
-        if ends_request {
-            requests.pop_front();
+        if let Some(Job { purpose: Purpose::Pull(outcomes), .. }) = jobs.pop_front_if(|_| is_last) {
+            context.send(link, Message::PullEnd(outcomes));
         }
-        context.output(Output::Serve { link, parcel: Parcel { entries, lane, ends_request } });
         true
     }
 }

@@ -191,6 +191,7 @@ impl Flags {
             first_announcements: tuning.first_announcements,
             batch_interval: tuning.batch_interval,
             short_id_bits: tuning.short_id_bits,
+            ..RelayConfig::default()
         };
         Ok(Config {
             data_dir: self.data_dir.path()?,

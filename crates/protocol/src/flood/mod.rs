@@ -1,30 +1,338 @@
 //! The flood: cheap, fast, and allowed to miss.
 //!
-//! A node hears of each transaction from two feeds of its own choosing, however many links it has. That is why the cost
-//! does not grow with the links, and why no number of inbound peers can capture a node. What the flood misses, the
-//! repair finds.
+//! | Part        | Decides                                                          |
+//! |-------------|------------------------------------------------------------------|
+//! | `upstream`  | whom the node subscribes to                                      |
+//! | `stream`    | who may subscribe to it, and when a batch is closed              |
+//! | `first_hop` | who is sent its own clients' transactions, and whether they left |
+//! | `outbox`    | what of a batch a peer is pushed, and what it is announced       |
+//! | `requests`  | which announced transactions are asked for, and of whom          |
+//! | `credit`    | who may push to the node                                         |
+//! | `seen`      | nothing: it knows recent transactions by their short IDs         |
+//!
+//! This file only passes values between them.
 
-mod announcer;
-mod coverage;
-mod custody;
-mod feeds;
-mod launch;
-mod recents;
-mod requester;
-mod settling;
+mod credit;
+mod first_hop;
+mod outbox;
+mod requests;
+mod seen;
+mod stream;
+mod upstream;
 
-pub(crate) use announcer::Announcer;
-pub(crate) use feeds::Feeds;
-pub(crate) use launch::Passage;
-pub(crate) use requester::{Hearing, Names, Requester};
-pub(crate) use settling::Settling;
+use std::time::Duration;
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
-use crate::LinkId;
-use crate::links::Peer;
+use crate::context::{Context, Violation};
+use crate::links::Links;
+use crate::pace::Pace;
+use crate::uploads::{Purpose, Uploads};
+use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
+use crate::{Event, Instant, LinkId, Message};
+use credit::Credit;
+use first_hop::{Dispatch, FirstHop};
+pub(crate) use outbox::Item;
+use outbox::{Batch, Offering, Outbox};
+pub(crate) use requests::ANNOUNCEMENT_LIFE;
+use requests::{Requests, WINDOW_FLOOR};
+use seen::Seen;
+pub(crate) use seen::{SEEN_FOR, Sighting};
+use stream::{QUIET_INTERVAL, Stream};
+use upstream::{Change, Outlook, Upstream};
 
-/// Keeps only the candidates that pass a test, unless none does.
-fn prefer(candidates: &mut Vec<(LinkId, &Peer)>, test: impl Fn(&Peer) -> bool) {
-    if candidates.iter().any(|(_, peer)| test(peer)) {
-        candidates.retain(|(_, peer)| test(peer));
+pub(crate) struct Flood {
+    seen: Seen,
+    upstream: Upstream,
+    stream: Stream,
+    first_hop: FirstHop,
+    outbox: Outbox,
+    requests: Requests,
+    credit: Credit,
+    /// When every subscriber had last been sent something.
+    kept_alive_at: Instant,
+    /// Those that have been since.
+    spoken_to: Vec<LinkId>,
+    /// Peers that have broken a rule by not reading, for the owner to take and close.
+    pub violators: Vec<(LinkId, Violation)>,
+}
+
+/// What it takes to send transactions.
+pub(crate) struct Sender<'a> {
+    pub context: &'a mut Context,
+    pub links: &'a Links,
+    pub uploads: &'a mut Uploads,
+}
+
+impl Flood {
+    pub fn new(context: &mut Context, naming: Naming) -> Self {
+        let (stream, first_hop, outbox, credit, spoken_to, violators) = Default::default();
+        let (seen, kept_alive_at) = (Seen::new(naming, context.new_hasher()), context.now);
+        let (upstream, requests) = (Upstream::new(context), Requests::new(context));
+        Self { seen, upstream, stream, first_hop, outbox, requests, credit, kept_alive_at, spoken_to, violators }
+    }
+
+    // What comes in.
+
+    pub fn announced(&mut self, context: &mut Context, links: &Links, link: LinkId, what: Announcement, pace: Pace) {
+        // A node that is behind catches up in order, by the repair. But it still takes what only its sender has.
+        let is_wanted = pace != Pace::Behind || what.receipt.is_some();
+        let earned = links.get(link).map(|peer| peer.flood.earned(context.now));
+        let earned = earned.map(|earned| if self.upstream.contains(link) { usize::MAX } else { earned });
+        self.requests.announced(context, link, what, earned.filter(|_| is_wanted));
+    }
+
+    /// Asks a peer for what it has announced, as far as that `is_wanted` just now.
+    pub fn request(
+        &mut self,
+        context: &mut Context,
+        links: &mut Links,
+        link: LinkId,
+        is_wanted: impl Fn(Slice) -> bool,
+    ) {
+        let Some(peer) = links.get_mut(link) else { return };
+        self.requests.advance(context, &mut self.seen, (link, peer), is_wanted);
+        self.credit.confirm(link, self.requests.take_receipts(link));
+    }
+
+    pub fn answered(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        link: LinkId,
+        bodies: &[Transaction],
+        is_last: bool,
+    ) -> Result<(), Violation> {
+        let Some(peer) = links.get_mut(link) else { return Ok(()) };
+        if let Some(asked_at) = self.requests.answered((link, peer), self.seen.naming, bodies, is_last)? {
+            peer.link.round_trip.sample(now, now - asked_at);
+        }
+        Ok(())
+    }
+
+    pub fn pushed(&mut self, link: LinkId, count: usize) -> Result<(), Violation> {
+        self.credit.pushed(link, count)
+    }
+
+    /// So many of a push were of no use. If it has a receipt, the node holds the whole batch.
+    pub fn push_taken(&mut self, context: &mut Context, link: LinkId, wasted: usize, receipt: Option<Receipt>) {
+        self.credit.wasted(context, link, wasted);
+        self.credit.confirm(link, receipt);
+    }
+
+    /// A transaction has come, from a peer or a client.
+    pub fn sight(&mut self, id: &TransactionId, from: Option<LinkId>) -> Sighting {
+        self.seen.add(id, from.map(|link| self.seen.holder(link)).unwrap_or_default())
+    }
+
+    /// The repair has brought something that the flood should have.
+    pub fn missed(&mut self, now: Instant, link: LinkId, id: &TransactionId) {
+        self.upstream.missed(now, link, id.created_ms);
+    }
+
+    // What goes out.
+
+    pub fn pass_on(&mut self, item: Item) {
+        self.stream.add(item);
+    }
+
+    pub fn submitted(&mut self, item: Item) {
+        self.first_hop.add(item);
+    }
+
+    pub fn requested(
+        &mut self,
+        sender: &mut Sender,
+        link: LinkId,
+        number: u16,
+        selection: &Selection,
+    ) -> Result<(), Violation> {
+        sender.uploads.add(sender.context, link, Purpose::Request, self.outbox.requested(link, number, selection))
+    }
+
+    pub fn acked(&mut self, now: Instant, links: &Links, link: LinkId, credit: u64, receipts: &[Receipt]) {
+        let Some(peer) = links.get(link) else { return };
+        self.outbox.grant(link, if peer.features.has(Features::PUSH) { credit } else { 0 });
+        for &receipt in receipts {
+            self.first_hop.answered(now);
+            self.first_hop.confirmed(now, link, peer, receipt);
+        }
+    }
+
+    pub fn subscribed(&mut self, sender: &mut Sender, link: LinkId, insists: bool, is_available: bool) {
+        let (Some(peer), config) = (sender.links.get(link), &sender.context.config) else { return };
+        if self.stream.has_subscriber(link) {
+            return;
+        }
+        if is_available && self.stream.subscribe(link, peer.listens, insists, config.max_subscribers) {
+            self.welcome(sender, link);
+        } else {
+            sender.context.send(link, Message::Unsubscribe);
+        }
+    }
+
+    /// Either end of a subscription has ended it.
+    pub fn unsubscribed(&mut self, now: Instant, link: LinkId) {
+        self.stream.unsubscribe(link);
+        self.upstream.lost(link, now);
+        self.seen.untrack(link);
+    }
+
+    pub fn dismiss_subscribers(&mut self, context: &mut Context) {
+        for link in self.stream.subscribers().collect::<Vec<_>>() {
+            context.send(link, Message::Unsubscribe);
+            self.unsubscribed(context.now, link);
+        }
+    }
+
+    // Time.
+
+    pub fn deadline(&self, context: &Context) -> Instant {
+        let batch_interval = context.config.batch_interval;
+        let stream = self.stream.deadline(batch_interval);
+        self.first_hop.deadline(batch_interval).map_or(stream, |first_hop| first_hop.min(stream))
+    }
+
+    /// Forgets what is old. Returns the peers that may now be [asked](Self::request) for more.
+    pub fn expire(&mut self, context: &mut Context, links: &Links, pace: Pace) -> Vec<LinkId> {
+        self.seen.tick(context.now);
+        self.outbox.tick(context.now);
+        if pace == Pace::Behind {
+            self.requests.shed();
+        }
+        self.requests.tick(context, links)
+    }
+
+    /// Changes upstream peers and carriers, if there is cause.
+    pub fn review(&mut self, sender: &mut Sender, pace: Pace, rate: f64, unix_ms: u64) {
+        let (links, now) = (sender.links, sender.context.now);
+        let subscribers: Vec<_> = self.stream.subscribers().collect();
+        let outlook = Outlook { links, subscribers: &subscribers, is_lagging: pace != Pace::Prompt, rate, unix_ms };
+        for change in self.upstream.review(sender.context, &outlook) {
+            match change {
+                Change::Subscribe { link, insists } => {
+                    sender.context.send(link, Message::Subscribe { insists });
+                    self.welcome(sender, link);
+                }
+                Change::Unsubscribe(link) => {
+                    sender.context.send(link, Message::Unsubscribe);
+                    self.seen.untrack(link);
+                }
+            }
+        }
+        let fanout = sender.context.config.first_announcements;
+        for dispatch in self.first_hop.tick(now, links, self.upstream.first(), fanout) {
+            sender.context.count(Event::Rebroadcast, dispatch.batch.len());
+            self.dispatch(sender, &dispatch);
+        }
+    }
+
+    /// Sends the batches and acks that are due. `may_push` says whose pushes the node could take.
+    pub fn flush(&mut self, sender: &mut Sender, pace: Pace, may_push: impl Fn(LinkId) -> bool) {
+        let (links, now, config) = (sender.links, sender.context.now, &sender.context.config);
+        let (listens, batch_interval, fanout) = (config.listens, config.batch_interval, config.first_announcements);
+        if self.first_hop.deadline(batch_interval).is_some_and(|deadline| deadline <= now) {
+            let (items, dispatches) = self.first_hop.flush(now, links, self.upstream.first(), fanout);
+            dispatches.iter().for_each(|dispatch| self.dispatch(sender, dispatch));
+            items.into_iter().filter(|_| listens).for_each(|item| self.stream.add(item));
+        }
+        if self.stream.deadline(batch_interval) <= now {
+            self.flush_stream(sender);
+        }
+        // Of two upstream peers, one would push what the other is being asked for.
+        let sole = self.upstream.first().filter(|_| !listens && self.upstream.links().count() == 1);
+        self.credit.flush(sender.context, sole, |link| {
+            let peer = links.get(link).filter(|peer| peer.features.has(Features::PUSH) && may_push(link));
+            let is_welcome = listens || sole == Some(link) && pace == Pace::Prompt;
+            peer.filter(|_| is_welcome).map_or(0, |peer| peer.flood.room(now, WINDOW_FLOOR))
+        });
+    }
+
+    pub fn link_down(&mut self, now: Instant, link: LinkId) {
+        self.unsubscribed(now, link);
+        self.outbox.link_down(link);
+        self.requests.link_down(link);
+        self.credit.link_down(link);
+    }
+
+    // What others may know.
+
+    /// How much longer than its path explains the promptest upstream peer takes from announcing to delivering.
+    pub fn lag(&self, now: Instant, links: &Links) -> Duration {
+        let lag = |link| Some(self.requests.wait(link, now).saturating_sub(links.get(link)?.round_trip().least()));
+        self.upstream.links().filter_map(lag).min().unwrap_or_default()
+    }
+
+    pub fn places_taken(&self, context: &Context) -> u8 {
+        let has_room = self.stream.subscribers().len() < context.config.max_subscribers;
+        if has_room { self.stream.places_taken() } else { Report::NO_PLACES }
+    }
+
+    pub fn is_upstream(&self, link: LinkId) -> bool {
+        self.upstream.contains(link)
+    }
+
+    pub fn is_subscriber(&self, link: LinkId) -> bool {
+        self.stream.has_subscriber(link)
+    }
+
+    pub fn is_owed_in(&self, slice: Slice) -> bool {
+        self.requests.is_owed_in(slice)
+    }
+
+    pub fn first_hop(&self) -> &FirstHop {
+        &self.first_hop
+    }
+
+    pub fn first_hop_mut(&mut self) -> &mut FirstHop {
+        &mut self.first_hop
+    }
+
+    fn flush_stream(&mut self, sender: &mut Sender) {
+        let now = sender.context.now;
+        let batches = self.stream.flush(now);
+        // On a thin uplink, the node's own submissions are all that it can afford to send.
+        if !self.first_hop.is_limited(now) {
+            for link in self.stream.subscribers().chain(self.upstream.links()).collect::<Vec<_>>() {
+                batches.iter().for_each(|batch| self.stream_to(sender, link, batch, true));
+            }
+        }
+        if now + sender.context.config.batch_interval - self.kept_alive_at > QUIET_INTERVAL {
+            let unspoken = self.stream.subscribers().filter(|link| !self.spoken_to.contains(link));
+            unspoken.for_each(|link| sender.context.send(link, Message::KeepAlive));
+            self.spoken_to.clear();
+            self.kept_alive_at = now;
+        }
+    }
+
+    /// A peer has become a neighbour.
+    fn welcome(&mut self, sender: &mut Sender, link: LinkId) {
+        self.seen.track(link);
+        self.stream.rewind().iter().for_each(|batch| self.stream_to(sender, link, batch, false));
+    }
+
+    fn stream_to(&mut self, sender: &mut Sender, link: LinkId, batch: &Batch, is_new: bool) {
+        let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
+        let lacks = |&at: &u16| !self.seen.is_held_by(batch[usize::from(at)].sighting, holder);
+        let places: Vec<_> = (0..batch.len() as u16).filter(lacks).collect();
+        if !places.is_empty() && !self.spoken_to.contains(&link) {
+            self.spoken_to.push(link);
+        }
+        // A listener has other neighbours, so any push to it could be a duplicate.
+        let may_push = is_new && !peer.listens;
+        self.offer(sender, Offering { link, naming: peer.naming, batch, places, may_push, receipt: None });
+    }
+
+    fn dispatch(&mut self, sender: &mut Sender, &Dispatch { link, ref batch, receipt, is_repeat }: &Dispatch) {
+        let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
+        batch.iter().for_each(|item| self.seen.mark(item.sighting, holder));
+        let (naming, places) = (peer.naming, (0..batch.len() as u16).collect());
+        self.offer(sender, Offering { link, naming, batch, places, may_push: !is_repeat, receipt: Some(receipt) });
+    }
+
+    fn offer(&mut self, sender: &mut Sender, offering: Offering) {
+        let link = offering.link;
+        if let Err(violation) = self.outbox.send(sender.context, sender.uploads, offering) {
+            self.violators.push((link, violation));
+        }
     }
 }

@@ -1,100 +1,63 @@
-//! The pool, with the views of it that the flood and the repair need, kept in step in one place.
+//! The pool, with the views of it that the repair needs, kept in step in one place.
 
-mod flux;
-mod latecomers;
-mod parked;
+mod keys;
+mod orphans;
 mod tree;
 mod waiting;
 
-use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+use std::time::Duration;
+use tidewire_transaction::{Entry, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::wire::{Claim, Naming};
-use crate::{Event, Instant, LinkId, Pool, Room, Salt, Stretch, Unreadable};
-use flux::Flux;
-use latecomers::Latecomers;
-pub(crate) use parked::Note;
-use parked::Parked;
+use crate::flood::Sighting;
+use crate::wire::{Fingerprint, Method, Query, SliceFingerprint};
+use crate::work::price;
+use crate::{Event, Instant, Key, LinkId, Pool, Room, Salt, SliceRange, Unreadable};
+use keys::Keys;
+pub(crate) use orphans::Orphans;
 use tree::Tree;
 pub(crate) use waiting::Waiting;
 
-/// A peer that counts this many fewer, beyond the latecomers that it may be leaving out, does not hold the same.
-const SHORTFALL_TELLING: u64 = 1024;
+/// A slice with more than this has been stuffed. Its digest stands in for its keys, so that it costs no more than any
+/// other to compare.
+const STUFFED_FROM: u64 = 1 << 15;
+/// Twice as long as a heal may take. An orphan gets the greatest clock error on top, since its parent may have expired
+/// everywhere else, and then all that helps is to wait until it does here.
+const ORPHAN_AGE_MAX: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A stretch with this many latecomers is *in flux*. More are sure to be on their way, so no two digests of it would
-/// agree, and none is worked out. Where every clock is wrong, that would be hashing minutes of traffic
-/// many times a second.
-const LATECOMERS_IN_FLUX: u64 = 48;
-/// So is one that has just gained this many after it had settled, which is more than the mending of misses brings.
-const GAINS_IN_FLUX: u64 = 128;
-
-/// How a transaction reached this node.
+/// How a peer's transaction came.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Source {
-    Client,
-    /// A peer announced it.
-    Flood(LinkId),
-    /// A feed announced it by its full ID, as one that others may have had for long.
-    Mention(LinkId),
-    /// It was asked for by its full ID, or was among the few that a trade found.
-    Repair(LinkId),
-    /// It was among the many that a trade found.
-    CatchUp(LinkId),
+pub(crate) struct Source {
+    pub link: LinkId,
+    pub is_pulled: bool,
+    /// Whether the flood is to pass it on.
+    pub is_flooded: bool,
+    pub sighting: Option<Sighting>,
 }
 
-impl Source {
-    pub fn is_backlog(self) -> bool {
-        matches!(self, Self::CatchUp(_))
-    }
-
-    /// Whether it came the usual way: submitted here, or announced by short ID.
-    pub fn is_flooding(self) -> bool {
-        matches!(self, Self::Client | Self::Flood(_))
-    }
-
-    /// Whether it is still being passed from node to node, by either kind of ID.
-    pub fn is_spreading(self) -> bool {
-        self.is_flooding() || matches!(self, Self::Mention(_))
-    }
-
-    pub fn link(self) -> Option<LinkId> {
-        match self {
-            Self::Client => None,
-            Self::Flood(link) | Self::Mention(link) | Self::Repair(link) | Self::CatchUp(link) => Some(link),
-        }
-    }
-}
-
-/// Everything that this node has: admitted, or parked until a parent comes.
+/// Everything that this node has: admitted, or an orphan.
 pub(crate) struct Holdings<P> {
     pub pool: P,
-    /// How this node has asked its peers to name transactions.
-    pub naming: Naming,
-    pub parked: Parked,
+    pub orphans: Orphans,
     tree: Tree,
-    latecomers: Latecomers,
-    flux: Flux,
-    span: Stretch,
+    keys: Keys,
+    span: SliceRange,
+    now: Instant,
+    swept_at: Instant,
+    work: u64,
 }
 
 impl<P: Pool> Holdings<P> {
-    pub fn new(context: &mut Context, pool: P) -> Self {
-        let bits = context.config.short_id_bits.clamp(*Naming::BITS.start(), *Naming::BITS.end());
-        Self {
-            pool,
-            naming: Naming { salt: context.new_salt(), bits },
-            parked: Parked::default(),
-            tree: Tree::default(),
-            latecomers: Latecomers::default(),
-            flux: Flux::default(),
-            span: Stretch::of_slice(Slice(0)),
-        }
+    pub fn new(pool: P) -> Self {
+        let (orphans, tree, keys, now) = Default::default();
+        Self { pool, orphans, tree, keys, span: SliceRange::of_slice(Slice(0)), now, swept_at: now, work: 0 }
     }
 
     /// The slices that may hold a transaction now.
     /// Its start moves back only when a clock that was far ahead is refuted or put right.
-    pub fn span(&self) -> Stretch {
+    pub fn span(&self) -> SliceRange {
         self.span
     }
 
@@ -102,194 +65,177 @@ impl<P: Pool> Holdings<P> {
         self.pool.room() == Room::Full
     }
 
+    /// Whether the node has a transaction, admitted or as an orphan.
+    pub fn has(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
+        Ok(self.pool.contains(id)? || self.orphans.contains(id))
+    }
+
     pub fn admit(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         let entry = self.pool.insert(transaction, now_ms);
         self.tree.add(entry.id.slice());
+        self.keys.admitted(&entry.id);
         entry
-    }
-
-    /// A transaction has been admitted outside the time that is left to the flood.
-    pub fn unsettled(&mut self, slice: Slice) {
-        self.flux.add(slice);
-    }
-
-    /// Leaves an admitted transaction out of counts and offers for a while. See [`Latecomers`].
-    pub fn hold_back(&mut self, entry: &Entry, until: Instant) {
-        self.latecomers.add(entry, until);
     }
 
     /// The node no longer has all that it had in this slice.
     pub fn damaged(&mut self, slice: Slice) {
         self.tree.invalidate(slice);
+        self.keys.forget(slice);
     }
 
+    /// Moves the span on with the clock.
     pub fn tick(&mut self, context: &mut Context, clock: &mut Clock) {
         let lifetime = context.config.lifetime;
         let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
         if let Some(leap) = clock.take_leap() {
-            let expired = self.count_slowly(Stretch { start: floor_at(leap.start), end: floor_at(leap.end) });
-            context.counters.count(Event::ExpiredByClock, expired as usize);
+            let expired = self.held_slices(SliceRange { start: floor_at(leap.start), end: floor_at(leap.end) });
+            context
+                .count(Event::ExpiredByClock, expired.into_iter().map(|slice| self.pool.count(slice) as usize).sum());
         }
         let start = floor_at(clock.expiry_ms());
         if start < self.span.start {
-            self.tree = Tree::default();
+            (self.tree, self.keys) = Default::default();
         }
         let latest_ms = clock.unix_ms().saturating_add(lifetime.ttl_ms.max(lifetime.max_clock_error_ms));
-        self.span = Stretch { start, end: Slice::containing(latest_ms).next() };
+        (self.span, self.now) = (SliceRange { start, end: Slice::containing(latest_ms).next() }, context.now);
         self.pool.hide_before(start);
         self.pool.expire_before(floor_at(clock.certain_ms()));
         if let Some(reckoned_ms) = clock.reckoned_ms() {
             self.pool.record_time(reckoned_ms);
         }
         self.tree.expire_before(start);
-        self.latecomers.tick(context.now);
-        self.flux.tick(context.now);
     }
 
-    /// Whether the node has a transaction, admitted or parked.
-    pub fn has(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
-        Ok(self.pool.contains(id)? || self.parked.children().contains(id))
-    }
-
-    /// All that the node has in a stretch, admitted or parked.
-    pub fn ids(&mut self, stretch: Stretch) -> Result<impl Iterator<Item = TransactionId>, Unreadable> {
-        let admitted = self.entries(stretch)?.into_iter().map(|entry| entry.id);
-        Ok(admitted.chain(self.parked.children().ids_in(stretch)))
-    }
-
-    /// All that is admitted in a stretch, slice by slice.
-    pub fn entries(&mut self, stretch: Stretch) -> Result<Vec<Entry>, Unreadable> {
-        let (mut entries, mut from) = (Vec::new(), stretch.start);
-        while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
-            self.pool.entries(slice, &mut entries)?;
-            from = slice.next();
+    /// Forgets the keys and the orphans that are no longer worth their memory.
+    pub fn sweep(&mut self, lifetime: Lifetime, is_linked: impl Fn(LinkId) -> bool) {
+        if self.now - self.swept_at >= SWEEP_INTERVAL {
+            self.swept_at = self.now;
+            self.keys.sweep(self.now, self.span.start);
+            self.orphans.sweep(
+                self.now,
+                ORPHAN_AGE_MAX + Duration::from_millis(lifetime.max_clock_error_ms),
+                is_linked,
+            );
         }
+    }
+
+    /// What the questions since the last call have cost, for the caller to charge to whoever asked them.
+    pub fn take_work(&mut self) -> u64 {
+        std::mem::take(&mut self.work)
+    }
+
+    pub fn add_work(&mut self, price: u64) {
+        self.work += price;
+    }
+
+    pub fn count(&mut self, range: SliceRange) -> u64 {
+        self.tree.count(&mut self.pool, range)
+    }
+
+    /// What is admitted in a slice, parents first.
+    pub fn entries(&mut self, slice: Slice) -> Result<Vec<Entry>, Unreadable> {
+        let entries = entries(&mut self.pool, slice)?;
+        self.work += price::RANGE + price::ENTRY * entries.len() as u64;
         Ok(entries)
     }
 
-    pub fn is_held_back(&self, entry: &Entry) -> bool {
-        self.latecomers.contains(entry)
-    }
-
-    /// Sums up a stretch, once for all links.
-    pub fn overview(&mut self, stretch: Stretch) -> Overview {
-        let held_back = self.latecomers.count_in(stretch);
-        if !self.is_in_flux(stretch, held_back)
-            && let Ok(summary) = self.tree.summary(&mut self.pool, stretch)
-        {
-            return Overview { admitted: summary.count, held_back, digest: summary.digest };
-        }
-        Overview { admitted: self.admitted_count(stretch), held_back, digest: [0; 32] }
-    }
-
-    pub fn admitted_count(&mut self, stretch: Stretch) -> u64 {
-        self.tree.count(&mut self.pool, stretch)
-    }
-
-    /// How a peer's claim about a stretch differs from what this node has, or `None` if there is nothing to gain.
-    pub fn gap(&mut self, stretch: Stretch, claim: Claim, salt: &Salt) -> Option<Gap> {
-        if claim.count == 0 {
-            return None;
-        }
-        let (admitted, held_back) = (self.admitted_count(stretch), self.latecomers.count_in(stretch));
-        // In a catch-up the counts tell, and hashing slices that are still filling would be a fifth of the work.
-        let may_agree = claim.count <= admitted
-            && admitted - claim.count <= 2 * held_back + SHORTFALL_TELLING
-            && !self.is_in_flux(stretch, held_back);
-        let agrees = |summary: Summary| salt.hash(&summary.digest) == claim.fingerprint;
-        if may_agree && self.tree.summary(&mut self.pool, stretch).is_ok_and(agrees) {
-            return None;
-        }
-        Some(Gap { theirs: claim.count, ours: admitted + self.parked.credible_in(stretch), held_back })
-    }
-
-    /// Counts slice by slice, and leaves nothing in the tree.
-    fn count_slowly(&mut self, stretch: Stretch) -> u64 {
-        let (mut count, mut from) = (0, stretch.start);
-        while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
-            (count, from) = (count + self.pool.count(slice), slice.next());
-        }
-        count
-    }
-
-    fn is_in_flux(&self, stretch: Stretch, held_back: u64) -> bool {
-        held_back >= LATECOMERS_IN_FLUX || self.flux.reaches(stretch, GAINS_IN_FLUX)
-    }
-}
-
-/// What is admitted in a stretch.
-pub(crate) struct Overview {
-    admitted: u64,
-    held_back: u64,
-    digest: [u8; 32],
-}
-
-impl Overview {
-    /// What the peer that chose this salt is told.
-    pub fn claim(&self, salt: &Salt) -> Claim {
-        let count = self.admitted.saturating_sub(self.held_back);
-        Claim { count, fingerprint: if count > 0 { salt.hash(&self.digest) } else { 0 } }
-    }
-}
-
-/// The sizes of two sets that are known to differ.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Gap {
-    pub theirs: u64,
-    pub ours: u64,
-    /// How many of ours are latecomers. The peer is leaving about as many out of its count.
-    pub held_back: u64,
-}
-
-impl Gap {
-    /// The least that this node would gain from an honest peer.
-    pub fn lacking(&self) -> u64 {
-        self.theirs.saturating_sub(self.ours)
-    }
-
-    /// From 1/4 to 4: how much likelier than usual it is that the peer has something, given that both ends leave about
-    /// as many latecomers out. A peer that claims less than this node would is mostly about to catch up by itself.
-    pub fn promise(&self) -> f32 {
-        let excess = (self.theirs + self.held_back) as f32 - self.ours as f32;
-        (excess / (1.0 + self.held_back as f32).sqrt()).clamp(-2.0, 2.0).exp2()
-    }
-
-    pub fn larger(&self) -> u64 {
-        self.theirs.max(self.ours)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Config, MemoryPool};
-
-    #[test]
-    fn a_stretch_has_no_digest_only_while_a_backlog_pours_into_it() {
-        let mut holdings =
-            Holdings::new(&mut Context::new(Config::default(), [0; 32], Instant::default()), MemoryPool::default());
-        let has_digest = |holdings: &mut Holdings<_>| holdings.overview(Stretch::of_slice(Slice(0))).digest != [0; 32];
-        for number in 1..=GAINS_IN_FLUX {
-            let entry = holdings.admit(&Transaction::new(1, &[], &number.to_le_bytes()).unwrap(), 0);
-            holdings.unsettled(entry.id.slice());
-            assert_eq!(has_digest(&mut holdings), number < GAINS_IN_FLUX);
-        }
-        [1, 2]
-            .into_iter()
-            .for_each(|seconds| holdings.flux.tick(Instant::from_start(std::time::Duration::from_secs(seconds))));
-        assert!(has_digest(&mut holdings));
-    }
-
-    #[test]
-    fn a_child_of_a_lost_parent_does_not_hide_a_miss() {
-        let lacking = |asked| {
-            let (now, parent) = (Instant::default(), TransactionId { created_ms: 0, hash: [0; 32] });
-            let mut holdings = Holdings::new(&mut Context::new(Config::default(), [0; 32], now), MemoryPool::default());
-            let note = Note { source: Source::Flood(LinkId(1)), asked, due_at: now, last_request: 0 };
-            holdings.parked.add(&Transaction::new(1, &[parent], b"").unwrap(), parent, note, now);
-            let gap = holdings.gap(Stretch::of_slice(Slice(0)), Claim { count: 1, fingerprint: 1 }, &Salt([0; 16]));
-            gap.unwrap().lacking()
+    /// The hashes of all that the node has in a slice: what is admitted, in that order, and then the orphans.
+    pub fn hashes(&mut self, slice: Slice, salt: &Salt) -> Result<Vec<u64>, Unreadable> {
+        let mut hashes: Vec<_> = match self.pool.count(slice) {
+            0 => Vec::new(),
+            ..=STUFFED_FROM => self.keys(slice)?.iter().map(|&key| salt.hash(key)).collect(),
+            _ => self.entries(slice)?.iter().map(|entry| salt.hash(Key::of(&entry.id.hash))).collect(),
         };
-        assert_eq!((lacking(0), lacking(1)), (0, 1));
+        hashes.extend(self.orphans.ids_in(slice).map(|id| salt.hash(Key::of(&id.hash))));
+        Ok(hashes)
     }
+
+    pub fn fingerprint(&mut self, Query { range, method }: Query, salt: &Salt) -> Result<Fingerprint, Unreadable> {
+        self.work += price::RANGE;
+        if method == Method::Tree {
+            let summary = self.tree.summary(&mut self.pool, range)?;
+            return Ok(fingerprint(summary.count, salt.hash(Key::of(&summary.digest))));
+        }
+        let (mut count, mut sum) = (0, 0u64);
+        for slice in self.held_slices(range) {
+            let part = self.add_up(slice, salt)?;
+            (count, sum) = (count + part.count, sum.wrapping_add(part.sum));
+        }
+        Ok(fingerprint(count, sum))
+    }
+
+    pub fn slice_fingerprint(
+        &mut self,
+        slice: Slice,
+        salt: &Salt,
+        is_in_flight: bool,
+    ) -> Result<SliceFingerprint, Unreadable> {
+        let Total { count, sum, least } = self.add_up(slice, salt)?;
+        Ok(SliceFingerprint { whole: fingerprint(count, sum), sample: least as u16, is_in_flight })
+    }
+
+    pub fn is_stuffed(&mut self, slice: Slice) -> bool {
+        self.pool.count(slice) > STUFFED_FROM
+    }
+
+    fn held_slices(&mut self, range: SliceRange) -> Vec<Slice> {
+        let mut from = range.start;
+        let next =
+            || self.pool.first_slice_from(from).filter(|&slice| slice < range.end).inspect(|it| from = it.next());
+        std::iter::from_fn(next).collect()
+    }
+
+    fn add_up(&mut self, slice: Slice, salt: &Salt) -> Result<Total, Unreadable> {
+        Ok(match self.pool.count(slice) {
+            0 => Total { count: 0, sum: 0, least: 0 },
+            count @ ..=STUFFED_FROM => {
+                let add = |(sum, least): (u64, u64), hash| (sum.wrapping_add(hash), least.min(hash));
+                let (sum, least) = self.keys(slice)?.iter().map(|&key| salt.hash(key)).fold((0, u64::MAX), add);
+                Total { count, sum, least }
+            }
+            count => Total { count, sum: salt.hash(Key::of(&self.pool.summary(slice)?.digest)), least: 0 },
+        })
+    }
+
+    fn keys(&mut self, slice: Slice) -> Result<&[Key], Unreadable> {
+        let (keys, is_read) = self.keys.of(&mut self.pool, slice, self.now)?;
+        self.work += price::SLICE + keys.len() as u64 * if is_read { price::ENTRY } else { price::KEY };
+        Ok(keys)
+    }
+}
+
+/// The salted hashes of a slice, added up.
+struct Total {
+    count: u64,
+    sum: u64,
+    least: u64,
+}
+
+/// The fingerprint of so many transactions, whose salted hashes have this sum.
+pub(crate) fn fingerprint(count: u64, sum: u64) -> Fingerprint {
+    Fingerprint { count, hash: if count > 0 { (sum >> 32) as u32 } else { 0 } }
+}
+
+fn entries(pool: &mut impl Pool, slice: Slice) -> Result<Vec<Entry>, Unreadable> {
+    let mut entries = Vec::new();
+    pool.entries(slice, &mut entries)?;
+    entries.sort_unstable_by_key(|entry| entry.position);
+    Ok(entries)
+}
+
+/// Whether a peer's slice is provably a subset of this node's, of which these are the [hashes](Holdings::hashes).
+///
+/// A peer that has what this node had a moment ago has the first so many of them, or nearly so: transactions in flight
+/// overtake each other. So the sum is tried of those, with up to three of the last exchanged for later ones.
+pub(crate) fn is_subset(theirs: Fingerprint, hashes: &[u64]) -> bool {
+    const EXCHANGED: usize = 3;
+    const LATER_MAX: usize = 12;
+    fn reaches(theirs: Fingerprint, sum: u64, missing: usize, rest: &[u64]) -> bool {
+        let with = |at: usize| reaches(theirs, sum.wrapping_add(rest[at]), missing - 1, &rest[at + 1..]);
+        if missing == 0 { fingerprint(theirs.count, sum) == theirs } else { (0..rest.len()).any(with) }
+    }
+    let Some(count) = usize::try_from(theirs.count).ok().filter(|&count| count <= hashes.len()) else { return false };
+    let (certain, rest) = hashes.split_at(count.saturating_sub(EXCHANGED));
+    let sum = certain.iter().fold(0, |sum: u64, &hash| sum.wrapping_add(hash));
+    reaches(theirs, sum, count - certain.len(), &rest[..rest.len().min(EXCHANGED + LATER_MAX)])
 }

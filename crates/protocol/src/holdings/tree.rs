@@ -1,4 +1,4 @@
-//! A hash tree over time, so that any stretch can be summed up from a few dozen digests.
+//! A hash tree over time, so that any range can be summed up from a few dozen digests.
 //!
 //! The leaves are the pool's summaries of its slices. Inner nodes are made when first needed. After that their counts
 //! are kept up, but a digest is dropped when anything below it changes, so admitting costs no hashing. Empty nodes do
@@ -9,8 +9,8 @@ use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use tidewire_transaction::{Slice, Summary};
 
-use crate::stretch::LEVEL_BITS;
-use crate::{Pool, Stretch, Unreadable};
+use crate::range::LEVEL_BITS;
+use crate::{Pool, SliceRange, Unreadable};
 
 /// The level above the leaves at which the tree stops. Its nodes span 70 minutes.
 const TOP: usize = 4;
@@ -24,7 +24,7 @@ pub(super) struct Tree {
     /// as the last.
     gains: (Slice, u64),
     /// The last few answers, the newest last. Most peers' probes have the same bounds.
-    answers: Vec<(Stretch, Summary)>,
+    answers: Vec<(SliceRange, Summary)>,
 }
 
 struct Inner {
@@ -35,7 +35,7 @@ struct Inner {
 impl Tree {
     /// The pool has gained a transaction.
     pub fn add(&mut self, slice: Slice) {
-        self.answers.retain(|(stretch, _)| !stretch.contains(slice));
+        self.answers.retain(|(range, _)| !range.contains(slice));
         let lowest = node_around(slice, 1).start;
         if self.gains.0 != lowest {
             self.book_gains();
@@ -45,43 +45,43 @@ impl Tree {
 
     /// The pool has lost an unknown number.
     pub fn invalidate(&mut self, slice: Slice) {
-        self.answers.retain(|(stretch, _)| !stretch.contains(slice));
+        self.answers.retain(|(range, _)| !range.contains(slice));
         for (level, nodes) in (1..).zip(&mut self.levels) {
             nodes.remove(&node_around(slice, level).start);
         }
     }
 
     pub fn expire_before(&mut self, floor: Slice) {
-        self.answers.retain(|(stretch, _)| stretch.start >= floor);
+        self.answers.retain(|(range, _)| range.start >= floor);
         for nodes in &mut self.levels {
             while nodes.first_entry().filter(|node| *node.key() < floor).map(|node| node.remove()).is_some() {}
         }
     }
 
-    pub fn summary(&mut self, pool: &mut impl Pool, stretch: Stretch) -> Result<Summary, Unreadable> {
-        if let Some(summary) = self.answer(stretch) {
+    pub fn summary(&mut self, pool: &mut impl Pool, range: SliceRange) -> Result<Summary, Unreadable> {
+        if let Some(summary) = self.answer(range) {
             return Ok(summary);
         }
         self.book_gains();
-        let summary = self.combine(pool, stretch, TOP)?;
+        let summary = self.combine(pool, range, TOP)?;
         if self.answers.len() == ANSWERS_MAX {
             self.answers.remove(0);
         }
-        self.answers.push((stretch, summary));
+        self.answers.push((range, summary));
         Ok(summary)
     }
 
     /// The count of a [summary](Self::summary), without hashing anew what has changed.
-    pub fn count(&mut self, pool: &mut impl Pool, stretch: Stretch) -> u64 {
-        if let Some(summary) = self.answer(stretch) {
+    pub fn count(&mut self, pool: &mut impl Pool, range: SliceRange) -> u64 {
+        if let Some(summary) = self.answer(range) {
             return summary.count;
         }
         self.book_gains();
-        self.add_up(pool, stretch, TOP)
+        self.add_up(pool, range, TOP)
     }
 
-    fn answer(&self, stretch: Stretch) -> Option<Summary> {
-        self.answers.iter().find(|(asked, _)| *asked == stretch).map(|&(_, summary)| summary)
+    fn answer(&self, range: SliceRange) -> Option<Summary> {
+        self.answers.iter().find(|(asked, _)| *asked == range).map(|&(_, summary)| summary)
     }
 
     fn book_gains(&mut self) {
@@ -93,9 +93,9 @@ impl Tree {
         }
     }
 
-    /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the stretch.
-    fn combine(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> Result<Summary, Unreadable> {
-        let (mut count, mut hasher, mut rest) = (0, Sha256::new(), stretch);
+    /// Hashes together the digests of the largest nodes, up to `highest`, that cover what is held in the range.
+    fn combine(&mut self, pool: &mut impl Pool, range: SliceRange, highest: usize) -> Result<Summary, Unreadable> {
+        let (mut count, mut hasher, mut rest) = (0, Sha256::new(), range);
         while let Some((node, level)) = take_node(pool, &mut rest, highest) {
             let summary = self.summary_of_node(pool, node, level)?;
             count += summary.count;
@@ -105,7 +105,7 @@ impl Tree {
         Ok(Summary { count, digest: hasher.finalize().into() })
     }
 
-    fn summary_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> Result<Summary, Unreadable> {
+    fn summary_of_node(&mut self, pool: &mut impl Pool, node: SliceRange, level: usize) -> Result<Summary, Unreadable> {
         let Some(below) = level.checked_sub(1) else { return pool.summary(node.start) };
         if let Some(&Inner { count, digest: Some(digest) }) = self.levels[below].get(&node.start) {
             return Ok(Summary { count, digest });
@@ -115,15 +115,15 @@ impl Tree {
         Ok(summary)
     }
 
-    fn add_up(&mut self, pool: &mut impl Pool, stretch: Stretch, highest: usize) -> u64 {
-        let (mut count, mut rest) = (0, stretch);
+    fn add_up(&mut self, pool: &mut impl Pool, range: SliceRange, highest: usize) -> u64 {
+        let (mut count, mut rest) = (0, range);
         while let Some((node, level)) = take_node(pool, &mut rest, highest) {
             count += self.count_of_node(pool, node, level);
         }
         count
     }
 
-    fn count_of_node(&mut self, pool: &mut impl Pool, node: Stretch, level: usize) -> u64 {
+    fn count_of_node(&mut self, pool: &mut impl Pool, node: SliceRange, level: usize) -> u64 {
         let Some(below) = level.checked_sub(1) else { return pool.count(node.start) };
         if let Some(known) = self.levels[below].get(&node.start) {
             return known.count;
@@ -134,20 +134,20 @@ impl Tree {
     }
 }
 
-/// Cuts off the front of a stretch the largest node, up to level `highest`, around the first slice that holds anything.
-fn take_node(pool: &mut impl Pool, stretch: &mut Stretch, highest: usize) -> Option<(Stretch, usize)> {
-    let slice = pool.first_slice_from(stretch.start).filter(|&slice| slice < stretch.end)?;
-    let fits = |node: Stretch| stretch.start <= node.start && node.end <= stretch.end;
+/// Cuts off the front of a range the largest node, up to level `highest`, around the first slice that holds anything.
+fn take_node(pool: &mut impl Pool, range: &mut SliceRange, highest: usize) -> Option<(SliceRange, usize)> {
+    let slice = pool.first_slice_from(range.start).filter(|&slice| slice < range.end)?;
+    let fits = |node: SliceRange| range.start <= node.start && node.end <= range.end;
     let level = (1..=highest).rfind(|&level| fits(node_around(slice, level))).unwrap_or(0);
     let node = node_around(slice, level);
-    stretch.start = node.end;
+    range.start = node.end;
     Some((node, level))
 }
 
-fn node_around(slice: Slice, level: usize) -> Stretch {
+fn node_around(slice: Slice, level: usize) -> SliceRange {
     let width = 1 << (LEVEL_BITS as usize * level);
     let start = slice.0 / width * width;
-    Stretch { start: Slice(start), end: Slice(start + width) }
+    SliceRange { start: Slice(start), end: Slice(start + width) }
 }
 
 #[cfg(test)]
@@ -167,7 +167,7 @@ mod tests {
         hashes.sort_unstable();
         let combine = |level: u8, digest: &[u8]| Sha256::digest([&[level], digest].concat());
         let expected = combine(1, &combine(0, &Sha256::digest(hashes.concat())));
-        let summary = Tree::default().summary(&mut pool, Stretch { start: Slice(0), end: Slice(20) });
+        let summary = Tree::default().summary(&mut pool, SliceRange { start: Slice(0), end: Slice(20) });
         assert_eq!(summary, Ok(Summary { count: Slice::MS, digest: expected.into() }));
     }
 
@@ -184,15 +184,15 @@ mod tests {
                     pool.insert(&Transaction::new(Slice(one).start_ms(), &[], &number.to_le_bytes()).unwrap(), 0);
                     if kind == 1 { tree.invalidate(Slice(one)) } else { tree.add(Slice(one)) }
                 }
-                for stretch in [(0, 1 << 16), (one.min(other), one.max(other) + 1)] {
-                    let stretch = Stretch { start: Slice(stretch.0), end: Slice(stretch.1) };
-                    let inside = pool.admitted().iter().filter(|held| stretch.contains(held.id().slice())).count();
-                    prop_assert_eq!(tree.count(&mut pool, stretch), inside as u64);
+                for range in [(0, 1 << 16), (one.min(other), one.max(other) + 1)] {
+                    let range = SliceRange { start: Slice(range.0), end: Slice(range.1) };
+                    let inside = pool.admitted().iter().filter(|held| range.contains(held.id().slice())).count();
+                    prop_assert_eq!(tree.count(&mut pool, range), inside as u64);
                     if kind % 2 == 0 {
                         continue;
                     }
-                    let summary = tree.summary(&mut pool, stretch);
-                    prop_assert_eq!(summary, Tree::default().summary(&mut pool, stretch));
+                    let summary = tree.summary(&mut pool, range);
+                    prop_assert_eq!(summary, Tree::default().summary(&mut pool, range));
                     prop_assert_eq!(summary.unwrap().count, inside as u64);
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::{Instant, Stretch};
+use crate::{Instant, SliceRange};
 
 /// What the tables cost for each transaction, beside its bytes.
 const BOOKKEEPING_SIZE: usize = 400;
@@ -83,10 +83,6 @@ impl<T> Waiting<T> {
         self.children.contains_key(id)
     }
 
-    pub fn get(&self, id: &TransactionId) -> Option<&Child<T>> {
-        self.children.get(id)
-    }
-
     pub fn get_mut(&mut self, id: &TransactionId) -> Option<&mut Child<T>> {
         self.children.get_mut(id)
     }
@@ -101,7 +97,7 @@ impl<T> Waiting<T> {
         self.iter().filter(|child| now - child.since >= age).map(|child| *child.transaction.id()).collect()
     }
 
-    pub fn ids_in(&self, stretch: Stretch) -> impl Iterator<Item = TransactionId> {
-        self.children.range(stretch.ids()).map(|(&id, _)| id)
+    pub fn ids_in(&self, range: SliceRange) -> impl Iterator<Item = TransactionId> {
+        self.children.range(range.ids()).map(|(&id, _)| id)
     }
 }

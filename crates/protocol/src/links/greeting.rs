@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use super::dialer::Ending;
 use super::eviction::crowds;
@@ -12,7 +13,8 @@ use super::remembered::Trust;
 use super::{Link, Links, Peer};
 use crate::address::{Range, is_local};
 use crate::context::{Context, Violation};
-use crate::wire::{Audience, Hello, Naming};
+use crate::measure::RoundTrip;
+use crate::wire::Hello;
 use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, NodeKey, Output};
 
 /// Inbound links whose greeting has yet to come. It follows the handshake at once, so honest ones hardly ever wait here.
@@ -21,15 +23,8 @@ const UNGREETED_MAX: usize = 64;
 /// A link that has to close, which may be the one that is being greeted.
 pub(crate) type Unwanted = Option<(LinkId, CloseReason)>;
 
-/// What a greeting says that other machines decide.
-#[derive(Clone, Copy)]
-pub(crate) struct Terms {
-    pub naming: Naming,
-    pub audience: Audience,
-}
-
 impl Links {
-    pub fn connected(&mut self, context: &mut Context, connection: Connection, terms: Terms) -> Unwanted {
+    pub fn connected(&mut self, context: &mut Context, connection: Connection) -> Unwanted {
         let Connection { link: id, dialled, key, ip, round_trip } = connection;
         // A name is judged by where it led.
         let is_local = ip.map_or_else(|| dialled.as_ref().is_some_and(Address::is_local), is_local);
@@ -45,11 +40,11 @@ impl Links {
         let is_wanting = |address| self.dialer.wants_addresses(&mut context.random, address, is_visit);
         let has_asked = context.config.discovers && dialled.as_ref().is_some_and(is_wanting);
         let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
-        let (is_suspect, has_answered, supplied_at) = Default::default();
+        let (round_trip, has_answered, supplied_at) = (RoundTrip::new(context.now, round_trip), false, None);
         #[rustfmt::skip]
         let link = Link {
             key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, has_asked,
-            has_answered, is_suspect, seniority, supplied_at,
+            has_answered, seniority, supplied_at,
         };
         if let Some((original, reason)) = self.find_original(&link) {
             self.dial_ended(context, &link, Ending::AliasOf(original));
@@ -59,7 +54,7 @@ impl Links {
         if greets_first {
             let insists = link.dialled.as_ref().is_none_or(|it| self.dialer.insists(it, context.config.outbound));
             let advertised = context.config.advertised.clone();
-            let hello = Hello { wants_addresses: has_asked, insists, advertised, ..hello(context, &link, terms) };
+            let hello = Hello { wants_addresses: has_asked, insists, advertised, ..self.hello(context, &link) };
             context.send(id, Message::Hello(hello));
         }
         self.greeting.insert(id, link);
@@ -67,31 +62,46 @@ impl Links {
     }
 
     /// Takes a message from a peer that has not greeted yet.
-    pub fn greeted(
-        &mut self,
-        context: &mut Context,
-        id: LinkId,
-        message: Message,
-        terms: Terms,
-    ) -> Result<Unwanted, Violation> {
+    pub fn greeted(&mut self, context: &mut Context, id: LinkId, message: Message) -> Result<Unwanted, Violation> {
         let Some(link) = self.greeting.get(&id) else { return Ok(None) };
         let mismatch = match message {
-            Message::OtherVersion(version) => Mismatch::Version(version),
+            Message::OldHello(version) => Mismatch::Versions(version, version),
+            Message::Hello(Hello { versions: theirs, .. }) if !overlap(&theirs, &context.config.versions) => {
+                Mismatch::Versions(*theirs.start(), *theirs.end())
+            }
             Message::Hello(hello) if hello.network != context.config.network => Mismatch::Network(hello.network),
             Message::Hello(hello) if hello.lifetime != context.config.lifetime => Mismatch::Lifetime(hello.lifetime),
             Message::Hello(_) if link.is_visit => return Ok(Some((id, CloseReason::Visited))),
             Message::Hello(hello) if link.dialled.is_some() => return Ok(self.welcomed(context, id, hello)),
-            Message::Hello(hello) => return Ok(self.called_on(context, id, hello, terms)),
+            Message::Hello(hello) => return Ok(self.called_on(context, id, hello)),
             Message::Addresses(addresses) if link.dialled.is_some() && !link.has_answered => {
                 return Ok(self.told(context, id, addresses));
             }
+            Message::Unknown { .. } => return Ok(None),
             _ => return Err(Violation("a message before the greeting")),
         };
         // So that the dialler's operator can see why.
         if !link.greets_first {
-            context.send(id, Message::Hello(hello(context, link, terms)));
+            context.send(id, Message::Hello(self.hello(context, link)));
         }
         Ok(Some((id, CloseReason::Incompatible(mismatch))))
+    }
+
+    fn hello(&self, context: &Context, link: &Link) -> Hello {
+        let config = &context.config;
+        Hello {
+            versions: config.versions.clone(),
+            features: config.features,
+            network: config.network,
+            lifetime: config.lifetime,
+            listens: config.listens,
+            naming: self.naming,
+            fingerprint_salt: link.fingerprint_salt,
+            wants_addresses: false,
+            is_visit: link.is_visit,
+            insists: false,
+            advertised: None,
+        }
     }
 
     /// The key of this node or of an outbound peer, if a new link would add nothing to it.
@@ -138,13 +148,13 @@ impl Links {
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
         let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
-        self.peers.insert(id, Peer::new(link, hello, context.now));
+        self.peers.insert(id, Peer::new(context, link, &hello));
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
     }
 
     /// A dialler has greeted.
-    fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello, terms: Terms) -> Unwanted {
+    fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello) -> Unwanted {
         let mut link = self.greeting.remove(&id)?;
         let room = if theirs.is_visit {
             Err(CloseReason::Visited)
@@ -163,9 +173,9 @@ impl Links {
         match room {
             Ok(displaced) => {
                 if !link.greets_first {
-                    context.send(id, Message::Hello(hello(context, &link, terms)));
+                    context.send(id, Message::Hello(self.hello(context, &link)));
                 }
-                self.peers.insert(id, Peer::new(link, theirs, context.now));
+                self.peers.insert(id, Peer::new(context, link, &theirs));
                 displaced
             }
             Err(reason) => {
@@ -209,18 +219,6 @@ impl Link {
     }
 }
 
-fn hello(context: &Context, link: &Link, Terms { naming, audience }: Terms) -> Hello {
-    let config = &context.config;
-    Hello {
-        network: config.network,
-        lifetime: config.lifetime,
-        listens: config.listens,
-        naming,
-        fingerprint_salt: link.fingerprint_salt,
-        audience,
-        wants_addresses: false,
-        is_visit: link.is_visit,
-        insists: false,
-        advertised: None,
-    }
+fn overlap(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> bool {
+    one.start().max(other.start()) <= one.end().min(other.end())
 }

@@ -23,29 +23,23 @@ use std::time::Duration;
 
 use crate::address::Range;
 use crate::context::Context;
-use crate::standing::{Rank, Standing};
-use crate::wire::{Audience, Hello};
+use crate::measure::{RoundTrip, Window};
+use crate::wire::{Features, Hello, Naming, Report};
 use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Salt};
 use dialer::{Dialer, Ending};
 use eviction::Eviction;
-pub(crate) use greeting::Terms;
 pub use remembered::{MalformedEntry, Remembered};
 
-/// Probes come every 4 s at the least, so this is more than two missed in a row.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
-/// A peer that has also left a question unanswered gets less time, since the node may have no other way out.
-const SUSPECT_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// Every link carries a probe and its echo more often than this.
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+/// How long a request, or a pull, keeps other peers from being asked.
+const HOLD: Duration = Duration::from_secs(3);
 
 pub(crate) struct Links {
-    /// How often this node probes. Its peers see the same traffic, and so keep about the same pace.
-    pub probe_interval: Duration,
-    /// Whether all links are slow just now, and not just some peer's.
-    pub is_congested: bool,
-    /// Whether that is known from more than the lateness of its own feeds.
-    pub is_overloaded: bool,
-    /// Whether that is because this node's own uplink is too thin.
-    pub is_clogged: bool,
     key: NodeKey,
+    /// How this node wants transactions named to it.
+    naming: Naming,
     /// Links whose peer has not greeted yet.
     greeting: BTreeMap<LinkId, Link>,
     peers: BTreeMap<LinkId, Peer>,
@@ -58,9 +52,9 @@ pub(crate) struct Link {
     pub key: NodeKey,
     pub dialled: Option<Address>,
     ip: Option<IpAddr>,
-    pub round_trip: Duration,
-    /// The key of the fingerprints that this node is sent.
-    pub fingerprint_salt: Salt,
+    pub round_trip: RoundTrip,
+    /// This node's half of the salt of the link's fingerprints.
+    fingerprint_salt: Salt,
     pub heard_at: Instant,
     range: Range,
     /// Whether the peer is on the same machine or private network.
@@ -72,8 +66,6 @@ pub(crate) struct Link {
     has_asked: bool,
     /// The listener has sent its addresses.
     has_answered: bool,
-    /// Since it was last heard it has failed to answer a question.
-    is_suspect: bool,
     /// When the peer was first linked. It keeps that date through a partition, and the most junior peer makes way.
     seniority: Instant,
     /// When it last brought a transaction that was new.
@@ -83,46 +75,61 @@ pub(crate) struct Link {
 /// A link whose greetings are done.
 pub(crate) struct Peer {
     pub link: Link,
-    pub hello: Hello,
-    /// As of its last probe.
-    pub audience: Audience,
-    pub standing: Standing,
-    /// Whether this node's submissions are stuck on their way to it, and anything else would wait behind them.
-    pub is_backed_up: bool,
+    pub listens: bool,
+    /// How it wants transactions named to it.
+    pub naming: Naming,
+    /// The salt of the link's fingerprints.
+    pub salt: Salt,
+    /// The optional parts of the protocol that both ends have.
+    pub features: Features,
+    /// As of its last echo, if there has been one.
+    pub report: Option<Report>,
+    /// When that came.
+    pub answered_at: Instant,
+    /// How far its clock is ahead of this node's, if at all.
+    pub clock_lead: Duration,
+    /// What it has delivered and what it owes, in the flood and in the repair.
+    pub flood: Window,
+    pub repair: Window,
 }
 
 impl Peer {
-    fn new(link: Link, hello: Hello, now: Instant) -> Self {
-        Self { link, audience: hello.audience, hello, standing: Standing::new(now), is_backed_up: false }
+    fn new(context: &Context, link: Link, hello: &Hello) -> Self {
+        let salt = link.fingerprint_salt.mixed_with(&hello.fingerprint_salt);
+        let features = context.config.features.common(hello.features);
+        let (report, answered_at, clock_lead, flood, repair) = Default::default();
+        let Hello { listens, naming, .. } = *hello;
+        Self { link, listens, naming, salt, features, report, answered_at, clock_lead, flood, repair }
     }
 
     pub fn is_outbound(&self) -> bool {
         self.link.dialled.is_some()
     }
 
-    pub fn has_supplied(&self) -> bool {
-        self.link.supplied_at.is_some()
+    pub fn round_trip(&self) -> &RoundTrip {
+        &self.link.round_trip
     }
 
-    pub fn rank(&self, now: Instant) -> Rank {
-        self.standing.rank(self.is_outbound(), now)
+    /// Whether nothing at all has come from it for longer than an answer may take, counting from this time on.
+    pub fn is_silent(&self, since: Instant, now: Instant) -> bool {
+        now - since.max(self.link.heard_at) > self.round_trip().timeout()
+    }
+
+    /// Whether what it was asked for at this time should no longer keep others from being asked.
+    pub fn has_stalled(&self, asked_at: Instant, now: Instant) -> bool {
+        now - asked_at > HOLD || self.is_silent(asked_at, now)
+    }
+
+    /// The first copies a second that it is delivering.
+    pub fn worth(&self, now: Instant) -> f64 {
+        self.flood.worth(now) + self.repair.worth(now)
     }
 }
 
 impl Links {
-    pub fn new(key: NodeKey) -> Self {
+    pub fn new(key: NodeKey, naming: Naming) -> Self {
         let (greeting, peers, dialer, eviction) = Default::default();
-        Self {
-            probe_interval: SILENCE_MAX,
-            is_congested: false,
-            is_overloaded: false,
-            is_clogged: false,
-            key,
-            greeting,
-            peers,
-            dialer,
-            eviction,
-        }
+        Self { key, naming, greeting, peers, dialer, eviction }
     }
 
     pub fn get(&self, link: LinkId) -> Option<&Peer> {
@@ -145,60 +152,17 @@ impl Links {
         self.outbound().count()
     }
 
-    /// Whether a draw from so many outbound peers should be made again.
-    /// The nearest answer first, so an early one is biased.
-    pub fn has_outgrown(&self, outbound_count: usize) -> bool {
-        self.outbound_count() * 4 > outbound_count * 5
+    /// Notes a sign of life. Returns whether it came from a peer that has greeted.
+    pub fn heard(&mut self, link: LinkId, now: Instant) -> bool {
+        self.peers.get_mut(&link).map(|peer| peer.link.heard_at = now).is_some()
     }
 
-    /// Notes a sign of life.
-    pub fn heard(&mut self, link: LinkId, now: Instant) -> Option<&Peer> {
-        let peer = self.peers.get_mut(&link)?;
-        (peer.link.heard_at, peer.link.is_suspect) = (now, false);
-        Some(peer)
-    }
-
-    /// Notes that a peer has not answered in time.
-    pub fn unanswered(&mut self, link: LinkId) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            peer.link.is_suspect = true;
-        }
-    }
-
-    /// Whether a peer has been heard from as recently as its probes would have it. One that has not may be paused or
-    /// cut off, and is given nothing new to do long before its link is declared dead.
-    pub fn is_lively(&self, link: LinkId, now: Instant) -> bool {
-        let silence_max = self.probe_interval * 3 / 2 + Duration::from_secs(1);
-        self.get(link).is_some_and(|peer| !peer.link.is_suspect && now - peer.link.heard_at <= silence_max)
-    }
-
-    /// A link that has gone has the lowest.
-    pub fn rank(&self, link: LinkId, now: Instant) -> Rank {
-        self.get(link).map_or(Rank::Doubted, |peer| peer.rank(now))
-    }
-
-    /// Changes a peer's standing.
-    pub fn judge(&mut self, link: LinkId, change: impl FnOnce(&mut Standing)) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            change(&mut peer.standing);
-        }
-    }
-
-    pub fn round_trip(&self, link: LinkId) -> Duration {
-        self.get(link).map_or(Duration::ZERO, |peer| peer.link.round_trip)
-    }
-
-    /// How long to wait for an answer: time for TCP to notice a lost packet and send it again.
-    pub fn patience(&self, link: LinkId) -> Duration {
-        let usual = Duration::from_millis(1200) + 3 * self.round_trip(link).min(Duration::from_millis(600));
-        if self.is_congested { SILENCE_MAX } else { usual }
-    }
-
-    /// Notes that a peer has brought something new.
-    pub fn supplied(&mut self, link: LinkId, now: Instant) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            peer.link.supplied_at = Some(now);
-        }
+    /// Notes that a peer was the first to bring so many.
+    pub fn delivered(&mut self, link: LinkId, now: Instant, first_copies: usize, is_pulled: bool) {
+        let Some(peer) = self.peers.get_mut(&link).filter(|_| first_copies > 0) else { return };
+        let window = if is_pulled { &mut peer.repair } else { &mut peer.flood };
+        window.delivered(now, first_copies, &peer.link.round_trip);
+        peer.link.supplied_at = Some(now);
     }
 
     pub fn add_seed(&mut self, address: Address) {
@@ -261,8 +225,7 @@ impl Links {
     /// Dials as needed, and returns the links that have fallen silent.
     pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
         self.dialer.tick(context);
-        let silence_max = |link: &Link| if link.is_suspect { SUSPECT_SILENCE_MAX } else { SILENCE_MAX };
-        self.all().filter(|(_, link)| context.now - link.heard_at > silence_max(link)).map(|(id, _)| id).collect()
+        self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id).collect()
     }
 
     fn all(&self) -> impl Iterator<Item = (LinkId, &Link)> {

@@ -1,30 +1,33 @@
-//! The whole protocol behind four calls. It hands each event to the machines that it concerns.
+//! The whole protocol behind four calls. It hands each event to the machines that it concerns, and decides nothing.
 
-mod admissions;
 mod bodies;
 mod receive;
 
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
-use crate::context::Violation;
-use crate::downloads::Purpose;
-use crate::flood::{Announcer, Feeds, Requester, Settling};
-use crate::intake::Intake;
-use crate::links::Terms;
-use crate::node::Node;
-use crate::pressure::Pressure;
-use crate::repair::{Bounds, Probes, Readiness, Responder, Seeker};
-use crate::standing::{Rank, Records};
-use crate::wire::{Audience, Probe};
+use crate::admission::Admission;
+use crate::clock::Clock;
+use crate::context::{Context, Violation};
+use crate::flood::{Flood, Sender};
+use crate::holdings::Holdings;
+use crate::intake::{self, Gate, Intake};
+use crate::links::Links;
+use crate::measure::Rate;
+use crate::pace::{Pace, PaceMeter};
+use crate::repair::{Conditions, FLOOD_TIME, Parties, Repair};
+use crate::uploads::Uploads;
+use crate::wire::{Naming, Report};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, Message, NodeKey, Now, Output, PeerStatus, Pool,
-    Remembered, Status, parents,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
+    Status,
 };
 
-/// How often timers are looked at. Only announcements keep finer time.
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// A transaction that the repair brings at less than this age is one that the feeds should have announced.
-const FRESH_FOR_MS: u64 = 10_000;
+/// Timers are looked at whenever a batch is due, but no more often than the first, nor less often than the second.
+const TICK_INTERVAL_MIN: Duration = Duration::from_millis(40);
+const TICK_INTERVAL_MAX: Duration = Duration::from_millis(100);
+/// The flood is failing a node that pulls this share of what it admits.
+const PULLED_SHARE_FAILING: f64 = 0.25;
 
 /// One node's side of the protocol.
 ///
@@ -32,300 +35,254 @@ const FRESH_FOR_MS: u64 = 10_000;
 /// what [`poll_output`](Self::poll_output) gives. Outputs may be left to pile up between calls. The same seed and inputs
 /// always give the same outputs.
 pub struct Relay<P> {
-    node: Node<P>,
-    tick_at: Instant,
+    context: Context,
+    clock: Clock,
+    links: Links,
+    holdings: Holdings<P>,
     intake: Intake,
-    pressure: Pressure,
-    feeds: Feeds,
-    announcer: Announcer,
-    requester: Requester,
-    settling: Settling,
-    probes: Probes,
-    readiness: Readiness,
-    seeker: Seeker,
-    responder: Responder,
-    records: Records,
+    uploads: Uploads,
+    flood: Flood,
+    repair: Repair,
+    pace: PaceMeter,
+    admission: Admission,
+    /// Admissions, from any source.
+    rate: Rate,
+    ticked_at: Instant,
+    /// On the driver's clock, which goes on through a pause.
+    handled_at: Instant,
 }
 
 impl<P: Pool> Relay<P> {
     /// A node with no links yet. Salts and every random choice come from `seed`, so keep it secret and use it once.
-    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], pool: P, now: Now) -> Self {
-        let mut node = Node::new(config, key, seed, pool, now);
+    pub fn new(config: Config, key: NodeKey, seed: [u8; 32], mut pool: P, now: Now) -> Self {
+        pool.hide_before(Slice(0));
+        let is_pool_empty = pool.first_slice_from(Slice(0)).is_none();
+        let mut clock = Clock::new(now, config.lifetime, pool.recorded_time_ms(), is_pool_empty);
+        let (mut context, mut holdings) = (Context::new(config, seed, now.instant), Holdings::new(pool));
+        holdings.tick(&mut context, &mut clock);
+        let bits = context.config.short_id_bits.clamp(*Naming::BITS.start(), *Naming::BITS.end());
+        let naming = Naming { salt: context.new_salt(), bits };
         Self {
-            tick_at: now.instant,
+            links: Links::new(key, naming),
             intake: Intake::default(),
-            pressure: Pressure::default(),
-            feeds: Feeds::new(&node.context),
-            announcer: Announcer::default(),
-            requester: Requester::new(&mut node.context),
-            settling: Settling::new(now.instant, node.context.config.feeds > 0),
-            probes: Probes::default(),
-            readiness: Readiness::new(now.instant),
-            seeker: Seeker::new(now.instant),
-            responder: Responder::default(),
-            records: Records::default(),
-            node,
+            uploads: Uploads::default(),
+            flood: Flood::new(&mut context, naming),
+            repair: Repair::new(now.instant, now.unix_ms),
+            pace: PaceMeter::default(),
+            admission: Admission::new(),
+            rate: Rate::default(),
+            ticked_at: now.instant,
+            handled_at: now.instant,
+            context,
+            clock,
+            holdings,
         }
     }
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Now, input: Input) {
-        self.node.clock.advance(now);
-        self.node.context.now = self.node.clock.running();
-        self.readiness.advance(now.instant);
-        if self.tick_at <= self.node.context.now {
+        self.clock.advance(now);
+        self.context.now = self.clock.running();
+        let was_paused = now.instant - std::mem::replace(&mut self.handled_at, now.instant) > FLOOD_TIME;
+        let is_due = if matches!(input, Input::Tick) { TICK_INTERVAL_MIN } else { TICK_INTERVAL_MAX };
+        if was_paused {
+            self.repair.lapse(self.context.now, now.unix_ms, &self.links);
+        }
+        if self.context.now - self.ticked_at >= is_due {
             self.tick();
         }
-        let is_tick = matches!(input, Input::Tick);
         match input {
             Input::Submitted { ticket, transaction } => {
                 let busy = self.busy();
-                let is_taken = self.intake.submit(&mut self.node, ticket, transaction, busy);
-                self.pressure.offered(is_taken);
+                let gate =
+                    &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
+                if self.intake.submit(gate, ticket, transaction, busy) {
+                    self.flood.first_hop_mut().refused(self.context.now);
+                }
+                self.spread_admissions();
             }
-            Input::Seed(address) => self.node.links.add_seed(address),
-            Input::Recalled(remembered) => self.node.links.recall(remembered),
+            Input::Seed(address) => self.links.add_seed(address),
+            Input::Recalled(remembered) => self.links.recall(remembered),
             Input::Connected(connection) => {
-                let terms = self.terms();
-                if let Some((link, reason)) = self.node.links.connected(&mut self.node.context, connection, terms) {
+                if let Some((link, reason)) = self.links.connected(&mut self.context, connection) {
                     self.close(link, Some(reason));
                 }
             }
-            Input::DialFailed(address) => self.node.links.dial_failed(&mut self.node.context, &address),
+            Input::DialFailed(address) => self.links.dial_failed(&mut self.context, &address),
             Input::Received { link, message } => {
-                if let Err(Violation(what)) = self.receive(link, message) {
-                    self.close(link, Some(CloseReason::Violation(what)));
-                }
+                let outcome = self.receive(link, message);
+                self.flood.violators.extend(outcome.err().map(|violation| (link, violation)));
             }
             Input::Refused(link) => {
-                // What it left parked most likely descends from what was refused, and would wait in vain.
-                self.node.drop_parked_from(link, usize::MAX);
+                // Its orphans most likely descend from what was refused, and would wait in vain.
+                self.holdings.orphans.trim(link, 0);
                 self.close(link, Some(CloseReason::Violation("a transaction that the validity rule refuses")));
             }
-            Input::Served(link) => {
-                let Node { context, links, uploads, .. } = &mut self.node;
-                self.pressure.handed_over(links, link, uploads.delay(link, context.now), context.now);
-                uploads.served(context, link);
-            }
+            Input::Served(link) => self.uploads.served(&mut self.context, link),
             Input::Closed(link) => self.close(link, None),
-            Input::Damaged(slice) => self.node.holdings.damaged(slice),
-            Input::Tick => {}
+            Input::Damaged(slice) => self.holdings.damaged(slice),
+            // Only at a deadline, so that all of a client's batch leaves together.
+            Input::Tick => self.flush(),
         }
-        self.spread_admissions();
-        self.seeker.pursue(&mut self.node, |link| self.feeds.is_feed(link));
-        // Only at a deadline, so that all of a client's batch goes into one announcement.
-        if is_tick {
-            self.announcer.flush(&mut self.node.context, &self.node.links, &self.node.uploads, &self.feeds);
+        while let Some((link, Violation(what))) = self.flood.violators.pop() {
+            self.close(link, Some(CloseReason::Violation(what)));
         }
     }
 
     /// The next thing to do, if any.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.node.context.outputs.pop_front()
+        self.context.outputs.pop_front()
     }
 
     /// When to send [`Input::Tick`]. It changes with every input, and may have passed already.
     pub fn deadline(&self) -> Instant {
-        let announce_at = self.announcer.deadline(&self.node.context);
-        self.node
-            .clock
-            .for_driver(announce_at.map_or(self.tick_at, |at| at.min(self.tick_at)).max(self.node.context.now))
+        let deadline = self.flood.deadline(&self.context).min(self.ticked_at + TICK_INTERVAL_MAX);
+        self.clock.for_driver(deadline.max(self.context.now))
     }
 
     /// How the node is doing, as of the last input.
     pub fn status(&self) -> Status {
-        let peers = self.node.links.iter().map(|(link, peer)| PeerStatus {
+        let peers = self.links.iter().map(|(link, peer)| PeerStatus {
             link,
             dialled: peer.link.dialled.clone(),
-            round_trip: peer.link.round_trip,
-            is_feed: self.feeds.is_feed(link),
-            is_subscriber: self.announcer.is_subscriber(link),
+            round_trip: peer.round_trip().smoothed(),
+            is_feed: self.flood.is_upstream(link),
+            is_subscriber: self.flood.is_subscriber(link),
         });
         Status {
             peers: peers.collect(),
-            known_addresses: self.node.links.known_addresses(),
-            backlog: self.readiness.backlog_left(),
+            known_addresses: self.links.known_addresses(),
+            backlog: self.repair.backlog(self.context.now, &self.links),
             // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.
-            caught_up: self.readiness.is_caught_up() && self.node.clock.refutation().is_none(),
+            caught_up: self.repair.is_caught_up() && self.clock.refutation().is_none(),
             busy: self.busy(),
-            parked_bytes: self.node.holdings.parked.children().size(),
-            downloads: self.node.downloads.len(),
-            unbroadcast: self.announcer.unbroadcast(self.node.context.now, &self.node.uploads),
-            settling_delay: self.settling.delay(),
-            clock_ahead_ms: self.node.clock.ahead_ms(),
+            unbroadcast: self.flood.first_hop().unbroadcast(),
+            parked_bytes: self.holdings.orphans.size(),
+            downloads: self.links.iter().map(|(_, peer)| peer.flood.owed + peer.repair.owed).sum(),
+            settling_delay: FLOOD_TIME,
+            clock_ahead_ms: self.clock.ahead_ms(),
         }
     }
 
     /// Its address book, to be kept for the next run's [`Input::Recalled`].
     pub fn remembered(&self) -> Vec<Remembered> {
-        self.node.links.remembered(&self.node.context)
+        self.links.remembered(&self.context)
     }
 
     /// Totals since the start.
     pub fn counters(&self) -> &Counters {
-        &self.node.context.counters
+        &self.context.counters
     }
 
     /// The pool.
     pub fn pool(&self) -> &P {
-        &self.node.holdings.pool
+        &self.holdings.pool
     }
 
     /// The pool. Report anything that is taken out of it as [`Input::Damaged`], and put nothing in.
     pub fn pool_mut(&mut self) -> &mut P {
-        &mut self.node.holdings.pool
+        &mut self.holdings.pool
     }
 
     /// Stops the protocol and gives the pool back.
     pub fn into_pool(self) -> P {
-        self.node.holdings.pool
+        self.holdings.pool
     }
 
     /// Each step goes by what those before it have found.
     fn tick(&mut self) {
-        self.tick_at = self.node.context.now + TICK_INTERVAL;
-        self.tick_time();
-        self.tick_links();
-        self.tick_flood();
-        self.tick_waiting();
-        self.tick_repair();
-        self.node.uploads.resume(&mut self.node.context);
-    }
-
-    /// Which slices have expired, and which have settled.
-    fn tick_time(&mut self) {
-        self.node.holdings.tick(&mut self.node.context, &mut self.node.clock);
-        self.settling.tick(self.node.context.now);
-        self.node.scale.tick(self.node.context.now);
-    }
-
-    /// Which links are dead, and whether the rest are keeping up.
-    fn tick_links(&mut self) {
-        let now = self.node.context.now;
-        self.node.links.probe_interval = Probes::interval(self.settling.rate());
-        for link in self.node.links.tick(&mut self.node.context) {
-            self.close(link, Some(CloseReason::Silent));
-        }
-        // When the node's own uplink is clogged, or the network overloaded, honest links are stuck too.
-        if let Some(link) = self.node.uploads.deafest(&self.node.links, now).filter(|_| !self.pressure.is_overloaded())
-        {
-            self.close(link, Some(CloseReason::Deaf));
-        }
-        if self.node.holdings.is_full() {
-            self.announcer.dismiss_all(&mut self.node.context);
-        }
-        let passage = self.announcer.tick(now, &mut self.node.links, &self.node.uploads);
-        self.pressure.tick(&mut self.node.context, &self.node.links, &self.feeds, passage);
-        self.node.uploads.tick(self.pressure.is_rationing(), now);
-        self.node.links.is_clogged = self.pressure.is_rationing();
-        self.node.links.is_overloaded = self.pressure.is_overloaded();
-        self.node.links.is_congested = self.pressure.is_congested(now);
-    }
-
-    /// Who has kept the node waiting, and whom it asks instead.
-    fn tick_flood(&mut self) {
-        for (link, purpose) in self.node.downloads.tick(&mut self.node.context, &self.node.links) {
-            match purpose {
-                Purpose::Trade(exchange) => self.seeker.stalled(&mut self.node, exchange),
-                _ => self.let_down(link),
-            }
-        }
-        let node = &mut self.node;
-        for link in self.feeds.tick(&mut node.context, &node.links, &node.downloads, self.settling.rate()) {
-            node.links.unanswered(link);
-        }
-        self.requester.tick(&mut self.node);
-        self.announcer.relaunch(&mut self.node.context, &self.node.links, &self.node.uploads);
-    }
-
-    /// What becomes of the children that wait for a parent.
-    fn tick_waiting(&mut self) {
-        self.intake.sweep(&mut self.node, |link| self.feeds.is_feed(link));
+        let (now, unix_ms) = (self.context.now, self.clock.unix_ms());
+        self.ticked_at = now;
+        self.holdings.tick(&mut self.context, &mut self.clock);
+        self.holdings.sweep(self.context.config.lifetime, |link| self.links.get(link).is_some());
+        self.intake.sweep(&mut Gate {
+            context: &mut self.context,
+            clock: &mut self.clock,
+            holdings: &mut self.holdings,
+        });
         self.spread_admissions();
-        self.request_lost_parents();
-    }
+        let silent = self.links.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Silent));
+        let deaf = self.uploads.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Deaf));
+        silent.chain(deaf).for_each(|(link, reason)| self.close(link, Some(reason)));
 
-    fn tick_repair(&mut self) {
-        let (now, bounds, audience) = (self.node.context.now, self.bounds(), self.audience());
-        self.probes.send_due(&mut self.node, bounds, audience);
-        for (link, probe) in self.probes.take_ripe(bounds) {
-            self.compare(link, &probe);
+        let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
+        self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), self.rate.per_second(now));
+        let Conditions { pace, rate } = self.conditions();
+        let votes = self.links.outbound().map(|(_, peer)| peer.report.is_some_and(|report| report.is_behind));
+        self.admission.tick(now, pace == Pace::Behind || self.repair.rate(now) > PULLED_SHARE_FAILING * rate, votes);
+        if !self.is_available() {
+            self.flood.dismiss_subscribers(&mut self.context);
         }
-        let holdings = &mut self.node.holdings;
-        for link in self.readiness.review(self.settling.rate(), || holdings.admitted_count(holdings.span())) {
-            self.node.context.send(link, Message::RollCall);
-        }
-        self.seeker.tick(&mut self.node);
-        self.responder.tick(now);
+        self.flood.expire(&mut self.context, &self.links, pace).into_iter().for_each(|link| self.request(link));
+        let sender = &mut Sender { context: &mut self.context, links: &self.links, uploads: &mut self.uploads };
+        self.flood.review(sender, pace, rate, unix_ms);
+
+        let is_congested = self.uploads.is_congested(now) || self.flood.first_hop().is_limited(now);
+        let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
+        let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
+        self.repair.send_probes(parties, rate);
+        claimants.into_iter().for_each(|link| self.pull(link));
     }
 
-    fn compare(&mut self, link: LinkId, probe: &Probe) {
-        let backlog = self.seeker.probed(&mut self.node, link, probe, self.readiness.scrutiny(link, probe));
-        self.readiness.compared(link, probe, backlog);
+    fn flush(&mut self) {
+        let (is_full, orphans) = (self.holdings.is_full(), &self.holdings.orphans);
+        let sender = &mut Sender { context: &mut self.context, links: &self.links, uploads: &mut self.uploads };
+        self.flood.flush(sender, self.pace.pace, |link| !is_full && orphans.limit_of(link).is_none());
     }
 
-    fn request_lost_parents(&mut self) {
-        for link in parents::request_lost(&mut self.node, &self.seeker) {
-            self.let_down(link);
-        }
+    /// Asks a peer for what it has announced.
+    fn request(&mut self, link: LinkId) {
+        let (span, has_room) = (self.holdings.span(), !self.holdings.is_full());
+        let last = self.holdings.orphans.limit_of(link).unwrap_or(span.end);
+        let is_wanted = |slice| has_room && span.contains(slice) && slice <= last && !self.repair.is_pulling(slice);
+        self.flood.request(&mut self.context, &mut self.links, link, is_wanted);
     }
 
-    /// A peer has not sent what it announced, or the parents of what it sent. That costs it its standing, its leads
-    /// and its place as a feed.
-    fn let_down(&mut self, link: LinkId) {
-        self.seeker.distrust(&mut self.node, link);
-        self.feeds.failed(&mut self.node.context, &self.node.links, link);
+    /// Asks a peer for what it has claimed.
+    fn pull(&mut self, link: LinkId) {
+        let conditions = self.conditions();
+        let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
+        self.repair.pull(parties, link, conditions, |slice| self.flood.is_owed_in(slice));
     }
 
     /// Forgets a link. If there is a reason, it is this node that ends it.
     fn close(&mut self, link: LinkId, reason: Option<CloseReason>) {
-        self.settle_with(link, reason);
-        if !self.node.links.remove(&mut self.node.context, link, reason) {
+        if !self.links.remove(&mut self.context, link, reason) {
             return;
         }
         if let Some(reason) = reason {
-            self.node.context.output(Output::Close { link, reason });
+            self.context.output(Output::Close { link, reason });
         }
-        self.node.downloads.link_down(&mut self.node.context, &self.node.links, link);
-        self.node.clock.link_down(link);
-        self.node.uploads.link_down(link);
-        self.node.effort.link_down(link);
-        self.feeds.link_down(link);
-        self.announcer.link_down(link);
-        self.requester.link_down(link);
-        self.probes.link_down(link);
-        self.readiness.link_down(link);
-        self.seeker.link_down(link);
-    }
-
-    /// Sees that a peer gains nothing by leaving.
-    fn settle_with(&mut self, link: LinkId, reason: Option<CloseReason>) {
-        let now = self.node.context.now;
-        if matches!(reason, Some(CloseReason::Violation(_))) {
-            self.node.let_down(link);
-        }
-        let Some(peer) = self.node.links.get(link) else { return };
-        peer.link.dialled.iter().for_each(|address| self.records.keep(address, peer.standing, now));
-        // It can no longer be asked for their parents, and would come back to park more.
-        if peer.rank(now) != Rank::Proven {
-            self.node.drop_parked_from(link, usize::MAX);
-        }
+        self.clock.link_down(link);
+        self.holdings.orphans.link_down(link);
+        self.uploads.link_down(link);
+        self.flood.link_down(self.context.now, link);
+        self.repair.link_down(link);
     }
 
     fn busy(&self) -> Option<Busy> {
-        self.node.refusal().or(self.pressure.busy())
+        let uplink = self.flood.first_hop().is_full(self.context.now).then_some(Busy::Uplink);
+        intake::refusal(&self.clock, &self.holdings).or(uplink).or((!self.admission.is_open()).then_some(Busy::Behind))
     }
 
-    fn terms(&self) -> Terms {
-        Terms { naming: self.node.holdings.naming, audience: self.audience() }
+    /// Whether the node could pass the flood on. Otherwise its subscribers are better off elsewhere.
+    fn is_available(&self) -> bool {
+        self.pace.pace != Pace::Behind
+            && !self.holdings.is_full()
+            && !self.flood.first_hop().is_limited(self.context.now)
     }
 
-    fn audience(&self) -> Audience {
-        let (is_strained, is_behind) = (self.pressure.is_strained(self.node.context.now), self.pressure.is_behind());
-        Audience { is_strained, is_behind, ..self.announcer.audience(&self.node.links) }
+    fn conditions(&self) -> Conditions {
+        Conditions { pace: self.pace.pace, rate: self.rate.per_second(self.context.now) }
     }
 
-    fn bounds(&self) -> Bounds {
-        Bounds::new(self.node.holdings.span(), self.node.clock.unix_ms(), self.settling.delay())
+    fn report(&self) -> Report {
+        let now = self.context.now;
+        let places_taken = match self.flood.places_taken(&self.context) {
+            _ if !self.is_available() => Report::NO_PLACES,
+            taken if self.pace.was_behind_lately(now) => taken.max(Report::NO_PLACES - 1),
+            taken => taken,
+        };
+        Report { places_taken, is_behind: self.pace.pace == Pace::Behind, pulled: self.repair.rate(now) as u64 }
     }
 }

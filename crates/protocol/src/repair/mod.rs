@@ -1,38 +1,388 @@
-//! The repair: exact, and paced per node.
+//! The repair: exact, and never a flood. It mends a collision, a dead upstream peer, a 90 s partition, a damaged disk and
+//! an empty folder alike.
 //!
-//! Every link carries a probe about once a second. A probe that does not match is only a hint, a **lead**, and it is
-//! the node that may lack something that decides whether to follow it, by starting an **exchange**:
+//! | Part         | Decides                                                  |
+//! |--------------|----------------------------------------------------------|
+//! | `zones`      | which stamps a probe covers                              |
+//! | `prober`     | which peer is probed when                                |
+//! | `comparison` | in which slices a peer differs                           |
+//! | `claim`      | what one of those is worth, and how it is asked for      |
+//! | `pulls`      | which are pulled when, and from whom                     |
+//! | `responder`  | what a peer's comparisons and pulls are answered with    |
+//! | `readiness`  | whether the node has caught up                           |
 //!
-//! - A **survey** asks for a claim about each part of a wide stretch. The parts that differ become new leads.
-//! - A **trade** describes what the node has in a narrow stretch. The peer works out the difference from
-//!   sketches and offers it, or offers its whole list if that is cheaper.
-//!   The next comparison of digests confirms the result.
-//!
-//! Nothing here ever falls back to flooding, and no peer can make a node send more than it was asked for.
+//! This file only passes values between them, and has each peer pay for the [work](crate::work) that it causes.
 
-mod budget;
-mod difference;
-mod exchange;
-mod leads;
-mod paging;
-mod probes;
-mod queue;
+mod claim;
+mod comparison;
+mod prober;
+mod pulls;
 mod readiness;
 mod responder;
-mod searched;
-mod seeker;
-mod stragglers;
-mod window;
+mod zones;
 
-pub(crate) use probes::{Bounds, Probes};
-pub(crate) use readiness::Readiness;
-pub(crate) use responder::{Asker, Responder};
-pub(crate) use seeker::Seeker;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
 
-/// A request for up to this many transactions mends a miss of the flood: it travels in the live lane and is announced
-/// onward, since the node's subscribers probably missed it too. A larger one is catching up.
-const SMALL_REPAIR_MAX: usize = 64;
-/// A peer that lacks more than this in one trade has a backlog, of which a node serves only a few at a time.
-const BACKLOG_MIN: usize = 1024;
-/// How many exchanges a node keeps open with one peer. Several at once hide the round trips of a catch-up.
-const EXCHANGES_PER_PEER_MAX: usize = 4;
+use crate::context::{Context, Violation};
+use crate::holdings::Holdings;
+use crate::links::Links;
+use crate::measure::Rate;
+use crate::pace::Pace;
+use crate::range::BUCKET;
+use crate::uploads::{Purpose, Uploads};
+use crate::wire::{Method, Outcome, Parts, Probe, Pull, Query, SliceFingerprint};
+use crate::work::Work;
+use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
+use comparison::Comparison;
+use prober::Prober;
+use pulls::{Pulls, Terms};
+use readiness::Readiness;
+use responder::Responder;
+pub(crate) use zones::FLOOD_TIME;
+use zones::Zones;
+
+/// A backlog of so many transactions, beyond a second's traffic, means that the node has not caught up.
+const BACKLOG_TOLERATED: f64 = 500.0;
+
+pub(crate) struct Repair {
+    zones: Zones,
+    prober: Prober,
+    comparisons: BTreeMap<LinkId, Comparison>,
+    pulls: Pulls,
+    responder: Responder,
+    readiness: Readiness,
+    work: Work,
+    /// The first copies that pulls have brought: lately, and in all.
+    pulled: Rate,
+    pulled_total: u64,
+    /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
+    targets: BTreeMap<LinkId, u64>,
+    /// The stamps from before the node's last return end here.
+    absent_until: Slice,
+}
+
+/// What it takes to compare and to pull.
+pub(crate) struct Parties<'a, P> {
+    pub context: &'a mut Context,
+    pub links: &'a mut Links,
+    pub holdings: &'a mut Holdings<P>,
+}
+
+/// How the rest of the node is doing.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    pub pace: Pace,
+    /// Admissions a second.
+    pub rate: f64,
+}
+
+impl Repair {
+    pub fn new(now: Instant, unix_ms: u64) -> Self {
+        let (mut zones, comparisons, pulls, responder, pulled, targets): (Zones, _, _, _, _, _) = Default::default();
+        zones.tick(now, unix_ms);
+        let (prober, readiness, work, absent_until) =
+            (Prober::new(now), Readiness::new(now), Work::new(now), zones.live().end);
+        Self {
+            zones,
+            prober,
+            comparisons,
+            pulls,
+            responder,
+            readiness,
+            work,
+            pulled,
+            pulled_total: 0,
+            targets,
+            absent_until,
+        }
+    }
+
+    pub fn link_up(&mut self, parties: &mut Parties<impl Pool>, link: LinkId) {
+        let (now, is_outbound) = (parties.context.now, parties.links.get(link).is_some_and(|peer| peer.is_outbound()));
+        self.work.link_up(link, now);
+        self.readiness.link_up(now, link, is_outbound);
+        if is_outbound {
+            self.probe(parties, link, true);
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.comparisons.remove(&link);
+        self.targets.remove(&link);
+        self.pulls.link_down(link);
+        self.readiness.link_down(link);
+        self.work.link_down(link);
+    }
+
+    // Comparing.
+
+    /// Sends the probes that are due.
+    pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, rate: f64) {
+        let now = parties.context.now;
+        let is_catching_up = self.pulled.per_second(now) > BACKLOG_TOLERATED.min(rate / 10.0).max(2.0);
+        let (is_deep, rate) = (!self.zones.is_noisy() || is_catching_up, if is_catching_up { f64::MAX } else { rate });
+        if !is_deep
+            && let Some(link) = self.prober.next_deep(now, parties.links, |link| self.comparisons.get(&link).is_none())
+        {
+            self.probe(parties, link, true);
+        }
+        while let Some(link) = self.prober.next(now, parties.links, rate, |link| self.comparisons.get(&link).is_none())
+        {
+            self.probe(parties, link, is_deep);
+        }
+        let witnesses = self.readiness.due(now).filter(|link| !self.comparisons.contains_key(link));
+        for link in witnesses.take(if is_catching_up { 1 } else { 4 }).collect::<Vec<_>>() {
+            self.probe(parties, link, true);
+        }
+    }
+
+    /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.
+    pub fn answered(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        link: LinkId,
+        mut parts: Vec<Parts>,
+        is_echo: bool,
+    ) -> Result<bool, Violation> {
+        let Parties { context, links, holdings } = parties;
+        let unasked = Violation("an answer to no question");
+        let mut comparison = self.comparisons.remove(&link).filter(|it| it.is_probing == is_echo).ok_or(unasked)?;
+        let (peer, now) = (links.get_mut(link).ok_or(unasked)?, context.now);
+        if is_echo {
+            peer.link.round_trip.sample(now, now - comparison.began_at);
+            peer.answered_at = now;
+            comparison.appetite = comparison.appetite.max(peer.report.map_or(0, |report| report.pulled));
+        }
+        if !self.work.allows(link, now) {
+            let is_costly = |at: usize| !is_echo || comparison.queries.get(at).is_none_or(|query| !query.is_narrow());
+            parts
+                .iter_mut()
+                .enumerate()
+                .filter(|(at, it)| is_costly(*at) && **it != Parts::Same)
+                .for_each(|(_, it)| *it = Parts::Refused);
+        }
+        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts)?;
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
+        self.work.charge(link, now, holdings.take_work());
+        if is_echo && comparison.is_deep && peer.is_outbound() {
+            self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
+        }
+        if !findings.offers.is_empty() {
+            context.send(link, Message::Offer(findings.offers));
+        }
+        if !comparison.queries.is_empty() {
+            context.count(Event::Split, 1);
+            context.send(link, Message::Split(comparison.queries.clone()));
+            self.comparisons.insert(link, Comparison { is_probing: false, ..comparison });
+            return Ok(false);
+        }
+        if comparison.is_deep {
+            self.readiness.compared(link, comparison.began_at, comparison.is_partial, comparison.is_exact);
+        }
+        Ok(comparison.is_deep && !comparison.is_partial && !comparison.has_offered)
+    }
+
+    /// What the node holds in the ranges of a peer's probe or split.
+    pub fn describe(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        link: LinkId,
+        queries: impl Iterator<Item = (Query, Option<u32>)>,
+    ) -> Vec<Parts> {
+        let Parties { context, links, holdings } = parties;
+        let (mut parts_left, now) = (Query::MAX as u64 * BUCKET * 2, context.now);
+        let mut describe = |(query, hash): (Query, Option<u32>)| {
+            let peer = links.get(link).filter(|_| self.work.allows(link, now))?;
+            parts_left = parts_left.checked_sub(query.range.width().min(if query.is_narrow() {
+                u64::MAX
+            } else {
+                query.parts().len() as u64
+            }))?;
+            let parts = responder::describe(holdings, &self.zones, &peer.salt, query, hash);
+            self.work.charge(link, now, holdings.take_work());
+            parts.ok()
+        };
+        let all: Vec<_> = queries.map(|query| describe(query).unwrap_or(Parts::Refused)).collect();
+        context.count(Event::WorkRefused, usize::from(all.contains(&Parts::Refused)));
+        all
+    }
+
+    pub fn offered(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
+        let now = parties.context.now;
+        if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
+            self.pulls.claimed(now, parties.holdings, (link, peer), slices);
+            self.work.charge(link, now, crate::work::price::SLICE * slices.len() as u64);
+        }
+    }
+
+    // Pulling.
+
+    /// Pulls from a peer as much as the rules allow.
+    pub fn pull(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        link: LinkId,
+        conditions: Conditions,
+        is_owed_in: impl Fn(Slice) -> bool,
+    ) {
+        let Parties { context, links, holdings } = parties;
+        let Some(peer) = links.get_mut(link).filter(|_| !holdings.is_full() && self.work.allows(link, context.now))
+        else {
+            return;
+        };
+        // With all its peers at their floor, a node still owes itself only a fraction of a second.
+        let floor = (conditions.rate as usize / 200).clamp(8, 64);
+        let terms =
+            Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
+        self.pulls.advance(context, holdings, (link, peer), &terms);
+        self.work.charge(link, context.now, holdings.take_work());
+    }
+
+    pub fn received(&mut self, links: &mut Links, link: LinkId, count: usize) -> Result<(), Violation> {
+        links.get_mut(link).map_or(Ok(()), |peer| self.pulls.received((link, peer), count))
+    }
+
+    /// So many of those were first copies.
+    pub fn gained(&mut self, now: Instant, link: LinkId, count: usize, oldest: Slice) {
+        self.pulled.add(now, count);
+        self.pulled_total += count as u64;
+        self.work.refund(link, count);
+        if count > 0 && oldest < self.absent_until {
+            self.readiness.gained(now);
+        }
+    }
+
+    pub fn pull_ended(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        link: LinkId,
+        outcomes: &[Outcome],
+    ) -> Result<(), Violation> {
+        links.get_mut(link).map_or(Ok(()), |peer| self.pulls.ended(now, (link, peer), outcomes))
+    }
+
+    pub fn serve(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        uploads: &mut Uploads,
+        link: LinkId,
+        pull: &Pull,
+    ) -> Result<(), Violation> {
+        let Parties { context, holdings, .. } = parties;
+        let (mut entries, limit) = (Vec::new(), uploads.room_for_pull(link).min(pull.limit as usize));
+        let serve = |held| {
+            if !self.work.allows(link, context.now) {
+                return Outcome::Refused;
+            }
+            let before = entries.len();
+            let outcome = self.responder.serve(context, holdings, (link, pull, held), (&mut entries, limit));
+            self.work.charge(link, context.now, holdings.take_work());
+            self.work.refund(link, entries.len() - before);
+            outcome
+        };
+        let outcomes = pull.slices.iter().map(serve).collect();
+        uploads.add(context, link, Purpose::Pull(outcomes), entries)
+    }
+
+    // Time.
+
+    /// Returns the peers that may now be [pulled](Self::pull) from.
+    pub fn tick(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        unix_ms: u64,
+        rate: f64,
+        is_congested: bool,
+        is_owed_in: impl Fn(Slice) -> bool,
+    ) -> Vec<LinkId> {
+        let (links, now) = (&*parties.links, parties.context.now);
+        self.zones.tick(now, unix_ms);
+        self.work.scale_to(rate);
+        self.responder.tick(now, is_congested);
+        let lacking = self.lacking().unwrap_or(0) as f64;
+        if links.iter().next().is_none() || self.is_caught_up() && lacking > BACKLOG_TOLERATED + rate {
+            self.lapse(now, unix_ms, links);
+        }
+        let has_claims = |link| self.pulls.has_claim_before(link, self.absent_until);
+        let is_delivering =
+            |(link, peer): (LinkId, &crate::links::Peer)| peer.repair.earned(now) > 0 && has_claims(link);
+        let has_backlog =
+            !self.is_caught_up() && (links.iter().any(is_delivering) || lacking > BACKLOG_TOLERATED + rate);
+        self.readiness.tick(now, has_claims, has_backlog);
+        self.pulls.tick(parties.context, links, is_owed_in)
+    }
+
+    /// The node may have missed something until now.
+    pub fn lapse(&mut self, now: Instant, unix_ms: u64, links: &Links) {
+        self.zones.tick(now, unix_ms);
+        self.absent_until = self.zones.live().end;
+        self.readiness.lapse(now, links.iter().map(|(link, peer)| (link, peer.is_outbound())));
+    }
+
+    /// The flood, or a client, has brought a transaction.
+    pub fn flooded(&mut self, now: Instant, slice: Slice) {
+        self.zones.arrived(now, slice);
+    }
+
+    // What others may know.
+
+    /// Whether the flood must keep out of a slice. It never has to out of its own, which a false claim could block.
+    pub fn is_pulling(&self, slice: Slice) -> bool {
+        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice)
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.readiness.is_caught_up()
+    }
+
+    /// The transactions a second that pulls are bringing.
+    pub fn rate(&self, now: Instant) -> f64 {
+        self.pulled.per_second(now)
+    }
+
+    /// The one definition of the backlog: what most outbound peers have more than this node, or what the peer that is
+    /// delivering most has claimed, if that is more. `None` before the first comparison.
+    pub fn backlog(&self, now: Instant, links: &Links) -> Option<u64> {
+        let best = links.iter().map(|(link, peer)| (peer.repair.earned(now), link)).max().filter(|best| best.0 > 0);
+        self.lacking().max(best.map(|(_, link)| self.pulls.claimed_by(link)))
+    }
+
+    fn lacking(&self) -> Option<u64> {
+        let mut targets: Vec<_> = self.targets.values().copied().collect();
+        let middle = targets.len().checked_sub(1)? / 2;
+        Some(targets.select_nth_unstable(middle).1.saturating_sub(self.pulled_total))
+    }
+
+    fn probe(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>, link: LinkId, is_deep: bool) {
+        let (Some(peer), now, lifetime) = (links.get(link), context.now, context.config.lifetime) else { return };
+        // What is about to expire at either end would differ for no reason.
+        let margin = (peer.clock_lead.as_millis() as u64).min(lifetime.ttl_ms / 2) / Slice::MS + 2 * BUCKET;
+        let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
+        let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), is_deep);
+        let live = (is_deep && !self.is_caught_up()).then(|| Query { range: self.zones.live(), method: Method::Tree });
+        queries.extend(live);
+        queries.sort_unstable_by_key(|query| query.range);
+        // A node that cannot read its disk still has to keep its links alive, and any hash will do for that.
+        let mut hash = |query| holdings.fingerprint(query, &peer.salt).map_or(0, |fingerprint| fingerprint.hash);
+        let zones = queries.iter().map(|&query| (query, hash(query))).collect();
+        holdings.take_work();
+        context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
+        let (appetite, live) = (self.pulled.per_second(now) as u64, queries.iter().position(|&it| Some(it) == live));
+        let (is_exact, is_partial, has_offered) = Default::default();
+        let comparison = Comparison {
+            began_at: now,
+            is_probing: true,
+            live,
+            is_exact,
+            is_deep,
+            appetite,
+            queries,
+            is_partial,
+            has_offered,
+        };
+        self.comparisons.insert(link, comparison);
+    }
+}

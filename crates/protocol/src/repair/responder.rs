@@ -1,328 +1,104 @@
-//! The answering end of exchanges, and of every other question that needs a search of the pool.
+//! Answering a peer's comparisons and pulls. It keeps nothing from one message to the next but a note of what it sent.
 //!
-//! When few nodes hold a backlog, everyone asks them at once, and a node that served them all would finish none for a
-//! long time. So it serves history to a few peers at a time and refuses the rest, who soon find it at those few.
+//! When a node alone holds a backlog, all its peers pull the same oldest slices from it. So while it is congested, it
+//! sends a slice to one of them, and the others elsewhere. A peer that finds nothing elsewhere insists, and is served.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewire_sketch::Sketch;
 use tidewire_transaction::{Entry, Slice};
 
-use super::difference::{Decoder, Elements, Progress};
-use super::paging::Paging;
-use super::queue::Queue;
-use super::{BACKLOG_MIN, EXCHANGES_PER_PEER_MAX, SMALL_REPAIR_MAX};
-use crate::context::Violation;
-use crate::effort::price;
-use crate::node::Node;
-use crate::short_id::in_wire_order;
-use crate::wire::{Answer, Claim, Description, ExchangeId, Lane, Naming, Question, SHORT_IDS_MAX};
-use crate::{Event, Instant, LinkId, Message, Pool, Salt, Stretch, Unreadable};
+use super::zones::Zones;
+use crate::context::Context;
+use crate::holdings::Holdings;
+use crate::wire::{Description, Held, Outcome, Parts, Pull, Query};
+use crate::work::price;
+use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
 
-/// The peers that are served a backlog at one time.
-const CATCHING_UP_MAX: usize = 8;
-/// With so many transactions waiting to be sent, which is 20 MB, more would only take memory. Those peers then get one
-/// trade at a time.
-const QUEUED_ENOUGH: usize = 50_000;
-/// One of them loses its place to another that asks, if it leaves an offer or a parcel lying for this long.
-const DAWDLING_MAX: Duration = Duration::from_secs(2);
-/// A trade whose next step does not come in this time is forgotten. In a congested network the asker waits as long.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The transactions that all open trades together may be about, in 3 MB. Beyond it, the peer that holds most loses a trade.
-const HELD_MAX: usize = 240_000;
+/// How long a slice that has been sent is given to spread from there.
+const SPREADING_TIME: Duration = Duration::from_secs(5);
+const SENT_MAX: usize = 8192;
 
 #[derive(Default)]
-pub(crate) struct Responder {
-    trades: BTreeMap<(LinkId, ExchangeId), (Instant, Trade)>,
-    queue: Queue,
-    paging: Paging,
+pub(super) struct Responder {
+    /// When each slice was last sent, and to whom.
+    sent: BTreeMap<Slice, (Instant, LinkId)>,
+    congested_until: Instant,
 }
 
-/// A trade that waits for the asker.
-///
-/// Anyone can open one and leave it lying. So it keeps only a number for each transaction, a seventh of its entry, and
-/// the next step reads the entries again.
-enum Trade {
-    Decoding(Snapshot, Box<Decoder>),
-    /// With the least stretch that covers the offer, and the position in the pool of each of its members.
-    Offered(Stretch, Vec<u64>),
-}
-
-/// The stretch as it was when the trade opened. Sketches of a set that changed between rounds would not add up.
-struct Snapshot {
-    stretch: Stretch,
-    salt: Salt,
-    claim: Claim,
-    /// The positions in the pool of what may be offered, in order.
-    offerable: Vec<u64>,
-    their_count: u64,
-    /// Where to begin if there are more than one offer can name.
-    page_start: usize,
-}
-
-/// The peer that asks, and how it wants things named.
-#[derive(Clone, Copy)]
-pub(crate) struct Asker {
-    pub link: LinkId,
-    pub naming: Naming,
-    pub fingerprint_salt: Salt,
+/// What the node holds in each part of a range. A probe gives the hash of what its sender holds in the whole.
+pub(super) fn describe(
+    holdings: &mut Holdings<impl Pool>,
+    zones: &Zones,
+    salt: &Salt,
+    query: Query,
+    hash: Option<u32>,
+) -> Result<Parts, Unreadable> {
+    Ok(if hash.is_some() && hash == Some(holdings.fingerprint(query, salt)?.hash) {
+        Parts::Same
+    } else if query.is_narrow() {
+        let slice = |slice| holdings.slice_fingerprint(slice, salt, zones.in_flight(slice) > 0);
+        Parts::Slices(query.range.slices().map(slice).collect::<Result<_, _>>()?)
+    } else {
+        let part = |range| holdings.fingerprint(Query { range, ..query }, salt);
+        Parts::Ranges(query.parts().map(part).collect::<Result<_, _>>()?)
+    })
 }
 
 impl Responder {
-    pub fn ask(
+    pub fn tick(&mut self, now: Instant, is_congested: bool) {
+        if is_congested {
+            self.congested_until = now + SPREADING_TIME;
+        }
+        self.sent.retain(|_, (at, _)| now - *at < SPREADING_TIME);
+    }
+
+    /// Appends to `entries` what a pull's sender lacks in one slice, until they are `limit` in all.
+    pub fn serve(
         &mut self,
-        node: &mut Node<impl Pool>,
-        asker: Asker,
-        exchange: ExchangeId,
-        question: Question,
-    ) -> Result<(), Violation> {
-        let trade = self.trades.remove(&(asker.link, exchange)).map(|(_, trade)| trade);
-        let (answer, next) = match (question, trade) {
-            (Question::Take { lane, selection }, trade) => {
-                let taken = match trade {
-                    Some(Trade::Offered(stretch, offered)) => {
-                        let mut positions: Vec<_> = selection.apply(offered.into_iter()).collect();
-                        positions.sort_unstable();
-                        // Not charged for: it happens once in a trade, and honest heals could not afford it.
-                        read_again(node, stretch, &positions).unwrap_or_default()
-                    }
-                    _ => Vec::new(),
-                };
-                if lane == Lane::Live && taken.len() > SMALL_REPAIR_MAX {
-                    return Err(Violation("a backlog requested in the live lane"));
-                }
-                return node.uploads.serve(&mut node.context, asker.link, lane, taken);
-            }
-            (Question::Survey(stretch), _) if may_open(node, asker, stretch, stretch.parts().len()) => {
-                (survey(node, asker, stretch), None)
-            }
-            (Question::Trade { stretch, salt, description }, _) if may_open(node, asker, stretch, 1) => {
-                self.open(node, asker, stretch, salt, description)
-            }
-            (Question::Syndromes(syndromes), Some(Trade::Decoding(snapshot, mut decoder)))
-                if node.charge(asker.link, snapshot.offerable.len() + syndromes.len() * price::SYNDROME) =>
-            {
-                let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
-                proceed(node, asker, snapshot, decoder, progress, |node, snapshot| {
-                    Ok(with_elements(read_again(node, snapshot.stretch, &snapshot.offerable)?, &snapshot.salt))
-                })
-            }
-            _ => (Answer::Refusal, None),
+        context: &mut Context,
+        holdings: &mut Holdings<impl Pool>,
+        (link, pull, held): (LinkId, &Pull, &Held),
+        (entries, limit): (&mut Vec<Entry>, usize),
+    ) -> Outcome {
+        let is_repeat = self.sent.get(&held.slice).is_some_and(|&(_, to)| to != link);
+        if is_repeat && context.now < self.congested_until && !pull.insists {
+            return Outcome::Refused;
+        }
+        if entries.len() >= limit {
+            return Outcome::Truncated;
+        }
+        let Ok(all) = holdings.entries(held.slice) else { return Outcome::Refused };
+        if let Description::Sketch(syndromes) = &held.description {
+            holdings.add_work(price::SYNDROME * syndromes.len() as u64);
+        }
+        let Some(lacking) = lacking(all, &pull.salt, &held.description) else {
+            context.count(Event::DecodeFailed, 1);
+            return Outcome::Undecodable;
         };
-        self.trades.extend(next.map(|trade| ((asker.link, exchange), (node.context.now, trade))));
-        self.make_room();
-        node.context.send(asker.link, Message::Reply { exchange, answer });
-        Ok(())
-    }
-
-    /// Serves the transactions that a peer names, in order, by some `key` of their entries.
-    pub fn look_up<K: Ord>(
-        &mut self,
-        node: &mut Node<impl Pool>,
-        link: LinkId,
-        mut wanted: Vec<(Slice, K)>,
-        key: impl Fn(&Entry) -> K,
-    ) -> Result<(), Violation> {
-        wanted.sort_unstable();
-        let mut found = Vec::new();
-        for group in wanted.chunk_by(|one, next| one.0 == next.0) {
-            let slice = Stretch::of_slice(group[0].0);
-            let size = node.charge(link, price::STRETCH).then(|| node.holdings.admitted_count(slice) as usize);
-            if !size.is_some_and(|size| node.charge(link, size)) {
-                break;
-            }
-            let Ok(entries) = node.holdings.entries(slice) else { break };
-            // One body for each name, and the latest if two share it: that is the one which was announced lately.
-            let mut matches = vec![None::<Entry>; group.len()];
-            for entry in entries {
-                let key = key(&entry);
-                let Ok(place) = group.binary_search_by(|(_, wanted)| wanted.cmp(&key)) else { continue };
-                if matches[place].is_none_or(|earlier| earlier.position < entry.position) {
-                    matches[place] = Some(entry);
-                }
-            }
-            found.extend(matches.into_iter().flatten());
+        if !lacking.is_empty() && self.sent.len() < SENT_MAX {
+            self.sent.entry(held.slice).or_insert((context.now, link));
         }
-        node.uploads.serve(&mut node.context, link, Lane::Live, found)
-    }
-
-    pub fn tick(&mut self, now: Instant) {
-        self.trades.retain(|_, (since, _)| now - *since < STEP_TIMEOUT);
-        self.queue.tick(now);
-    }
-
-    fn open(
-        &mut self,
-        node: &mut Node<impl Pool>,
-        asker: Asker,
-        stretch: Stretch,
-        salt: Salt,
-        description: Description,
-    ) -> Step {
-        let admitted = node.holdings.admitted_count(stretch);
-        let is_backlog = admitted.saturating_sub(description.count) > BACKLOG_MIN as u64;
-        // The stretch may have grown since it was claimed, but a far larger one should have been surveyed first.
-        let is_too_wide = stretch.width() > 1 && admitted > 2 * SHORT_IDS_MAX as u64;
-        // An asker that timed out has forgotten trades that are still remembered here.
-        let open = self.trades.range((asker.link, ExchangeId(0))..=(asker.link, ExchangeId(u16::MAX))).count();
-        if is_too_wide || open >= 2 * EXCHANGES_PER_PEER_MAX || is_backlog && !self.find_place(node, asker) {
-            return (Answer::Refusal, None);
-        }
-        if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
-            return (Answer::Refusal, None);
-        }
-        let Ok(entries) = node.holdings.entries(stretch) else { return (Answer::Refusal, None) };
-        let mut offerable = with_elements(entries, &salt);
-        let elements = offerable.iter().map(|&(_, element)| element).collect();
-        offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
-        let page_start = match offerable.len() > SHORT_IDS_MAX {
-            true => self.paging.turn(asker.link, stretch.start, description.count as usize, node.context.now),
-            false => 0,
-        };
-        let mut positions: Vec<_> = offerable.iter().map(|(entry, _)| entry.position).collect();
-        positions.sort_unstable();
-        let snapshot = Snapshot {
-            stretch,
-            salt,
-            claim: node.holdings.overview(stretch).claim(&asker.fingerprint_salt),
-            offerable: positions,
-            their_count: description.count,
-            page_start,
-        };
-        let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
-        proceed(node, asker, snapshot, Box::new(decoder), progress, |_, _| Ok(offerable))
-    }
-
-    fn find_place(&mut self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
-        let now = node.context.now;
-        let moving = self.trades.iter().filter(|(_, (since, _))| now - *since < DAWDLING_MAX);
-        let about_to_be_served = moving.filter(|(_, (_, trade))| match trade {
-            Trade::Decoding(snapshot, _) => snapshot.claim.count > snapshot.their_count + BACKLOG_MIN as u64,
-            Trade::Offered(_, offered) => offered.len() > BACKLOG_MIN,
-        });
-        let served: BTreeSet<_> =
-            about_to_be_served.map(|(&(link, _), _)| link).chain(node.uploads.catching_up()).collect();
-        let is_dawdling = |&link: &LinkId| node.uploads.delay(link, now) > DAWDLING_MAX;
-        if is_dawdling(&asker.link) || served.contains(&asker.link) && node.uploads.requested() >= QUEUED_ENOUGH {
-            return false;
-        }
-        let has_room = served.len() < CATCHING_UP_MAX || served.contains(&asker.link);
-        let is_crowded = !has_room || node.uploads.requested() >= QUEUED_ENOUGH;
-        let dawdler = node.uploads.catching_up().find(is_dawdling).filter(|_| is_crowded);
-        if let Some(dawdler) = dawdler {
-            node.uploads.cancel(dawdler, Lane::Bulk);
-        }
-        self.queue.admits(asker.link, has_room || dawdler.is_some(), now)
-    }
-
-    fn held(&self) -> usize {
-        self.trades.values().map(|(_, trade)| trade.len()).sum()
-    }
-
-    /// One trade is let be even if it is too large by itself, or a stuffed slice could never be repaired.
-    fn make_room(&mut self) {
-        while self.trades.len() > 1 && self.held() > HELD_MAX {
-            let mut held = BTreeMap::<LinkId, usize>::new();
-            self.trades.iter().for_each(|(&(link, _), (_, trade))| *held.entry(link).or_default() += trade.len());
-            let costliest = self.trades.iter().max_by_key(|&((link, _), (since, _))| (held[link], Reverse(since)));
-            let Some((&key, _)) = costliest else { return };
-            self.trades.remove(&key);
-        }
+        let room = limit - entries.len();
+        entries.extend(lacking.iter().take(room));
+        if lacking.len() > room { Outcome::Truncated } else { Outcome::Done }
     }
 }
 
-impl Trade {
-    fn len(&self) -> usize {
-        match self {
-            Self::Decoding(snapshot, _) => snapshot.offerable.len(),
-            Self::Offered(_, offered) => offered.len(),
+/// The entries that a description leaves out. `None` if that is a sketch, and too small.
+fn lacking(mut entries: Vec<Entry>, salt: &Salt, description: &Description) -> Option<Vec<Entry>> {
+    let element = |entry: &Entry| salt.element(Key::of(&entry.id.hash));
+    match description {
+        Description::Filter(page, held) => {
+            entries.retain(|entry| page.contains(element(entry)) && held.binary_search(&element(entry)).is_err());
+        }
+        Description::Sketch(syndromes) => {
+            let mut sketch = Sketch::of(&entries.iter().map(element).collect::<Vec<_>>(), syndromes.len());
+            sketch.merge(&Sketch::from_syndromes(syndromes.clone()));
+            // An overfull sketch can decode to nonsense, but a spare syndrome catches all but one in 2^32 of those.
+            let difference = sketch.decode(syndromes.len() - 1).ok()?;
+            entries.retain(|entry| difference.binary_search(&element(entry)).is_ok());
         }
     }
-}
-
-/// What to answer, and what to remember if the trade goes on.
-type Step = (Answer, Option<Trade>);
-
-/// Whether there is upload to spare, and the asker has paid for summing up a stretch in so many parts. Answers are
-/// never held back, so they would otherwise spend the operator's cap ahead of live traffic.
-fn may_open(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch, parts: usize) -> bool {
-    node.context.upload_cap.allows(Lane::Bulk, node.context.now)
-        && node.charge(asker.link, parts * price::STRETCH + price::ends_of(stretch))
-}
-
-fn survey(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer {
-    let salt = &asker.fingerprint_salt;
-    Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
-}
-
-fn with_elements(entries: Vec<Entry>, salt: &Salt) -> Vec<(Entry, u32)> {
-    entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect()
-}
-
-/// The entries of a stretch that are at these positions, which are in order.
-fn read_again(node: &mut Node<impl Pool>, stretch: Stretch, positions: &[u64]) -> Result<Vec<Entry>, Unreadable> {
-    let mut entries = if positions.is_empty() { Vec::new() } else { node.holdings.entries(stretch)? };
-    entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
-    entries.shrink_to_fit();
-    Ok(entries)
-}
-
-/// `offerable` gives what may be offered, each with its element, and is asked only when it comes to an offer.
-fn proceed<P: Pool>(
-    node: &mut Node<P>,
-    asker: Asker,
-    snapshot: Snapshot,
-    mut decoder: Box<Decoder>,
-    progress: Progress,
-    offerable: impl FnOnce(&mut Node<P>, &Snapshot) -> Result<Vec<(Entry, u32)>, Unreadable>,
-) -> Step {
-    node.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
-    if let Progress::NeedSyndromes(requests) = progress {
-        return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
-    }
-    let Ok(mut offerable) = offerable(node, &snapshot) else { return (Answer::Refusal, None) };
-    match progress {
-        Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
-        _ => node.context.counters.count(Event::ListFallback, 1),
-    }
-    if offerable.len() > SHORT_IDS_MAX {
-        offerable.sort_unstable_by_key(|(entry, _)| entry.position);
-        let start = snapshot.page_start % offerable.len();
-        offerable.rotate_left(start);
-        offerable.truncate(SHORT_IDS_MAX);
-    }
-    let naming = asker.naming;
-    let named = offerable.iter().zip(0..).map(|((entry, element), place)| (naming.widened(&entry.id, *element), place));
-    let (short_ids, places) = in_wire_order(named);
-    let offered = places.into_iter().map(|place| offerable[usize::from(place)].0.position).collect();
-    let cover = short_ids
-        .first()
-        .zip(short_ids.last())
-        .map(|(first, last)| Stretch { start: first.slice, end: last.slice.next() });
-    (Answer::Offer { claim: snapshot.claim, short_ids }, cover.map(|cover| Trade::Offered(cover, offered)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each trade is with a link and about so many tenths of the room, the oldest first. Returns those that are kept.
-    fn kept(trades: &[(u64, usize)]) -> Vec<u16> {
-        let mut responder = Responder::default();
-        for (&(link, tenths), number) in trades.iter().zip(0..) {
-            let trade = Trade::Offered(Stretch::of_slice(Slice(0)), vec![0; HELD_MAX / 10 * tenths]);
-            let since = Instant::from_start(Duration::from_millis(number.into()));
-            responder.trades.insert((LinkId(link), ExchangeId(number)), (since, trade));
-        }
-        responder.make_room();
-        responder.trades.keys().map(|(_, exchange)| exchange.0).collect()
-    }
-
-    #[test]
-    fn when_room_runs_out_the_peer_that_holds_most_loses_its_oldest_trade() {
-        assert_eq!(kept(&[(1, 4), (2, 3), (2, 3)]), [0, 1, 2]);
-        assert_eq!(kept(&[(1, 4), (2, 3), (2, 3), (3, 1)]), [0, 2, 3]);
-        assert_eq!(kept(&[(1, 20)]), [0], "a stuffed slice");
-        assert_eq!(kept(&[(1, 1), (2, 20)]), [0]);
-    }
+    Some(entries)
 }

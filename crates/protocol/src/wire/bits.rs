@@ -39,6 +39,17 @@ impl BitWriter {
         self.low_bits(number >> 32, width.saturating_sub(32));
     }
 
+    /// Numbers of so many bits, in ascending order, as the Rice code of their gaps.
+    pub fn ascending(&mut self, width: u32, numbers: impl ExactSizeIterator<Item = u32>) {
+        let (low_count, mut previous) = (gap_bits(width, numbers.len() as u64), 0);
+        for number in numbers {
+            let gap = u64::from(number - previous);
+            self.unary(gap >> low_count);
+            self.low_bits(gap, low_count);
+            previous = number;
+        }
+    }
+
     /// Pads with zeros to a whole byte.
     pub fn finish(mut self) -> Vec<u8> {
         self.bytes.extend(&self.pending.to_le_bytes()[..self.pending_count.div_ceil(8) as usize]);
@@ -85,6 +96,19 @@ impl<'a> BitReader<'a> {
         Ok(1 << width | self.low_bits(width.min(32))? | self.low_bits(width.saturating_sub(32))? << 32)
     }
 
+    /// Reads what [`BitWriter::ascending`] wrote.
+    pub fn ascending(&mut self, width: u32, count: u64, mut take: impl FnMut(u32)) -> Result<(), WireError> {
+        let (low_count, mut number) = (gap_bits(width, count), 0);
+        for _ in 0..count {
+            number += self.unary()? << low_count | self.low_bits(low_count)?;
+            if number >> width != 0 {
+                return Err(WireError::OutOfRange("short ID or element"));
+            }
+            take(number as u32);
+        }
+        Ok(())
+    }
+
     /// The next 32 bits, with zeros beyond the end.
     fn peek(&self) -> u32 {
         let rest = &self.bytes[self.at / 8..];
@@ -102,8 +126,8 @@ impl<'a> BitReader<'a> {
 /// How many low bits of the gap between two neighbouring tags are written as they are, when `count` tags are spread
 /// over `width` bits. The rest goes in unary.
 /// This is a Rice code, and within a tenth of a bit of the best there can be.
-pub(super) fn gap_bits(width: u32, count: u64) -> u32 {
-    width.saturating_sub((2 * count).ilog2())
+fn gap_bits(width: u32, count: u64) -> u32 {
+    width.saturating_sub((2 * count.max(1)).ilog2())
 }
 
 /// The low bits of a transaction's length that are written as they are. The rest goes in the gamma code.

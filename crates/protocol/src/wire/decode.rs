@@ -5,14 +5,16 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use std::net::{IpAddr, SocketAddr};
-use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
+use tidewire_transaction::{Lifetime, Slice, Transaction};
 
-use super::bits::{BitReader, LENGTH_BITS, gap_bits};
+use super::bits::{BitReader, LENGTH_BITS};
 use super::{
-    ADDRESSES_MAX, Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX,
-    Message, Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, form, tag,
+    ADDRESSES_MAX, Announcement, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX, Message,
+    Method, Naming, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX, Selection,
+    SliceFingerprint, VERSIONS, WireError, form, tag,
 };
-use crate::{Address, Salt, ShortId, Stretch};
+use crate::range::BUCKET;
+use crate::{Address, Salt, ShortId, SliceRange};
 
 type Result<T> = std::result::Result<T, WireError>;
 
@@ -65,68 +67,64 @@ impl Reader {
     fn message(&mut self) -> Result<Message> {
         Ok(match self.byte()? {
             tag::HELLO => self.greeting()?,
-            tag::ADDRESSES => Message::Addresses(self.addresses()?),
-            tag::PROBE => Message::Probe(self.probe()?),
+            tag::ADDRESSES => Message::Addresses(self.until_end(ADDRESSES_MAX, Self::address)?),
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
-            tag::ROLL_CALL => Message::RollCall,
-            tag::CONFIRM => Message::Confirm,
-            tag::DECLINE => Message::Decline,
-            tag::ANNOUNCE => Message::Announce(self.short_ids()?),
-            tag::REQUEST => Message::Request { skipped: self.count()?, selection: self.selection()? },
-            tag::WANT => Message::Want(self.short_ids()?),
-            tag::WANT_EXACTLY => Message::WantExactly(self.full_ids()?),
-            tag::MENTION => Message::Mention(self.full_ids()?),
-            tag::CANCEL => Message::Cancel(self.lane()?),
-            tag @ tag::BODIES..=tag::BODIES_LAST => Message::Bodies {
-                lane: if tag & 2 == 0 { Lane::Live } else { Lane::Bulk },
-                ends_request: tag & 1 == 1,
-                transactions: self.transactions()?,
-            },
-            tag @ tag::SURVEY..=tag::TAKE => Message::Ask { exchange: self.exchange()?, question: self.question(tag)? },
-            tag @ tag::PARTS..=tag::REFUSAL => Message::Reply { exchange: self.exchange()?, answer: self.answer(tag)? },
-            tag => return Err(WireError::UnknownType(tag)),
+            tag::KEEP_ALIVE => Message::KeepAlive,
+            tag::ANNOUNCE => self.announcement(None)?,
+            tag::ANNOUNCE_WITH_RECEIPT => self.receipt().and_then(|receipt| self.announcement(Some(receipt)))?,
+            tag::REQUEST => Message::Request { announcement: self.half_word()?, selection: self.selection()? },
+            tag::ACK => Message::Ack { credit: self.count()?, receipts: self.until_end(SHORT_IDS_MAX, Self::receipt)? },
+            tag::REQUESTED => self.bodies(Reason::Requested { is_last: false })?,
+            tag::REQUESTED_LAST => self.bodies(Reason::Requested { is_last: true })?,
+            tag::PUSHED => self.bodies(Reason::Pushed { receipt: None })?,
+            tag::PUSHED_WITH_RECEIPT => {
+                self.receipt().and_then(|it| self.bodies(Reason::Pushed { receipt: Some(it) }))?
+            }
+            tag::PULLED => self.bodies(Reason::Pulled)?,
+            tag::PROBE => Message::Probe(self.probe()?),
+            tag::ECHO => Message::Echo(self.echo()?),
+            tag::SPLIT => Message::Split(self.ascending(Query::MAX, Self::query)?),
+            tag::PARTS => Message::Parts(self.until_end(Query::MAX, Self::parts)?),
+            tag::OFFER => Message::Offer(self.ascending(Query::MAX * BUCKET as usize, Self::offered)?),
+            tag::PULL => Message::Pull(self.pull()?),
+            tag::PULL_END => Message::PullEnd(self.until_end(Pull::SLICES_MAX, Self::outcome)?),
+            kind => Message::Unknown { kind, size: std::mem::take(&mut self.0).len() },
         })
     }
 
+    /// Later versions keep these fields, and may add their own after them.
     fn greeting(&mut self) -> Result<Message> {
         let message = match self.number()? {
-            VERSION => Message::Hello(self.hello()?),
-            version => Message::OtherVersion(version),
+            newest if newest < *VERSIONS.start() => Message::OldHello(newest),
+            newest => Message::Hello(self.hello(newest)?),
         };
-        // Room for later releases to add fields without a new version.
         self.0.clear();
         Ok(message)
     }
 
-    fn hello(&mut self) -> Result<Hello> {
-        let length = self.byte()?;
+    fn hello(&mut self, newest: u64) -> Result<Hello> {
+        let (versions, features, length) = (self.number()?..=newest, Features(self.number()?), self.byte()?);
         let network = self.text(length, "network name", |name| name.parse().ok())?;
         let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
         let [flags, bits] = self.array()?;
         let [listens, wants_addresses, is_visit, advertises, insists] = [1, 2, 4, 8, 16].map(|flag| flags & flag != 0);
         require(Naming::BITS.contains(&bits), "width of short IDs")?;
-        let (naming, fingerprint_salt) = (Naming { salt: Salt(self.array()?), bits }, Salt(self.array()?));
-        let (audience, advertised) = (self.audience()?, advertises.then(|| self.address()).transpose()?);
+        let (naming, fingerprint_salt) = (Naming { salt: self.salt()?, bits }, self.salt()?);
+        let advertised = advertises.then(|| self.address()).transpose()?;
         Ok(Hello {
+            versions,
+            features,
             network,
             lifetime,
             listens,
             naming,
             fingerprint_salt,
-            audience,
             wants_addresses,
             is_visit,
             insists,
             advertised,
         })
-    }
-
-    fn addresses(&mut self) -> Result<Vec<Address>> {
-        let next = || (!self.0.is_empty()).then(|| self.address());
-        let addresses = std::iter::from_fn(next).take(ADDRESSES_MAX).collect::<Result<_>>()?;
-        require(self.0.is_empty(), "number of addresses")?;
-        Ok(addresses)
     }
 
     fn address(&mut self) -> Result<Address> {
@@ -142,7 +140,7 @@ impl Reader {
     }
 
     fn port(&mut self) -> Result<u16> {
-        Some(u16::from_le_bytes(self.array()?)).filter(|&port| port > 0).ok_or(WireError::OutOfRange("port"))
+        Some(self.half_word()?).filter(|&port| port > 0).ok_or(WireError::OutOfRange("port"))
     }
 
     fn text<T>(&mut self, length: u8, field: &'static str, parse: impl FnOnce(&str) -> Option<T>) -> Result<T> {
@@ -152,48 +150,35 @@ impl Reader {
         Ok(parsed)
     }
 
-    fn probe(&mut self) -> Result<Probe> {
-        let audience = self.audience()?;
-        let mut previous_end = Slice(0);
-        let mut zone = || -> Result<_> {
-            let start = self.slice_after(previous_end)?;
-            previous_end = self.slice_after(start)?;
-            Ok((Stretch { start, end: previous_end }, self.claim()?))
-        };
-        Ok(Probe { audience, zones: [zone()?, zone()?, zone()?] })
+    fn announcement(&mut self, receipt: Option<Receipt>) -> Result<Message> {
+        let checksum = u64::from_le_bytes(self.array()?);
+        let (width, mut slice, total) = (u32::from(self.byte()?), self.slice_after(Slice(0))?, self.count()?);
+        require(width <= u32::BITS, "width of short IDs")?;
+        require((1..=SHORT_IDS_MAX as u64).contains(&total), "number of short IDs")?;
+        let (mut bits, mut short_ids) = (BitReader::new(&self.0), Vec::with_capacity(total as usize));
+        while let left @ 1.. = total - short_ids.len() as u64 {
+            if !short_ids.is_empty() {
+                slice = Slice(slice.0.saturating_add(bits.gamma()?));
+                require(slice <= SliceRange::END_MAX, "slice")?;
+            }
+            let count = bits.gamma()?;
+            require(count <= left, "number of short IDs")?;
+            bits.ascending(width, count, |tag| short_ids.push(ShortId { slice, tag }))?;
+        }
+        self.0.advance(bits.bytes_used());
+        Ok(Message::Announce(Announcement { short_ids, checksum, receipt }))
     }
 
-    fn question(&mut self, tag: u8) -> Result<Question> {
-        Ok(match tag {
-            tag::SURVEY => Question::Survey(self.stretch()?),
-            tag::SYNDROMES => Question::Syndromes(self.words()?),
-            tag::TAKE => Question::Take { lane: self.lane()?, selection: self.selection()? },
-            _ => Question::Trade {
-                stretch: self.stretch()?,
-                salt: Salt(self.array()?),
-                description: Description { count: self.count()?, tallies: self.array()?, syndromes: self.words()? },
-            },
-        })
+    fn receipt(&mut self) -> Result<Receipt> {
+        self.half_word().map(Receipt)
     }
 
-    fn answer(&mut self, tag: u8) -> Result<Answer> {
-        Ok(match tag {
-            tag::PARTS => Answer::Parts(self.until_end(Self::claim)?),
-            tag::NEED_SYNDROMES => Answer::NeedSyndromes(self.until_end(Self::syndrome_request)?),
-            tag::OFFER => Answer::Offer { claim: self.claim()?, short_ids: self.short_ids()? },
-            _ => Answer::Refusal,
-        })
+    fn selection(&mut self) -> Result<Selection> {
+        require(self.0.len() <= SHORT_IDS_MAX / 8, "bitmap")?;
+        Ok(Selection(std::mem::take(&mut self.0).to_vec()))
     }
 
-    fn syndrome_request(&mut self) -> Result<SyndromeRequest> {
-        let (marked, [from, to]) = (self.number()?, self.array()?);
-        require((1..1 << 17).contains(&marked), "prefix")?;
-        require(from < to, "range of syndromes")?;
-        let bits = marked.ilog2();
-        Ok(SyndromeRequest { bits: bits as u8, prefix: (marked ^ 1 << bits) as u16, from, to })
-    }
-
-    fn transactions(&mut self) -> Result<Vec<Transaction>> {
+    fn bodies(&mut self, reason: Reason) -> Result<Message> {
         let count = self.count()?;
         let mut bits = BitReader::new(&self.0);
         let mut length = || Ok((bits.gamma()? - 1).saturating_mul(1 << LENGTH_BITS) | bits.low_bits(LENGTH_BITS)?);
@@ -206,92 +191,127 @@ impl Reader {
             }
             transactions.push(Transaction::parse(self.0.split_to(length as usize))?);
         }
-        Ok(transactions)
+        Ok(Message::Bodies { reason, transactions })
     }
 
-    fn short_ids(&mut self) -> Result<Vec<ShortId>> {
-        if self.0.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (width, mut slice, total) = (u32::from(self.byte()?), self.slice_after(Slice(0))?, self.count()?);
-        require(width <= u32::BITS, "width of short IDs")?;
-        require(total <= SHORT_IDS_MAX as u64, "number of short IDs")?;
-        let (mut bits, mut short_ids) =
-            (BitReader::new(&self.0), Vec::with_capacity((total as usize).min(self.0.len())));
-        while let left @ 1.. = total - short_ids.len() as u64 {
-            if !short_ids.is_empty() {
-                slice = Slice(slice.0.saturating_add(bits.gamma()?));
-                require(slice <= Stretch::END_MAX, "slice")?;
+    fn probe(&mut self) -> Result<Probe> {
+        let zone = |reader: &mut Self, previous: &mut Slice| {
+            let hash = reader.word()?;
+            Ok((reader.query(previous)?, hash))
+        };
+        Ok(Probe { unix_ms: self.number()?, zones: self.ascending(Probe::ZONES_MAX, zone)? })
+    }
+
+    fn query(&mut self, previous: &mut Slice) -> Result<Query> {
+        let (start, (width, is_sum)) = (self.slice_after(*previous)?, self.flagged_count()?);
+        let range = SliceRange { start, end: Slice(start.0 + width) };
+        require(width > 0 && range.end <= SliceRange::END_MAX, "range")?;
+        require(!is_sum || width <= Query::SUM_WIDTH_MAX, "range to add up")?;
+        *previous = range.end;
+        Ok(Query { range, method: if is_sum { Method::Sum } else { Method::Tree } })
+    }
+
+    fn echo(&mut self) -> Result<Echo> {
+        let (unix_ms, byte) = (self.number()?, self.byte()?);
+        let report = Report { places_taken: byte >> 1, is_behind: byte & 1 == 1, pulled: self.count()? };
+        Ok(Echo { unix_ms, report, zones: self.until_end(Probe::ZONES_MAX, Self::parts)? })
+    }
+
+    fn parts(&mut self) -> Result<Parts> {
+        let head = self.number()?;
+        require(head >> 2 <= Query::PARTS_MAX, "number of parts")?;
+        Ok(match (head & 3, 0..head >> 2) {
+            (0, _) => Parts::Same,
+            (1, _) => Parts::Refused,
+            (2, each) => {
+                Parts::Ranges(each.map(|_| self.count().and_then(|it| self.fingerprint(it))).collect::<Result<_>>()?)
             }
-            let count = bits.gamma()?;
-            require(count <= left, "number of short IDs")?;
-            let (low_count, mut tag) = (gap_bits(width, count), 0);
-            for _ in 0..count {
-                tag += bits.unary()? << low_count | bits.low_bits(low_count)?;
-                require(tag >> width == 0, "short ID")?;
-                short_ids.push(ShortId { slice, tag: tag as u32 });
-            }
+            (_, each) => Parts::Slices(each.map(|_| self.slice_fingerprint()).collect::<Result<_>>()?),
+        })
+    }
+
+    fn fingerprint(&mut self, count: u64) -> Result<Fingerprint> {
+        Ok(Fingerprint { count, hash: if count > 0 { self.word()? } else { 0 } })
+    }
+
+    fn slice_fingerprint(&mut self) -> Result<SliceFingerprint> {
+        let (count, is_in_flight) = self.flagged_count()?;
+        let whole = self.fingerprint(count)?;
+        Ok(SliceFingerprint { whole, sample: if count > 0 { self.half_word()? } else { 0 }, is_in_flight })
+    }
+
+    fn offered(&mut self, previous: &mut Slice) -> Result<(Slice, SliceFingerprint)> {
+        Ok((self.next_slice(previous)?, self.slice_fingerprint()?))
+    }
+
+    fn pull(&mut self) -> Result<Pull> {
+        let ((limit, insists), salt) = (self.flagged_count()?, self.salt()?);
+        Ok(Pull { limit, insists, salt, slices: self.ascending(Pull::SLICES_MAX, Self::held)? })
+    }
+
+    fn held(&mut self, previous: &mut Slice) -> Result<Held> {
+        let (slice, (count, is_filter)) = (self.next_slice(previous)?, self.flagged_count()?);
+        if !is_filter {
+            require((1..=Description::SYNDROMES_MAX as u64).contains(&count), "size of sketch")?;
+            let syndromes = (0..count).map(|_| self.word()).collect::<Result<_>>()?;
+            return Ok(Held { slice, description: Description::Sketch(syndromes) });
         }
+        let marked = self.number()?;
+        require(count <= Description::ELEMENTS_MAX as u64, "size of filter")?;
+        require((1..1 << 17).contains(&marked), "page")?;
+        let page = Page { bits: marked.ilog2() as u8, number: (marked ^ 1 << marked.ilog2()) as u16 };
+        let (width, mut bits, mut elements) = (32 - u32::from(page.bits), BitReader::new(&self.0), Vec::new());
+        bits.ascending(width, count, |low| elements.push((u64::from(page.number) << width) as u32 | low))?;
         self.0.advance(bits.bytes_used());
-        Ok(short_ids)
+        Ok(Held { slice, description: Description::Filter(page, elements) })
     }
 
-    fn full_ids(&mut self) -> Result<Vec<TransactionId>> {
-        require(self.0.len() <= FULL_IDS_MAX * TransactionId::SIZE, "number of IDs")?;
-        self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))
+    fn outcome(&mut self) -> Result<Outcome> {
+        let outcomes = [Outcome::Done, Outcome::Truncated, Outcome::Undecodable, Outcome::Refused];
+        outcomes.get(usize::from(self.byte()?)).copied().ok_or(WireError::OutOfRange("outcome"))
     }
 
-    fn selection(&mut self) -> Result<Selection> {
-        require(self.0.len() <= SHORT_IDS_MAX / 8, "bitmap")?;
-        Ok(Selection(std::mem::take(&mut self.0).to_vec()))
-    }
-
-    fn stretch(&mut self) -> Result<Stretch> {
-        let start = self.slice_after(Slice(0))?;
-        let stretch = Stretch { start, end: self.slice_after(start)? };
-        require(stretch.width() > 0, "stretch")?;
-        Ok(stretch)
+    fn next_slice(&mut self, previous: &mut Slice) -> Result<Slice> {
+        let slice = self.slice_after(*previous)?;
+        *previous = slice.next();
+        Ok(slice)
     }
 
     fn slice_after(&mut self, base: Slice) -> Result<Slice> {
         let slice = Slice(base.0.saturating_add(self.number()?));
-        require(slice <= Stretch::END_MAX, "slice")?;
+        require(slice <= SliceRange::END_MAX, "slice")?;
         Ok(slice)
     }
 
-    fn claim(&mut self) -> Result<Claim> {
-        let count = self.count()?;
-        Ok(Claim { count, fingerprint: if count > 0 { self.word()? } else { 0 } })
+    /// A list to the end of the message, each of whose members is placed in time by its distance from the last.
+    fn ascending<T>(&mut self, max: usize, read: impl Fn(&mut Self, &mut Slice) -> Result<T>) -> Result<Vec<T>> {
+        let mut previous = Slice(0);
+        self.until_end(max, |reader| read(reader, &mut previous))
     }
 
-    fn audience(&mut self) -> Result<Audience> {
-        let byte = self.byte()?;
-        Ok(Audience {
-            subscribers: byte & 31,
-            is_behind: byte & 32 != 0,
-            is_strained: byte & 64 != 0,
-            spreads: byte >= 128,
-        })
+    fn until_end<T>(&mut self, max: usize, mut read: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let list = std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(self))).take(max).collect::<Result<_>>()?;
+        require(self.0.is_empty(), "length of list")?;
+        Ok(list)
     }
 
-    fn lane(&mut self) -> Result<Lane> {
-        [Lane::Live, Lane::Bulk].get(usize::from(self.byte()?)).copied().ok_or(WireError::OutOfRange("lane"))
-    }
-
-    fn exchange(&mut self) -> Result<ExchangeId> {
-        Ok(ExchangeId(u16::from_le_bytes(self.array()?)))
-    }
-
-    fn until_end<T>(&mut self, mut read: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
-        std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(self))).collect()
-    }
-
-    fn words(&mut self) -> Result<Vec<u32>> {
-        self.until_end(Self::word)
+    fn salt(&mut self) -> Result<Salt> {
+        Ok(Salt([u64::from_le_bytes(self.array()?), u64::from_le_bytes(self.array()?)]))
     }
 
     fn word(&mut self) -> Result<u32> {
         self.array().map(u32::from_le_bytes)
+    }
+
+    fn half_word(&mut self) -> Result<u16> {
+        self.array().map(u16::from_le_bytes)
+    }
+
+    /// A count, with a flag in the bit below it.
+    fn flagged_count(&mut self) -> Result<(u64, bool)> {
+        let number = self.number()?;
+        require(number >> 1 <= COUNT_MAX, "count")?;
+        Ok((number >> 1, number & 1 == 1))
     }
 
     fn count(&mut self) -> Result<u64> {

@@ -1,12 +1,15 @@
 //! From messages to bytes.
 
 use std::net::IpAddr;
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::{Slice, Transaction};
 
-use super::bits::{BitWriter, LENGTH_BITS, gap_bits};
-use super::{Answer, Audience, Claim, Hello, Lane, Message, Probe, Question, VERSION, form, tag};
+use super::bits::{BitWriter, LENGTH_BITS};
+use super::{
+    Announcement, Description, Echo, Fingerprint, Hello, Message, Method, Parts, Pull, Query, Reason, Receipt,
+    SliceFingerprint, form, tag,
+};
 use crate::address::Form;
-use crate::{Address, ShortId, Stretch};
+use crate::{Address, Salt, ShortId};
 
 /// What the length of a large message takes. That of a small one takes less, and the message moves up.
 const LENGTH_SIZE_MAX: usize = 3;
@@ -36,7 +39,7 @@ impl Message {
     fn size_hint(&self) -> usize {
         64 + match self {
             Self::Bodies { transactions, .. } => transactions.iter().map(|transaction| transaction.size() + 2).sum(),
-            Self::Announce(short_ids) => 3 * short_ids.len(),
+            Self::Announce(announcement) => 3 * announcement.short_ids.len(),
             _ => 0,
         }
     }
@@ -63,7 +66,7 @@ trait Writer {
     fn message(&mut self, message: &Message) {
         match message {
             Message::Hello(hello) => self.hello(hello),
-            Message::OtherVersion(version) => {
+            Message::OldHello(version) => {
                 self.byte(tag::HELLO);
                 self.number(*version);
             }
@@ -71,54 +74,70 @@ trait Writer {
                 self.byte(tag::ADDRESSES);
                 addresses.iter().for_each(|address| self.address(address));
             }
-            Message::Probe(probe) => self.probe(probe),
+            Message::Unknown { kind, size } => {
+                self.byte(*kind);
+                self.bytes(&vec![0; *size]);
+            }
             Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
-            Message::RollCall => self.byte(tag::ROLL_CALL),
-            Message::Confirm => self.byte(tag::CONFIRM),
-            Message::Decline => self.byte(tag::DECLINE),
-            Message::Announce(short_ids) => {
-                self.byte(tag::ANNOUNCE);
-                self.short_ids(short_ids);
-            }
-            Message::Request { skipped, selection } => {
+            Message::KeepAlive => self.byte(tag::KEEP_ALIVE),
+            Message::Announce(announcement) => self.announcement(announcement),
+            Message::Request { announcement, selection } => {
                 self.byte(tag::REQUEST);
-                self.number(*skipped);
+                self.bytes(&announcement.to_le_bytes());
                 self.bytes(&selection.0);
             }
-            Message::Want(short_ids) => {
-                self.byte(tag::WANT);
-                self.short_ids(short_ids);
+            Message::Ack { credit, receipts } => {
+                self.byte(tag::ACK);
+                self.number(*credit);
+                receipts.iter().for_each(|receipt| self.bytes(&receipt.0.to_le_bytes()));
             }
-            Message::WantExactly(ids) => {
-                self.byte(tag::WANT_EXACTLY);
-                self.full_ids(ids);
+            Message::Bodies { reason, transactions } => self.bodies(*reason, transactions),
+            Message::Probe(probe) => {
+                self.byte(tag::PROBE);
+                self.number(probe.unix_ms);
+                probe.zones.iter().fold(Slice(0), |previous, (query, hash)| {
+                    self.word(*hash);
+                    self.query(previous, query)
+                });
             }
-            Message::Mention(ids) => {
-                self.byte(tag::MENTION);
-                self.full_ids(ids);
+            Message::Echo(echo) => self.echo(echo),
+            Message::Split(queries) => {
+                self.byte(tag::SPLIT);
+                queries.iter().fold(Slice(0), |previous, query| self.query(previous, query));
             }
-            Message::Cancel(lane) => self.bytes(&[tag::CANCEL, *lane as u8]),
-            Message::Bodies { lane, ends_request, transactions } => {
-                self.byte(tag::BODIES + u8::from(*ends_request) + 2 * u8::from(*lane == Lane::Bulk));
-                self.transactions(transactions);
+            Message::Parts(ranges) => {
+                self.byte(tag::PARTS);
+                ranges.iter().for_each(|parts| self.parts(parts));
             }
-            Message::Ask { exchange, question } => self.question(exchange.0.to_le_bytes(), question),
-            Message::Reply { exchange, answer } => self.answer(exchange.0.to_le_bytes(), answer),
+            Message::Offer(slices) => {
+                self.byte(tag::OFFER);
+                slices.iter().fold(Slice(0), |previous, (slice, fingerprint)| {
+                    self.number(slice.0 - previous.0);
+                    self.slice_fingerprint(fingerprint);
+                    slice.next()
+                });
+            }
+            Message::Pull(pull) => self.pull(pull),
+            Message::PullEnd(outcomes) => {
+                self.byte(tag::PULL_END);
+                outcomes.iter().for_each(|&outcome| self.byte(outcome as u8));
+            }
         }
     }
 
     fn hello(&mut self, hello: &Hello) {
         self.byte(tag::HELLO);
-        self.number(VERSION);
+        self.number(*hello.versions.end());
+        self.number(*hello.versions.start());
+        self.number(hello.features.0);
         self.text(hello.network.as_str());
         self.number(hello.lifetime.ttl_ms);
         self.number(hello.lifetime.max_clock_error_ms);
         let flags = [hello.listens, hello.wants_addresses, hello.is_visit, hello.advertised.is_some(), hello.insists];
         self.bytes(&[flags.into_iter().rfold(0, |byte, flag| byte << 1 | u8::from(flag)), hello.naming.bits]);
-        self.bytes(&hello.naming.salt.0);
-        self.bytes(&hello.fingerprint_salt.0);
-        self.audience(hello.audience);
+        self.salt(&hello.naming.salt);
+        self.salt(&hello.fingerprint_salt);
         hello.advertised.iter().for_each(|address| self.address(address));
     }
 
@@ -137,91 +156,37 @@ trait Writer {
         self.bytes(text.as_bytes());
     }
 
-    fn probe(&mut self, probe: &Probe) {
-        self.byte(tag::PROBE);
-        self.audience(probe.audience);
-        let mut previous_end = 0;
-        for (stretch, claim) in &probe.zones {
-            self.number(stretch.start.0 - previous_end);
-            self.number(stretch.width());
-            self.claim(claim);
-            previous_end = stretch.end.0;
-        }
-    }
-
-    fn question(&mut self, [low, high]: [u8; 2], question: &Question) {
-        match question {
-            Question::Survey(stretch) => {
-                self.bytes(&[tag::SURVEY, low, high]);
-                self.stretch(stretch);
-            }
-            Question::Trade { stretch, salt, description } => {
-                self.bytes(&[tag::TRADE, low, high]);
-                self.stretch(stretch);
-                self.bytes(&salt.0);
-                self.number(description.count);
-                self.bytes(&description.tallies);
-                self.words(&description.syndromes);
-            }
-            Question::Syndromes(syndromes) => {
-                self.bytes(&[tag::SYNDROMES, low, high]);
-                self.words(syndromes);
-            }
-            Question::Take { lane, selection } => {
-                self.bytes(&[tag::TAKE, low, high, *lane as u8]);
-                self.bytes(&selection.0);
-            }
-        }
-    }
-
-    fn answer(&mut self, [low, high]: [u8; 2], answer: &Answer) {
-        match answer {
-            Answer::Parts(claims) => {
-                self.bytes(&[tag::PARTS, low, high]);
-                claims.iter().for_each(|claim| self.claim(claim));
-            }
-            Answer::NeedSyndromes(requests) => {
-                self.bytes(&[tag::NEED_SYNDROMES, low, high]);
-                for request in requests {
-                    // The leading one marks how many bits the prefix has.
-                    self.number(1 << request.bits | u64::from(request.prefix));
-                    self.bytes(&[request.from, request.to]);
-                }
-            }
-            Answer::Offer { claim, short_ids } => {
-                self.bytes(&[tag::OFFER, low, high]);
-                self.claim(claim);
-                self.short_ids(short_ids);
-            }
-            Answer::Refusal => self.bytes(&[tag::REFUSAL, low, high]),
-        }
-    }
-
     /// They must be in ascending order, which is what lets them be written as gaps.
-    fn short_ids(&mut self, short_ids: &[ShortId]) {
+    fn announcement(&mut self, Announcement { short_ids, checksum, receipt }: &Announcement) {
+        self.tag_with_receipt(tag::ANNOUNCE, *receipt);
+        self.bytes(&checksum.to_le_bytes());
         let Some(highest) = short_ids.iter().map(|short_id| short_id.tag).max() else { return };
-        let (width, mut previous_slice) = (u32::BITS - highest.leading_zeros(), None);
+        let (width, mut previous) = (u32::BITS - highest.leading_zeros(), None);
         let mut bits = BitWriter::with_capacity(4 * short_ids.len());
         self.byte(width as u8);
         self.number(short_ids[0].slice.0);
         self.number(short_ids.len() as u64);
         for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
-            if let Some(previous) = previous_slice.replace(group[0].slice.0) {
+            if let Some(previous) = previous.replace(group[0].slice.0) {
                 bits.gamma(group[0].slice.0 - previous);
             }
             bits.gamma(group.len() as u64);
-            let (low_count, mut previous_tag) = (gap_bits(width, group.len() as u64), 0);
-            for short_id in group {
-                let gap = u64::from(short_id.tag - previous_tag);
-                bits.unary(gap >> low_count);
-                bits.low_bits(gap, low_count);
-                previous_tag = short_id.tag;
-            }
+            bits.ascending(width, group.iter().map(|&ShortId { tag, .. }| tag));
         }
         self.bytes(&bits.finish());
     }
 
-    fn transactions(&mut self, transactions: &[Transaction]) {
+    fn tag_with_receipt(&mut self, tag: u8, receipt: Option<Receipt>) {
+        self.byte(tag + u8::from(receipt.is_some()));
+        receipt.iter().for_each(|receipt| self.bytes(&receipt.0.to_le_bytes()));
+    }
+
+    fn bodies(&mut self, reason: Reason, transactions: &[Transaction]) {
+        match reason {
+            Reason::Requested { is_last } => self.byte(tag::REQUESTED + u8::from(is_last)),
+            Reason::Pushed { receipt } => self.tag_with_receipt(tag::PUSHED, receipt),
+            Reason::Pulled => self.byte(tag::PULLED),
+        }
         let mut lengths = BitWriter::with_capacity(2 * transactions.len());
         for length in transactions.iter().map(|transaction| transaction.size() as u64) {
             lengths.gamma((length >> LENGTH_BITS) + 1);
@@ -232,29 +197,82 @@ trait Writer {
         transactions.iter().for_each(|transaction| self.bytes(transaction.bytes()));
     }
 
-    fn full_ids(&mut self, ids: &[TransactionId]) {
-        ids.iter().for_each(|id| self.bytes(&id.to_bytes()));
+    /// Returns its end, from which the next is measured.
+    fn query(&mut self, previous: Slice, Query { range, method }: &Query) -> Slice {
+        self.number(range.start.0 - previous.0);
+        self.number(range.width() << 1 | u64::from(*method == Method::Sum));
+        range.end
     }
 
-    fn stretch(&mut self, stretch: &Stretch) {
-        self.number(stretch.start.0);
-        self.number(stretch.width());
+    fn echo(&mut self, Echo { unix_ms, report, zones }: &Echo) {
+        self.byte(tag::ECHO);
+        self.number(*unix_ms);
+        self.byte(report.places_taken << 1 | u8::from(report.is_behind));
+        self.number(report.pulled);
+        zones.iter().for_each(|parts| self.parts(parts));
     }
 
-    fn claim(&mut self, claim: &Claim) {
-        self.number(claim.count);
-        if claim.count > 0 {
-            self.bytes(&claim.fingerprint.to_le_bytes());
+    fn parts(&mut self, parts: &Parts) {
+        match parts {
+            Parts::Same => self.number(0),
+            Parts::Refused => self.number(1),
+            Parts::Ranges(ranges) => {
+                self.number((ranges.len() as u64) << 2 | 2);
+                ranges.iter().for_each(|range| self.fingerprint(range.count, range));
+            }
+            Parts::Slices(slices) => {
+                self.number((slices.len() as u64) << 2 | 3);
+                slices.iter().for_each(|slice| self.slice_fingerprint(slice));
+            }
         }
     }
 
-    fn audience(&mut self, audience: Audience) {
-        let Audience { subscribers, spreads, is_strained, is_behind } = audience;
-        self.byte(subscribers.min(31) | u8::from(is_behind) << 5 | u8::from(is_strained) << 6 | u8::from(spreads) << 7);
+    fn fingerprint(&mut self, head: u64, fingerprint: &Fingerprint) {
+        self.number(head);
+        if fingerprint.count > 0 {
+            self.word(fingerprint.hash);
+        }
     }
 
-    fn words(&mut self, words: &[u32]) {
-        words.iter().for_each(|word| self.bytes(&word.to_le_bytes()));
+    fn slice_fingerprint(&mut self, SliceFingerprint { whole, sample, is_in_flight }: &SliceFingerprint) {
+        self.fingerprint(whole.count << 1 | u64::from(*is_in_flight), whole);
+        if whole.count > 0 {
+            self.bytes(&sample.to_le_bytes());
+        }
+    }
+
+    fn pull(&mut self, pull: &Pull) {
+        self.byte(tag::PULL);
+        self.number(pull.limit << 1 | u64::from(pull.insists));
+        self.salt(&pull.salt);
+        let mut previous = Slice(0);
+        for held in &pull.slices {
+            self.number(held.slice.0 - previous.0);
+            previous = held.slice.next();
+            match &held.description {
+                Description::Sketch(syndromes) => {
+                    self.number((syndromes.len() as u64) << 1);
+                    syndromes.iter().for_each(|&syndrome| self.word(syndrome));
+                }
+                Description::Filter(page, elements) => {
+                    self.number((elements.len() as u64) << 1 | 1);
+                    // The leading one marks how many bits the page's number has.
+                    self.number(1 << page.bits | u64::from(page.number));
+                    let mut bits = BitWriter::with_capacity(4 * elements.len());
+                    let on_page = |&element: &u32| element << page.bits >> page.bits;
+                    bits.ascending(32 - u32::from(page.bits), elements.iter().map(on_page));
+                    self.bytes(&bits.finish());
+                }
+            }
+        }
+    }
+
+    fn salt(&mut self, salt: &Salt) {
+        salt.0.iter().for_each(|half| self.bytes(&half.to_le_bytes()));
+    }
+
+    fn word(&mut self, word: u32) {
+        self.bytes(&word.to_le_bytes());
     }
 
     /// Seven bits to a byte, the lowest first. The top bit says that more follow.

@@ -3,30 +3,29 @@
 mod bits;
 mod decode;
 mod encode;
+mod repair;
 mod selection;
 #[cfg(test)]
 mod tests;
 
-use tidewire_transaction::{Invalid, Lifetime, Transaction, TransactionId};
+use std::ops::RangeInclusive;
+use tidewire_transaction::{Invalid, Lifetime, Transaction};
 
-pub use crate::short_id::Naming;
-use crate::{Address, NetworkName, Salt, ShortId, Stretch, Traffic};
+pub use crate::names::Naming;
+use crate::{Address, NetworkName, Salt, ShortId, Traffic};
+pub use repair::{
+    Description, Echo, Fingerprint, Held, Method, Outcome, Page, Parts, Probe, Pull, Query, Report, SliceFingerprint,
+};
 pub use selection::Selection;
 
-/// The version of the protocol that this crate speaks.
-pub const VERSION: u64 = 2;
+/// The versions of the protocol that this crate speaks. Two peers use the highest that both do.
+pub const VERSIONS: RangeInclusive<u64> = 3..=3;
 /// The longest a message may be, its length prefix aside.
 pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
-/// The most short IDs in one message.
-pub const SHORT_IDS_MAX: usize = 12_288;
-/// The most full IDs in one message.
-pub const FULL_IDS_MAX: usize = 1024;
+/// The most short IDs in one announcement.
+pub const SHORT_IDS_MAX: usize = 1024;
 /// The most addresses in one message.
 pub const ADDRESSES_MAX: usize = 32;
-/// The number of counts in a [`Description`].
-pub const TALLIES: usize = 32;
-
-const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs must fit even one to a slice");
 
 /// What one peer says to another.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,46 +33,52 @@ const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs mu
 pub enum Message {
     /// The dialler's first message, and the listener's sign that it has room.
     Hello(Hello),
-    /// The greeting of another version of the protocol, of which no more can be read.
-    OtherVersion(u64),
+    /// The greeting of a peer that speaks only older versions, up to this one. No more of it can be read.
+    OldHello(u64),
     /// Other listeners. Only a listener sends it: once, before its greeting or in place of one.
     Addresses(Vec<Address>),
-    /// What the sender holds, in brief. Also its sign of life.
-    Probe(Probe),
-    /// Announce everything to me. Sent again, it asks a silent feed whether it is still there. A node that has been
-    /// declined by everyone, or lately cheated by a feed, `insists`.
+    /// A message of a later version, of this type and with so many bytes. It is skipped.
+    Unknown { kind: u8, size: usize },
+
+    /// Pass on to me all that the flood brings you. If I listen, I will do the same for you. A node that has found no
+    /// peer with a free place `insists`.
     Subscribe { insists: bool },
-    /// Stop that.
+    /// That is over, or is refused. Either end may say so.
     Unsubscribe,
-    /// You are a subscriber.
-    Confirm,
-    /// A feed of the sender has fallen silent. Probe it now, and often for a while.
-    RollCall,
-    /// I cannot feed you, or can no longer.
-    Decline,
-    /// I have just admitted these. Like every list of short IDs, in ascending order.
-    Announce(Vec<ShortId>),
-    /// I have just admitted these, which you may have had for too long to know them by a short ID.
-    Mention(Vec<TransactionId>),
-    /// A request for part of an announcement: the one after the last that was answered, and `skipped` more.
-    Request { skipped: u64, selection: Selection },
-    /// A request for what was announced or offered earlier, because another peer failed to send it.
-    Want(Vec<ShortId>),
-    /// A request for the parents of something that the receiver sent.
-    WantExactly(Vec<TransactionId>),
-    /// End all my requests in this lane at once.
-    Cancel(Lane),
-    /// Part of the answer to the oldest open request in a lane.
-    Bodies { lane: Lane, ends_request: bool, transactions: Vec<Transaction> },
-    /// A step of an exchange, from the node that may lack something.
-    Ask { exchange: ExchangeId, question: Question },
-    /// A step of an exchange, from the other.
-    Reply { exchange: ExchangeId, answer: Answer },
+    /// I am still your upstream peer, and have had nothing to pass on.
+    KeepAlive,
+    /// I have these. Each end numbers the announcements that it sends on a link, from 0.
+    Announce(Announcement),
+    /// Send me these members of an announcement, of whose number this is the low 16 bits.
+    Request { announcement: u16, selection: Selection },
+    /// I hold what came with these receipts. And you may push to me, until you have pushed `credit` in all.
+    Ack { credit: u64, receipts: Vec<Receipt> },
+    /// Transactions, parents first.
+    Bodies { reason: Reason, transactions: Vec<Transaction> },
+
+    /// Do you hold the same as I? Also the measure of the round trip, and the sign of life.
+    Probe(Probe),
+    /// The answer to that.
+    Echo(Echo),
+    /// What do you hold in each part of these ranges?
+    Split(Vec<Query>),
+    /// The answer to that, for each range.
+    Parts(Vec<Parts>),
+    /// I hold something else than you in these slices, which are in ascending order.
+    Offer(Vec<(tidewire_transaction::Slice, SliceFingerprint)>),
+    /// Send me what you have in these slices, less what I hold.
+    Pull(Pull),
+    /// That was all for the oldest open pull, and this is how each of its slices went.
+    PullEnd(Vec<Outcome>),
 }
 
 /// The terms of a link.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Hello {
+    /// Must overlap the receiver's.
+    pub versions: RangeInclusive<u64>,
+    /// The optional parts of the protocol that the sender has. Only those that both have are used.
+    pub features: Features,
     /// Must equal the receiver's.
     pub network: NetworkName,
     /// Must equal the receiver's.
@@ -82,10 +87,8 @@ pub struct Hello {
     pub listens: bool,
     /// How short IDs are to be made for the sender.
     pub naming: Naming,
-    /// The key of the fingerprints that the sender will be sent. No third party knows it, so none can forge a match.
+    /// Half of the salt of this link's fingerprints. No third party knows it, so none can forge a match.
     pub fingerprint_salt: Salt,
-    /// The sender's load so far.
-    pub audience: Audience,
     /// The dialler would like to hear of other listeners.
     pub wants_addresses: bool,
     /// The dialler wants no link.
@@ -96,113 +99,52 @@ pub struct Hello {
     pub advertised: Option<Address>,
 }
 
-/// How many peers a node feeds, and how well it is keeping up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Audience {
-    /// Those that are not idle, counted up to 31.
-    pub subscribers: u8,
-    /// Whether any of them is a listener, so that what the node is told goes further than one more hop.
-    pub spreads: bool,
-    /// Whether many of them are being kept waiting.
-    pub is_strained: bool,
-    /// Whether the flood reaches the node itself late. This is its vote on whether the network is overloaded.
-    pub is_behind: bool,
-}
-
-/// A node's claims about all of time, but for the band around now in which the flood is still at work.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Probe {
-    /// The sender's load.
-    pub audience: Audience,
-    /// One for each [`Zone`], in order of time.
-    pub zones: [(Stretch, Claim); 3],
-}
-
-/// The stretches of a probe.
+/// A set of optional parts of the protocol, one bit each. Bits that are not known are ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Zone {
-    /// From the oldest slice that is not about to expire.
-    Old,
-    /// The last 16 s that have settled, where the flood's misses show first.
-    Newest,
-    /// Stamped ahead of the clock.
-    Future,
+pub struct Features(pub u64);
+
+impl Features {
+    /// Bodies may be sent unannounced, within the credit that the receiver grants.
+    pub const PUSH: Self = Self(1);
+    /// All that this crate has.
+    pub const ALL: Self = Self::PUSH;
+
+    /// Those that both have.
+    pub fn common(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Whether it has all of these.
+    pub fn has(self, features: Self) -> bool {
+        self.common(features) == features
+    }
 }
 
-impl Zone {
-    /// In the order of [`Probe::zones`].
-    pub const ALL: [Self; 3] = [Self::Old, Self::Newest, Self::Future];
-}
-
-/// What a node says it holds in a stretch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Claim {
-    /// How many transactions it would offer. Whoever holds fewer is sure to gain by asking.
-    pub count: u64,
-    /// The keyed digest of all that it holds there. Not sent, and zero, if the count is zero.
-    pub fingerprint: u32,
-}
-
-/// Requests are answered in order within a lane, and the live lane goes first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
-    /// The flood, parents, and small repairs.
-    Live,
-    /// Catching up.
-    Bulk,
-}
-
-/// The asking node's name for an exchange.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ExchangeId(pub u16);
-
-/// What the node that may lack something sends.
+/// Transactions, by short ID.
 #[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Announcement {
+    /// In ascending order, and at least one.
+    pub short_ids: Vec<ShortId>,
+    /// The XOR of their long IDs, which shows the receiver when it has taken one for another.
+    pub checksum: u64,
+    /// Set if they were submitted to the sender, who wants to hear when they have arrived.
+    pub receipt: Option<Receipt>,
+}
+
+/// The sender's number for a batch of its own clients' transactions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Receipt(pub u16);
+
+/// Why transactions are sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
-pub enum Question {
-    /// What do you hold in each part of this stretch?
-    Survey(Stretch),
-    /// Here is what I hold in this stretch, named under this salt. What else do you have?
-    Trade { stretch: Stretch, salt: Salt, description: Description },
-    /// The syndromes that you asked for, end to end.
-    Syndromes(Vec<u32>),
-    /// A request for part of your offer.
-    Take { lane: Lane, selection: Selection },
-}
-
-/// Enough about a set to find a small difference, or to estimate a large one.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Description {
-    /// The number of elements.
-    pub count: u64,
-    /// The number in each 32nd of the space, modulo 256.
-    pub tallies: [u8; TALLIES],
-    /// The first syndromes of the whole set, if any.
-    pub syndromes: Vec<u32>,
-}
-
-/// What the other node sends back.
-#[derive(Debug, Clone, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the variants explain their fields")]
-pub enum Answer {
-    /// One claim for each part of the surveyed stretch.
-    Parts(Vec<Claim>),
-    /// I need these syndromes to find the difference.
-    NeedSyndromes(Vec<SyndromeRequest>),
-    /// What you lack is among these. Their tags are [widened](Naming::widened) by the trade's salt.
-    Offer { claim: Claim, short_ids: Vec<ShortId> },
-    /// I am too busy now.
-    Refusal,
-}
-
-/// Syndromes number `from` up to `to` of the elements whose first `bits` bits are `prefix`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the type explains its fields")]
-pub struct SyndromeRequest {
-    pub bits: u8,
-    pub prefix: u16,
-    pub from: u8,
-    pub to: u8,
+pub enum Reason {
+    /// In answer to the oldest open request, which the last of them ends.
+    Requested { is_last: bool },
+    /// Unannounced, on credit.
+    Pushed { receipt: Option<Receipt> },
+    /// In answer to the oldest open pull.
+    Pulled,
 }
 
 /// Bytes that are not a message. The link cannot go on.
@@ -211,8 +153,6 @@ pub struct SyndromeRequest {
 pub enum WireError {
     #[error("a message of {0} bytes is over the limit of {MESSAGE_SIZE_MAX}")]
     TooLarge(u64),
-    #[error("there is no message of type {0}")]
-    UnknownType(u8),
     #[error("a message ends in the middle of a field")]
     Truncated,
     #[error("a message has bytes after its last field")]
@@ -226,30 +166,26 @@ pub enum WireError {
 /// The first byte of each message.
 mod tag {
     pub const HELLO: u8 = 0;
-    pub const PROBE: u8 = 1;
+    pub const ADDRESSES: u8 = 1;
     pub const SUBSCRIBE: u8 = 2;
     pub const UNSUBSCRIBE: u8 = 3;
-    pub const DECLINE: u8 = 4;
+    pub const KEEP_ALIVE: u8 = 4;
     pub const ANNOUNCE: u8 = 5;
-    pub const REQUEST: u8 = 6;
-    pub const WANT: u8 = 7;
-    pub const WANT_EXACTLY: u8 = 8;
-    pub const CANCEL: u8 = 9;
-    pub const MENTION: u8 = 10;
-    pub const CONFIRM: u8 = 11;
-    /// Plus 1 if it ends a request, plus 2 in the bulk lane.
-    pub const BODIES: u8 = 12;
-    pub const BODIES_LAST: u8 = 15;
-    pub const SURVEY: u8 = 16;
-    pub const TRADE: u8 = 17;
-    pub const SYNDROMES: u8 = 18;
-    pub const TAKE: u8 = 19;
-    pub const PARTS: u8 = 24;
-    pub const NEED_SYNDROMES: u8 = 25;
-    pub const OFFER: u8 = 26;
-    pub const REFUSAL: u8 = 27;
-    pub const ADDRESSES: u8 = 28;
-    pub const ROLL_CALL: u8 = 30;
+    pub const ANNOUNCE_WITH_RECEIPT: u8 = 6;
+    pub const REQUEST: u8 = 7;
+    pub const ACK: u8 = 8;
+    pub const REQUESTED: u8 = 9;
+    pub const REQUESTED_LAST: u8 = 10;
+    pub const PUSHED: u8 = 11;
+    pub const PUSHED_WITH_RECEIPT: u8 = 12;
+    pub const PULLED: u8 = 13;
+    pub const PROBE: u8 = 14;
+    pub const ECHO: u8 = 15;
+    pub const SPLIT: u8 = 16;
+    pub const PARTS: u8 = 17;
+    pub const OFFER: u8 = 18;
+    pub const PULL: u8 = 19;
+    pub const PULL_END: u8 = 20;
 }
 
 /// The first byte of an address. Any other is the length of a name.
@@ -261,26 +197,21 @@ mod form {
 impl Message {
     /// Whether it brings part of a catch-up.
     pub fn is_backlog(&self) -> bool {
-        matches!(self, Self::Bodies { lane: Lane::Bulk, .. })
+        matches!(self, Self::Bodies { reason: Reason::Pulled, .. })
     }
 
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::OtherVersion(_) => Traffic::Control,
-            Self::Subscribe { .. } | Self::Unsubscribe | Self::Confirm | Self::RollCall | Self::Decline => {
-                Traffic::Control
-            }
+            Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } => Traffic::Control,
+            Self::Subscribe { .. } | Self::Unsubscribe | Self::KeepAlive | Self::Ack { .. } => Traffic::Control,
             Self::Addresses(_) => Traffic::Addresses,
-            Self::Probe(_) => Traffic::Probes,
-            Self::Announce(_) | Self::Mention(_) => Traffic::Announcements,
-            Self::Request { .. } | Self::Want(_) | Self::WantExactly(_) | Self::Cancel(_) => Traffic::Requests,
+            Self::Announce(_) => Traffic::Announcements,
+            Self::Request { .. } => Traffic::Requests,
             Self::Bodies { .. } => Traffic::Framing,
-            Self::Ask { question: Question::Take { .. }, .. } => Traffic::Requests,
-            Self::Ask { question: Question::Survey(_), .. } => Traffic::Surveys,
-            Self::Reply { answer: Answer::Parts(_), .. } => Traffic::Surveys,
-            Self::Reply { answer: Answer::Offer { .. }, .. } => Traffic::Offers,
-            Self::Ask { .. } | Self::Reply { .. } => Traffic::Sketches,
+            Self::Probe(_) | Self::Echo(_) => Traffic::Probes,
+            Self::Split(_) | Self::Parts(_) | Self::Offer(_) => Traffic::Fingerprints,
+            Self::Pull(_) | Self::PullEnd(_) => Traffic::Sketches,
         }
     }
 }

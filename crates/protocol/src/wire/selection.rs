@@ -1,4 +1,4 @@
-//! The bitmap that answers an announcement or an offer.
+//! The bitmap that answers an announcement.
 
 /// Some members of a list that both ends know: one bit each, the lowest bit first.
 ///
@@ -7,21 +7,14 @@
 pub struct Selection(pub Vec<u8>);
 
 impl Selection {
-    /// The members for which `picks` says yes.
-    pub fn of(picks: impl ExactSizeIterator<Item = bool>) -> Self {
-        let (mut bytes, mut all) = (vec![0; picks.len().div_ceil(8)], true);
-        for (at, picked) in picks.enumerate() {
-            bytes[at / 8] |= u8::from(picked) << (at % 8);
-            all &= picked;
+    /// The members at these places, which are in ascending order, of a list of so many.
+    pub fn of_places(places: &[u16], count: usize) -> Self {
+        if places.len() == count {
+            return Self(Vec::new());
         }
-        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(1, |last| last + 1);
-        bytes.truncate(if all { 0 } else { used });
+        let mut bytes = vec![0; places.last().map_or(1, |&last| usize::from(last) / 8 + 1)];
+        places.iter().for_each(|&at| bytes[usize::from(at) / 8] |= 1 << (at % 8));
         Self(bytes)
-    }
-
-    /// None of the members, however many there are.
-    pub fn nothing() -> Self {
-        Self(vec![0])
     }
 
     /// The selected members of `list`.

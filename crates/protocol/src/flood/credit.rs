@@ -1,0 +1,96 @@
+//! Which peers may push to this node, and how much.
+//!
+//! A push saves a round trip and a short ID, but nothing can keep it from being a duplicate. So it takes credit, which
+//! the receiver grants as QUIC does, up to the sender's [window](crate::measure::Window), and only while next to none of
+//! what is pushed is wasted. A sender without credit announces instead, so withholding it never loses anything.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::stream::QUIET_INTERVAL;
+use crate::context::{Context, Violation};
+use crate::wire::Receipt;
+use crate::{Event, Instant, LinkId, Message};
+
+/// One push in so many may be wasted, which costs about as much as announcing them all would.
+const WASTE_RATIO: f64 = 256.0;
+/// And so many at once.
+const WASTE_BURST: f64 = 8.0;
+/// How long a peer that wasted more has to announce. It doubles each time, up to five minutes.
+const SUSPENSION_MIN: Duration = Duration::from_secs(5);
+const SUSPENSIONS_COUNTED: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Credit {
+    links: BTreeMap<LinkId, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    received: u64,
+    granted: u64,
+    /// What is in flight may rest on a grant that has since been taken back.
+    most_granted: u64,
+    waste: f64,
+    suspensions: u32,
+    suspended_until: Instant,
+    receipts: Vec<Receipt>,
+    acked_at: Instant,
+}
+
+impl Credit {
+    /// A peer has pushed so many.
+    pub fn pushed(&mut self, link: LinkId, count: usize) -> Result<(), Violation> {
+        let account = self.links.entry(link).or_default();
+        account.received += count as u64;
+        account.waste = (account.waste - count as f64 / WASTE_RATIO).max(0.0);
+        (account.received <= account.most_granted).then_some(()).ok_or(Violation("a push without credit"))
+    }
+
+    /// So many of them were of no use.
+    pub fn wasted(&mut self, context: &mut Context, link: LinkId, count: usize) {
+        let account = self.links.entry(link).or_default();
+        account.waste += count as f64;
+        if account.waste > WASTE_BURST {
+            account.waste = 0.0;
+            if account.suspended_until <= context.now {
+                context.count(Event::PushSuspended, 1);
+                account.suspended_until = context.now + SUSPENSION_MIN * (1 << account.suspensions);
+                account.suspensions = (account.suspensions + 1).min(SUSPENSIONS_COUNTED);
+            }
+        }
+    }
+
+    /// The node holds what a peer sent with these receipts.
+    pub fn confirm(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Receipt>) {
+        let mut receipts = receipts.into_iter().peekable();
+        if receipts.peek().is_some() {
+            let pending = &mut self.links.entry(link).or_default().receipts;
+            pending.extend(receipts.take(crate::wire::SHORT_IDS_MAX - pending.len()));
+        }
+    }
+
+    /// Sends the acks that are due. `room` is what a peer may have in flight, and is nothing if it is not to push.
+    /// `upstream` is given credit unasked.
+    pub fn flush(&mut self, context: &mut Context, upstream: Option<LinkId>, room: impl Fn(LinkId) -> usize) {
+        upstream.into_iter().for_each(|link| _ = self.links.entry(link).or_default());
+        for (&link, account) in &mut self.links {
+            if account.granted <= account.received && account.receipts.is_empty() && upstream != Some(link) {
+                continue;
+            }
+            let room = if account.suspended_until > context.now { 0 } else { room(link) as u64 };
+            let left = account.granted.saturating_sub(account.received);
+            let is_due = !account.receipts.is_empty() && context.now - account.acked_at >= QUIET_INTERVAL;
+            if is_due || 4 * left < 3 * room && upstream == Some(link) || room == 0 && left > 0 {
+                (account.granted, account.acked_at) = (account.received + room, context.now);
+                account.most_granted = account.most_granted.max(account.granted);
+                let receipts = std::mem::take(&mut account.receipts);
+                context.send(link, Message::Ack { credit: account.granted, receipts });
+            }
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+}

@@ -1,0 +1,248 @@
+//! Getting what clients submitted here off this node, and noticing when that is more than its uplink carries.
+//!
+//! 1. Each batch goes to a few *carriers*: an upstream peer and some others. It is *unbroadcast* until a peer sends its
+//!    receipt. One that stays so is announced again to another, for a few seconds, and then left to the repair.
+//! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch goes to just one peer, and each
+//!    to another. That finds one honest peer among 32 in two seconds, and sends nothing twice over a thin line.
+//! 3. If peers answer, and still no receipt is prompt, the uplink is the bottleneck. Then clients get a window too: the
+//!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers cannot stage that
+//!    while one outbound peer is honest, and a node that is cut off never sees it, since nobody answers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::outbox::{Batch, Item};
+use super::seen::SEEN_FOR;
+use super::stream::QUIET_INTERVAL;
+use crate::links::{Links, Peer};
+use crate::measure::Rate;
+use crate::wire::{Receipt, SHORT_IDS_MAX};
+use crate::{Instant, LinkId};
+
+/// How long a live carrier is given before a batch goes to another.
+const REBROADCAST_AFTER: Duration = Duration::from_secs(3);
+/// Peers must still know a batch by its short IDs.
+const REBROADCAST_FOR: Duration = Duration::from_secs(6);
+/// So long without a prompt receipt, in which so much was accepted, shows a thin uplink.
+const BOTTLENECK_AFTER: Duration = Duration::from_millis(1500);
+const BOTTLENECK_BYTES: usize = 192 << 10;
+/// With no answer from any peer for so long, the node is cut off.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1200);
+/// The clients' window, however little has left.
+const WINDOW_FLOOR_BYTES: f64 = 8192.0;
+/// The window is lifted once it has turned nobody away for so long.
+const WINDOW_LIFE: Duration = Duration::from_secs(3);
+
+const _: () = assert!(REBROADCAST_FOR.as_secs() < SEEN_FOR.as_secs());
+
+#[derive(Default)]
+pub(crate) struct FirstHop {
+    pending: Vec<Item>,
+    flushed_at: Instant,
+    next_receipt: u16,
+    carriers: Vec<Carrier>,
+    /// Those of the last few seconds, oldest first.
+    batches: VecDeque<Sent>,
+    /// Of what is pending or unbroadcast.
+    bytes: usize,
+    /// The transactions that were left to the repair.
+    stranded: usize,
+    /// When the first batch was sent since the last prompt receipt, and the bytes since.
+    unanswered: Option<(Instant, usize)>,
+    answered_at: Instant,
+    left: Rate,
+    window_until: Instant,
+}
+
+struct Carrier {
+    link: LinkId,
+    /// When it was sent the first batch since its last prompt receipt.
+    owes_since: Option<Instant>,
+}
+
+struct Sent {
+    receipt: Receipt,
+    batch: Batch,
+    at: Instant,
+    told: Vec<(LinkId, Instant)>,
+    is_confirmed: bool,
+}
+
+/// A batch to be sent to a peer.
+pub(super) struct Dispatch {
+    pub link: LinkId,
+    pub batch: Batch,
+    pub receipt: Receipt,
+    pub is_repeat: bool,
+}
+
+impl FirstHop {
+    pub fn add(&mut self, item: Item) {
+        self.bytes += item.entry.size as usize;
+        self.pending.push(item);
+    }
+
+    pub fn deadline(&self, batch_interval: Duration) -> Option<Instant> {
+        (!self.pending.is_empty()).then_some(self.flushed_at + batch_interval)
+    }
+
+    /// Closes the batches that have been collected. Returns their transactions, and where to send them.
+    pub(super) fn flush(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        upstream: Option<LinkId>,
+        fanout: usize,
+    ) -> (Vec<Item>, Vec<Dispatch>) {
+        let (items, mut dispatches) = (std::mem::take(&mut self.pending), Vec::new());
+        self.choose_carriers(now, links, upstream, fanout);
+        for batch in items.chunks(SHORT_IDS_MAX).map(Batch::from) {
+            let receipt = Receipt(self.next_receipt);
+            self.next_receipt = self.next_receipt.wrapping_add(1);
+            self.unanswered.get_or_insert((now, 0)).1 += size_of(&batch);
+            let mut sent = Sent { receipt, batch, at: now, told: Vec::new(), is_confirmed: false };
+            dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
+            self.batches.push_back(sent);
+        }
+        self.flushed_at = now;
+        (items, dispatches)
+    }
+
+    /// A peer holds a batch.
+    pub fn confirmed(&mut self, now: Instant, link: LinkId, peer: &Peer, receipt: Receipt) {
+        let Some(first) = self.batches.front().map(|sent| sent.receipt) else { return };
+        let Some(sent) = self.batches.get_mut(receipt.0.wrapping_sub(first.0).into()) else { return };
+        let Some(&(_, told_at)) = sent.told.iter().find(|(told, _)| *told == link) else { return };
+        if !std::mem::replace(&mut sent.is_confirmed, true) {
+            self.bytes -= size_of(&sent.batch);
+            self.left.add(now, size_of(&sent.batch));
+        }
+        if now - told_at <= patience(peer) {
+            self.unanswered = None;
+            match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
+                Some(carrier) => carrier.owes_since = None,
+                None => self.carriers.insert(0, Carrier { link, owes_since: None }),
+            }
+        }
+    }
+
+    /// Some peer has answered something, so the node is not cut off.
+    pub fn answered(&mut self, now: Instant) {
+        self.answered_at = now;
+    }
+
+    /// A peer has been found to hold all that this node does.
+    pub fn reconciled(&mut self) {
+        self.stranded = 0;
+    }
+
+    /// Returns what to announce again.
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        upstream: Option<LinkId>,
+        fanout: usize,
+    ) -> Vec<Dispatch> {
+        while let Some(old) = self.batches.pop_front_if(|sent| now - sent.at > REBROADCAST_FOR) {
+            if !old.is_confirmed {
+                (self.bytes, self.stranded) = (self.bytes - size_of(&old.batch), self.stranded + old.batch.len());
+            }
+        }
+        match self.unanswered {
+            _ if now - self.answered_at > CUT_OFF_AFTER => self.unanswered = None,
+            Some((since, BOTTLENECK_BYTES..)) if now - since > BOTTLENECK_AFTER && self.is_late(now, links) => {
+                self.window_until = now + WINDOW_LIFE;
+            }
+            _ => {}
+        }
+        let may_hurry = !self.is_limited(now);
+        let is_due = |sent: &Sent| {
+            let is_lost = |&(link, at): &(LinkId, Instant)| {
+                links
+                    .get(link)
+                    .is_none_or(|peer| may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now)))
+            };
+            !sent.is_confirmed && sent.told.iter().all(is_lost)
+        };
+        if !self.batches.iter().any(is_due) {
+            return Vec::new();
+        }
+        self.choose_carriers(now, links, upstream, fanout);
+        let mut dispatches = Vec::new();
+        for sent in self.batches.iter_mut().filter(|sent| is_due(sent)) {
+            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link));
+            dispatches.extend(other.map(|carrier| sent.tell(carrier, now, true)));
+        }
+        dispatches
+    }
+
+    /// Whether the uplink has been found to be the bottleneck.
+    pub fn is_limited(&self, now: Instant) -> bool {
+        now < self.window_until
+    }
+
+    /// Whether a submission would be beyond the clients' window.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.is_limited(now) && self.bytes as f64 > WINDOW_FLOOR_BYTES + self.left.count(now)
+    }
+
+    /// A client has been turned away.
+    pub fn refused(&mut self, now: Instant) {
+        if self.is_full(now) && now - self.answered_at <= WINDOW_LIFE {
+            self.window_until = now + WINDOW_LIFE;
+        }
+    }
+
+    /// How many submissions no peer is known to hold.
+    pub fn unbroadcast(&self) -> usize {
+        let unconfirmed = self.batches.iter().filter(|sent| !sent.is_confirmed);
+        self.stranded + self.pending.len() + unconfirmed.map(|sent| sent.batch.len()).sum::<usize>()
+    }
+
+    /// Whether no receipt has been prompt for longer than most peers need for one.
+    fn is_late(&self, now: Instant, links: &Links) -> bool {
+        let Some((since, _)) = self.unanswered else { return false };
+        2 * links.iter().filter(|(_, peer)| now - since > patience(peer)).count() > links.iter().count()
+    }
+
+    fn choose_carriers(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
+        let is_late = self.is_late(now, links);
+        let is_prompt = |it: &Carrier| {
+            links.get(it.link).is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
+        };
+        let failed: Vec<_> = self.carriers.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
+        let fanout = if is_late || self.is_limited(now) { fanout.min(1) } else { fanout };
+        self.carriers.truncate(fanout);
+        while self.carriers.len() < fanout {
+            let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);
+            // The probes go round, so the peer that last echoed is alive, and as good as random.
+            let latest =
+                links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, it)| (it.is_outbound(), it.answered_at));
+            let choice = upstream.filter(|link| !is_late && is_new(link)).or(latest.map(|(link, _)| link));
+            let Some(link) =
+                choice.or(failed.first().copied().filter(|&it| self.carriers.is_empty() && links.get(it).is_some()))
+            else {
+                break;
+            };
+            self.carriers.push(Carrier { link, owes_since: None });
+        }
+    }
+}
+
+impl Sent {
+    fn tell(&mut self, carrier: &mut Carrier, now: Instant, is_repeat: bool) -> Dispatch {
+        carrier.owes_since.get_or_insert(now);
+        self.told.push((carrier.link, now));
+        Dispatch { link: carrier.link, batch: self.batch.clone(), receipt: self.receipt, is_repeat }
+    }
+}
+
+/// How long a peer may take over a receipt, which waits for others to share its frame.
+fn patience(peer: &Peer) -> Duration {
+    peer.round_trip().timeout() + QUIET_INTERVAL
+}
+
+fn size_of(batch: &Batch) -> usize {
+    batch.iter().map(|item| item.entry.size as usize).sum()
+}

@@ -1,0 +1,310 @@
+//! Which announced transactions are asked for, and of whom.
+//!
+//! 1. **A short ID is asked of one peer at a time:** the first that announced it and has room in its [window]. Another
+//!    that announced it is asked only if the first answers without it, falls silent, or has owed it for 3 s.
+//! 2. **An announcement is given up after [`ANNOUNCEMENT_LIFE`].** Whatever the flood misses is the repair's, so nothing
+//!    here has to be thorough, and a slow node sheds here what it cannot carry.
+//! 3. **The flood and the repair keep out of each other's slices,** so no body comes by both.
+//! 4. **A collision is solved where it happens.** Once every short ID of an announcement has been matched, the XOR of
+//!    the long IDs must equal its checksum. If one match was false, the difference turns the long ID that was assumed
+//!    into another with the same short ID. That shows which it was, and it is asked for after all.
+//!
+//! So a peer that announces and withholds can delay one window's floor of transactions, until the repair brings them.
+//! One that answers with a twin of its own making delays nothing.
+//!
+//! [window]: crate::measure::Window
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::{Slice, Transaction};
+
+use super::seen::{Holder, Seen};
+use crate::context::{Context, HashSet, Violation};
+use crate::links::{Links, Peer};
+use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
+use crate::{Event, Instant, LinkId, Message, ShortId};
+
+/// What any peer may owe. It lets the flood start from rest in a few round trips.
+pub(super) const WINDOW_FLOOR: usize = 128;
+pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
+/// The short IDs that may wait from a peer that this node chose, in 7 MB. Any other has to earn its room.
+const WAITING_MAX: usize = 1 << 18;
+
+pub(super) struct Requests {
+    links: BTreeMap<LinkId, Source>,
+    owed: Owed,
+}
+
+/// The short IDs that some peer has been asked for.
+struct Owed {
+    short_ids: HashSet<ShortId>,
+    slices: BTreeMap<Slice, usize>,
+}
+
+#[derive(Default)]
+struct Source {
+    announcements: u16,
+    waiting: VecDeque<Waiting>,
+    waiting_count: usize,
+    open: VecDeque<Request>,
+    /// When the oldest announcement came that waits for room in the window.
+    starved_since: Option<Instant>,
+    /// For the owner to take and acknowledge.
+    receipts: Vec<Receipt>,
+}
+
+/// An announcement that has not been checked against its checksum.
+struct Waiting {
+    number: u16,
+    at: Instant,
+    announcement: Announcement,
+    long_ids: Vec<u64>,
+    /// The places that have no long ID yet, and whether this peer has been asked for each.
+    unmatched: Vec<(u16, bool)>,
+}
+
+struct Request {
+    announced_at: Instant,
+    asked_at: Instant,
+    short_ids: Vec<ShortId>,
+    unanswered: usize,
+    is_holding: bool,
+    receipt: Option<Receipt>,
+}
+
+impl Requests {
+    pub fn new(context: &mut Context) -> Self {
+        let owed = Owed { short_ids: HashSet::with_hasher(context.new_hasher()), slices: BTreeMap::new() };
+        Self { links: BTreeMap::new(), owed }
+    }
+
+    /// Numbers an announcement, and keeps it if it is `wanted` and there is room. `earned` is that peer's window.
+    pub fn announced(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        announcement: Announcement,
+        earned: Option<usize>,
+    ) {
+        let (source, count) = (self.links.entry(link).or_default(), announcement.short_ids.len());
+        let number = source.announcements;
+        source.announcements = number.wrapping_add(1);
+        if earned.is_none_or(|it| source.waiting_count >= it.saturating_mul(8).clamp(SHORT_IDS_MAX, WAITING_MAX)) {
+            return context.count(Event::AnnouncementSkipped, 1);
+        }
+        let unmatched = (0..count as u16).map(|at| (at, false)).collect();
+        source.waiting.push_back(Waiting {
+            number,
+            at: context.now,
+            announcement,
+            long_ids: vec![0; count],
+            unmatched,
+        });
+        source.waiting_count += count;
+    }
+
+    /// Goes through a peer's announcements, and asks for what is new and `is_wanted` just now.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        seen: &mut Seen,
+        (link, peer): (LinkId, &mut Peer),
+        is_wanted: impl Fn(Slice) -> bool,
+    ) {
+        let Some(source) = self.links.get_mut(&link) else { return };
+        let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
+        source.starved_since = None;
+        source.waiting.retain_mut(|waiting| {
+            if source.starved_since.is_some() {
+                return true;
+            }
+            let (mut places, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
+            source.starved_since = is_starved.then_some(waiting.at);
+            let mut receipt = None;
+            let is_done = waiting.unmatched.is_empty()
+                && match waiting.check(seen) {
+                    Check::Sound => (source.receipts.extend(waiting.announcement.receipt), true).1,
+                    Check::Collision(at) if !self.owed.take(waiting.announcement.short_ids[at]) => false,
+                    Check::Collision(at) => {
+                        context.count(Event::Collision, 1);
+                        (places, receipt) = (waiting.twins_of(at), waiting.announcement.receipt);
+                        true
+                    }
+                    Check::Unsolved => (context.count(Event::CollisionUnsolved, 1), true).1,
+                };
+            if !places.is_empty() {
+                peer.flood.owed += places.len();
+                source.open.push_back(waiting.request(context, link, &places, receipt));
+            }
+            source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
+            !is_done
+        });
+    }
+
+    /// Checks bodies against the oldest open request. If they end it, returns when it was made.
+    pub fn answered(
+        &mut self,
+        (link, peer): (LinkId, &mut Peer),
+        naming: Naming,
+        bodies: &[Transaction],
+        is_last: bool,
+    ) -> Result<Option<Instant>, Violation> {
+        let unrequested = Violation("transactions that were not requested");
+        let source = self.links.get_mut(&link).ok_or(unrequested)?;
+        let request = source.open.front_mut().ok_or(unrequested)?;
+        request.unanswered = request.unanswered.checked_sub(bodies.len()).ok_or(unrequested)?;
+        peer.flood.owed -= bodies.len();
+        if !bodies.iter().all(|body| request.short_ids.binary_search(&naming.short_id(body.id())).is_ok()) {
+            return Err(unrequested);
+        }
+        let Some(mut request) = source.open.pop_front_if(|_| is_last) else { return Ok(None) };
+        peer.flood.owed -= request.unanswered;
+        self.owed.release(&mut request);
+        source.receipts.extend(request.receipt.filter(|_| !bodies.is_empty()));
+        Ok(Some(request.asked_at))
+    }
+
+    /// Gives up old announcements, and lets others be asked for what is overdue. Returns who has announcements left.
+    pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<LinkId> {
+        let now = context.now;
+        for (&link, source) in &mut self.links {
+            while let Some(old) = source.waiting.pop_front_if(|waiting| now - waiting.at > ANNOUNCEMENT_LIFE) {
+                source.waiting_count -= old.long_ids.len();
+                context.count(Event::AnnouncementSkipped, 1);
+            }
+            source.starved_since.take_if(|_| source.waiting.is_empty());
+            for request in source.open.iter_mut().filter(|request| request.is_holding) {
+                if links.get(link).is_none_or(|peer| peer.has_stalled(request.asked_at, now)) {
+                    context.count(Event::RequestStalled, 1);
+                    self.owed.release(request);
+                }
+            }
+        }
+        self.links.iter().filter(|(_, source)| !source.waiting.is_empty()).map(|(&link, _)| link).collect()
+    }
+
+    /// Gives up all announcements but those of peers' own submissions.
+    pub fn shed(&mut self) {
+        for source in self.links.values_mut() {
+            source.waiting.retain(|waiting| waiting.announcement.receipt.is_some());
+            source.waiting_count = source.waiting.iter().map(|waiting| waiting.long_ids.len()).sum();
+            source.starved_since = None;
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        let open = self.links.remove(&link).into_iter().flat_map(|source| source.open);
+        open.for_each(|mut request| self.owed.release(&mut request));
+    }
+
+    pub fn take_receipts(&mut self, link: LinkId) -> Vec<Receipt> {
+        self.links.get_mut(&link).map(|source| std::mem::take(&mut source.receipts)).unwrap_or_default()
+    }
+
+    /// How long ago a peer announced the oldest transaction that is still to come from it.
+    pub fn wait(&self, link: LinkId, now: Instant) -> Duration {
+        let Some(source) = self.links.get(&link) else { return Duration::ZERO };
+        let since = source.open.front().map(|request| request.announced_at).into_iter().chain(source.starved_since);
+        since.min().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn is_owed_in(&self, slice: Slice) -> bool {
+        self.owed.slices.contains_key(&slice)
+    }
+}
+
+/// What a checksum says of an announcement's matches.
+enum Check {
+    Sound,
+    /// The one at this place is false.
+    Collision(usize),
+    /// Several are false, or the checksum is.
+    Unsolved,
+}
+
+impl Waiting {
+    /// Matches what has been seen. Returns the places to ask for, and whether more would be if there were room.
+    fn resolve(
+        &mut self,
+        seen: &mut Seen,
+        holder: Holder,
+        owed: &mut Owed,
+        room: &mut usize,
+        is_wanted: impl Fn(Slice) -> bool,
+    ) -> (Vec<u16>, bool) {
+        let (mut places, mut is_starved, mut verdict) = (Vec::new(), false, None);
+        self.unmatched.retain_mut(|(at, is_asked)| {
+            let short_id = self.announcement.short_ids[usize::from(*at)];
+            if let Some(long_id) = seen.resolve(short_id, holder) {
+                self.long_ids[usize::from(*at)] = long_id;
+                return false;
+            }
+            // The short IDs come slice by slice.
+            verdict.take_if(|(slice, _)| *slice != short_id.slice);
+            if *is_asked || !verdict.get_or_insert_with(|| (short_id.slice, is_wanted(short_id.slice))).1 {
+                return true;
+            }
+            if *room == 0 {
+                is_starved = is_starved || !owed.short_ids.contains(&short_id);
+            } else if owed.take(short_id) {
+                (*room, *is_asked) = (*room - 1, true);
+                places.push(*at);
+            }
+            true
+        });
+        (places, is_starved)
+    }
+
+    fn check(&self, seen: &Seen) -> Check {
+        let Announcement { short_ids, checksum, .. } = &self.announcement;
+        let difference = self.long_ids.iter().fold(*checksum, |sum, long_id| sum ^ long_id);
+        if difference == 0 {
+            return Check::Sound;
+        }
+        match (0..short_ids.len()).find(|&at| seen.naming.tag(self.long_ids[at] ^ difference) == short_ids[at].tag) {
+            Some(at) if seen.contains(short_ids[at], self.long_ids[at] ^ difference) => Check::Sound,
+            Some(at) => Check::Collision(at),
+            None => Check::Unsolved,
+        }
+    }
+
+    /// The places with the same short ID as this one, which is the first of them.
+    fn twins_of(&self, at: usize) -> Vec<u16> {
+        let short_ids = &self.announcement.short_ids;
+        (at..short_ids.len()).take_while(|&other| short_ids[other] == short_ids[at]).map(|at| at as u16).collect()
+    }
+
+    fn request(&self, context: &mut Context, link: LinkId, places: &[u16], receipt: Option<Receipt>) -> Request {
+        let selection = Selection::of_places(places, self.long_ids.len());
+        context.send(link, Message::Request { announcement: self.number, selection });
+        let mut short_ids: Vec<_> = places.iter().map(|&at| self.announcement.short_ids[usize::from(at)]).collect();
+        short_ids.dedup();
+        let (announced_at, asked_at, unanswered) = (self.at, context.now, places.len());
+        Request { announced_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
+    }
+}
+
+impl Owed {
+    /// Returns whether it was free.
+    fn take(&mut self, short_id: ShortId) -> bool {
+        let is_free = self.short_ids.insert(short_id);
+        if is_free {
+            *self.slices.entry(short_id.slice).or_default() += 1;
+        }
+        is_free
+    }
+
+    fn release(&mut self, request: &mut Request) {
+        if !std::mem::take(&mut request.is_holding) {
+            return;
+        }
+        for group in request.short_ids.chunk_by(|one, next| one.slice == next.slice) {
+            group.iter().for_each(|short_id| _ = self.short_ids.remove(short_id));
+            let count = self.slices.get_mut(&group[0].slice).expect("all that is owed is counted");
+            *count -= group.len();
+            if *count == 0 {
+                self.slices.remove(&group[0].slice);
+            }
+        }
+    }
+}

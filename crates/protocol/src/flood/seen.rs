@@ -1,0 +1,136 @@
+//! The transactions that have come in the last few seconds, by short ID, and which peers are known to have each.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+use tidewire_transaction::{Slice, TransactionId};
+
+use crate::wire::Naming;
+use crate::{Instant, LinkId, ShortId};
+
+/// A peer that announces something later than this after it came here makes the node fetch it again.
+pub(crate) const SEEN_FOR: Duration = Duration::from_secs(8);
+/// 30 MB, or 8 s of 130,000 a second.
+const RECORDS_MAX: usize = 1 << 20;
+/// Whoever knows the salt can give many transactions one short ID. The checksum finds those beyond so many.
+const TWINS_MAX: usize = 4;
+
+/// One arrival of a transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Sighting(u32);
+
+/// A peer's bit in each record. Only the flood's neighbours have one.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Holder(u64);
+
+pub(super) struct Seen {
+    pub naming: Naming,
+    records: VecDeque<Record>,
+    /// The sighting of the first record. The numbers wrap.
+    first: u32,
+    table: HashTable<u32>,
+    hasher: FixedState,
+    /// When the records up to each sighting had come.
+    marks: VecDeque<(Instant, u32)>,
+    holders: Vec<Option<LinkId>>,
+}
+
+struct Record {
+    slice: Slice,
+    long_id: u64,
+    holders: u64,
+}
+
+impl Seen {
+    pub fn new(naming: Naming, hasher: FixedState) -> Self {
+        let (records, table, marks, holders) = Default::default();
+        Self { naming, records, first: 0, table, hasher, marks, holders }
+    }
+
+    pub fn add(&mut self, id: &TransactionId, holder: Holder) -> Sighting {
+        if self.records.len() == RECORDS_MAX {
+            self.forget_oldest();
+        }
+        let Self { naming, records, first, table, hasher, .. } = self;
+        let number = first.wrapping_add(records.len() as u32);
+        records.push_back(Record { slice: id.slice(), long_id: naming.long_id(id), holders: holder.0 });
+        let hash = |number: &u32| hasher.hash_one(records[number.wrapping_sub(*first) as usize].short_id(naming));
+        table.insert_unique(hash(&number), number, hash);
+        Sighting(number)
+    }
+
+    /// The long ID of what a peer most likely means by a short ID. The peer counts as having that from now on.
+    pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<u64> {
+        // A peer names each transaction once, so of two twins it means the one that it has not named.
+        let at = self.twins(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
+        self.records[at].holders |= holder.0;
+        Some(self.records[at].long_id)
+    }
+
+    pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
+        self.twins(short_id).any(|at| self.records[at].long_id == long_id)
+    }
+
+    pub fn is_held_by(&self, sighting: Sighting, holder: Holder) -> bool {
+        self.records.get(self.place(sighting.0)).is_some_and(|record| record.holders & holder.0 != 0)
+    }
+
+    pub fn mark(&mut self, sighting: Sighting, holder: Holder) {
+        let at = self.place(sighting.0);
+        self.records.get_mut(at).into_iter().for_each(|record| record.holders |= holder.0);
+    }
+
+    pub fn holder(&self, link: LinkId) -> Holder {
+        Holder(self.holders.iter().position(|&it| it == Some(link)).map_or(0, |bit| 1 << bit))
+    }
+
+    /// Begins to keep track of what a peer has, if there is a bit to spare. Without one it is told of everything.
+    pub fn track(&mut self, link: LinkId) {
+        match self.holders.iter().position(Option::is_none) {
+            _ if self.holders.contains(&Some(link)) => {}
+            Some(bit) => {
+                self.holders[bit] = Some(link);
+                self.records.iter_mut().for_each(|record| record.holders &= !(1 << bit));
+            }
+            None if self.holders.len() < u64::BITS as usize => self.holders.push(Some(link)),
+            None => {}
+        }
+    }
+
+    pub fn untrack(&mut self, link: LinkId) {
+        self.holders.iter_mut().for_each(|holder| _ = holder.take_if(|it| *it == link));
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.marks.push_back((now, self.first.wrapping_add(self.records.len() as u32)));
+        while let Some((_, end)) = self.marks.pop_front_if(|(at, _)| now - *at > SEEN_FOR) {
+            while (1..=self.records.len()).contains(&self.place(end)) {
+                self.forget_oldest();
+            }
+        }
+    }
+
+    fn twins(&self, short_id: ShortId) -> impl Iterator<Item = usize> {
+        let candidates = self.table.iter_hash(self.hasher.hash_one(short_id)).map(|&number| self.place(number));
+        candidates.filter(move |&at| self.records[at].short_id(&self.naming) == short_id).take(TWINS_MAX)
+    }
+
+    fn place(&self, number: u32) -> usize {
+        number.wrapping_sub(self.first) as usize
+    }
+
+    fn forget_oldest(&mut self) {
+        let Some(oldest) = self.records.pop_front() else { return };
+        let (hash, number) = (self.hasher.hash_one(oldest.short_id(&self.naming)), self.first);
+        self.table.find_entry(hash, |&it| it == number).expect("every record is in the table").remove();
+        self.first = number.wrapping_add(1);
+    }
+}
+
+impl Record {
+    fn short_id(&self, naming: &Naming) -> ShortId {
+        ShortId { slice: self.slice, tag: naming.tag(self.long_id) }
+    }
+}

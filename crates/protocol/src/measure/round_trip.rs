@@ -1,0 +1,71 @@
+//! How long a peer takes to answer.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A peer can answer late on purpose, so this bounds all the time and credit that it can gain that way.
+const SMOOTHED_MAX: Duration = Duration::from_millis(1500);
+/// The least sample is kept for so long, after which a path may have changed.
+const LEAST_LIFE: Duration = Duration::from_secs(10);
+/// Time for TCP to notice a lost packet and send it again, and for either process to wait for a core.
+const TIMEOUT_BASE: Duration = Duration::from_millis(500);
+
+/// After RFC 6298 and RFC 9002, but measured above TCP, so that it includes the queues at both ends.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct RoundTrip {
+    smoothed: Duration,
+    least: Duration,
+    least_at: Instant,
+}
+
+impl RoundTrip {
+    pub fn new(now: Instant, first: Duration) -> Self {
+        Self { smoothed: first.min(SMOOTHED_MAX), least: first, least_at: now }
+    }
+
+    pub fn sample(&mut self, now: Instant, took: Duration) {
+        self.smoothed = (self.smoothed * 3 + took.min(SMOOTHED_MAX)) / 4;
+        if took <= self.least || now - self.least_at > LEAST_LIFE {
+            (self.least, self.least_at) = (took.min(self.smoothed.max(self.least)), now);
+        }
+    }
+
+    /// The length of the path, for choosing peers.
+    pub fn least(&self) -> Duration {
+        self.least
+    }
+
+    /// What an answer usually takes, queues included.
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// After so long, an answer is late.
+    pub fn timeout(&self) -> Duration {
+        TIMEOUT_BASE + 2 * self.smoothed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_path_shows_at_once_in_the_timeout_and_later_in_the_least() {
+        let (ms, at) = (Duration::from_millis, |seconds| Instant::from_start(Duration::from_secs(seconds)));
+        let mut round_trip = RoundTrip::new(at(0), ms(100));
+        (1..=10).for_each(|second| round_trip.sample(at(second), ms(700)));
+        assert!(round_trip.timeout() > ms(1800));
+        assert_eq!(round_trip.least(), ms(100));
+        round_trip.sample(at(11), ms(700));
+        assert!(round_trip.least() > ms(600));
+    }
+
+    #[test]
+    fn answering_late_buys_only_so_much_time() {
+        let mut round_trip = RoundTrip::new(Instant::default(), Duration::from_secs(60));
+        (0..20).for_each(|_| round_trip.sample(Instant::default(), Duration::from_secs(60)));
+        assert_eq!(round_trip.timeout(), TIMEOUT_BASE + 2 * SMOOTHED_MAX);
+    }
+}

@@ -1,0 +1,78 @@
+//! What a peer is worth, and so how much it may owe.
+//!
+//! A peer's worth is the first copies that it has delivered lately, and nothing else: not its past, its speed, or
+//! whose fault a delay was. It may owe twice that, and a small floor. So the window of a peer that delivers grows almost
+//! threefold in each round trip, and whoever is slow, be it the peer, the path or this node, about half a second of
+//! work waits on the link. A peer that withholds can tie up only the floor.
+
+use std::time::Duration;
+
+use super::{Rate, RoundTrip};
+use crate::Instant;
+
+/// How long deliveries are remembered on a short path. A third of the round trip is added, which lets the window open
+/// on paths of up to 1.5 s, and yet does not let a standing queue, which lengthens the round trip, feed itself.
+const MEMORY_BASE: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Window {
+    delivered: Rate,
+    /// The transactions that have been asked for and not yet answered.
+    pub owed: usize,
+}
+
+impl Window {
+    /// A peer refuses to queue much more. Over a path of 300 ms it allows 100,000 transactions a second.
+    pub const SIZE_MAX: usize = 32_768;
+
+    pub fn delivered(&mut self, now: Instant, first_copies: usize, round_trip: &RoundTrip) {
+        self.delivered.add(now, first_copies);
+        self.delivered.memory = MEMORY_BASE + round_trip.smoothed() / 3;
+    }
+
+    /// First copies a second.
+    pub fn worth(&self, now: Instant) -> f64 {
+        self.delivered.per_second(now)
+    }
+
+    /// The part of the window that deliveries have earned.
+    pub fn earned(&self, now: Instant) -> usize {
+        (2.0 * self.delivered.count(now)) as usize
+    }
+
+    /// How many more may be asked for.
+    pub fn room(&self, now: Instant, floor: usize) -> usize {
+        (floor + self.earned(now)).min(Self::SIZE_MAX).saturating_sub(self.owed)
+    }
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { delivered: Rate::new(MEMORY_BASE), owed: 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after so many round trips, in each of which the peer delivers all that it may, up to a limit.
+    fn after(round_trips: u32, path: Duration, limit: usize) -> usize {
+        let (mut window, round_trip) = (Window::default(), RoundTrip::new(Instant::default(), path));
+        let at = |step| Instant::from_start(path * step);
+        (0..round_trips)
+            .for_each(|step| window.delivered(at(step + 1), window.room(at(step), 32).min(limit), &round_trip));
+        window.room(at(round_trips), 32)
+    }
+
+    #[test]
+    fn it_opens_within_a_few_round_trips_however_long_they_are() {
+        assert!(after(5, Duration::from_millis(100), usize::MAX) > 4000);
+        assert!(after(6, Duration::from_millis(1000), usize::MAX) > 4000);
+    }
+
+    #[test]
+    fn a_slow_line_is_asked_for_under_a_second_of_work() {
+        assert!(after(100, Duration::from_millis(100), 100) < 1000);
+    }
+}

@@ -1,0 +1,63 @@
+//! Whether the node keeps up with the flood. This is the one definition of lateness.
+//!
+//! It goes by the [lag](crate::flood::Flood::lag) of the promptest upstream peer, on the node's own clock. So no stamp
+//! enters into it, one slow peer cannot cause it, and it does not matter whether the line, the processor or the peers
+//! are at fault.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::flood::ANNOUNCEMENT_LIFE;
+use crate::{Event, Instant};
+
+const LAGGING_FROM: Duration = Duration::from_millis(400);
+const BEHIND_FROM: Duration = Duration::from_millis(1500);
+/// What the flood has missed takes this long to show as a backlog.
+const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
+const PROBATION: Duration = Duration::from_secs(20);
+/// A node has caught up when its backlog is less than this much traffic.
+const BACKLOG_SECONDS_MAX: f64 = 0.5;
+
+const _: () = assert!(BEHIND_FROM.as_millis() < ANNOUNCEMENT_LIFE.as_millis(), "or a lag could never grow to it");
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Pace {
+    #[default]
+    Prompt,
+    /// Catching up may be in the flood's way, so that is all but stopped.
+    Lagging,
+    /// The flood alone is too much. Taking part of it would leave holes in every slice and make orphans, so the node
+    /// takes none, and pulls everything, oldest first, until it has caught up.
+    Behind,
+}
+
+#[derive(Default)]
+pub(crate) struct PaceMeter {
+    pub pace: Pace,
+    behind_since: Instant,
+    behind_at: Option<Instant>,
+}
+
+impl PaceMeter {
+    /// `backlog` is in transactions, and `rate` in admissions a second.
+    pub fn update(&mut self, context: &mut Context, lag: Duration, backlog: u64, rate: f64) {
+        let now = context.now;
+        let has_caught_up = now - self.behind_since >= BEHIND_FOR_MIN && backlog as f64 <= BACKLOG_SECONDS_MAX * rate;
+        self.pace = match self.pace {
+            Pace::Behind if !has_caught_up => Pace::Behind,
+            _ if lag > BEHIND_FROM => {
+                context.count(Event::FellBehind, 1);
+                self.behind_since = now;
+                Pace::Behind
+            }
+            _ if lag > LAGGING_FROM => Pace::Lagging,
+            _ => Pace::Prompt,
+        };
+        self.behind_at = if self.pace == Pace::Behind { Some(now) } else { self.behind_at };
+    }
+
+    /// Whether it is likely to fall behind again, and so should be nobody's first choice.
+    pub fn was_behind_lately(&self, now: Instant) -> bool {
+        self.behind_at.is_some_and(|at| now - at < PROBATION)
+    }
+}

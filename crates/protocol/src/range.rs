@@ -1,0 +1,83 @@
+//! Runs of slices, and the one way in which every node cuts them up.
+
+use tidewire_transaction::{Slice, TransactionId};
+
+/// Each node of the tree over time has 2^4 children, so its levels span 64 ms, 1 s, 16 s, 4 min and 70 min.
+pub(crate) const LEVEL_BITS: u32 = 4;
+/// The slices in a node of the first level.
+pub(crate) const BUCKET: u64 = 1 << LEVEL_BITS;
+
+/// The slices from `start` up to, but not including, `end`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SliceRange {
+    /// The first slice.
+    pub start: Slice,
+    /// The one after the last.
+    pub end: Slice,
+}
+
+impl SliceRange {
+    /// No range on the wire ends later. It is two million years away, and keeps all arithmetic from overflowing.
+    pub const END_MAX: Slice = Slice(1 << 50);
+
+    /// A range of one slice.
+    pub fn of_slice(slice: Slice) -> Self {
+        Self { start: slice, end: slice.next() }
+    }
+
+    /// How many slices it has.
+    pub fn width(&self) -> u64 {
+        self.end.0.saturating_sub(self.start.0)
+    }
+
+    pub(crate) fn contains(&self, slice: Slice) -> bool {
+        self.start <= slice && slice < self.end
+    }
+
+    /// What lies in both, which may be nothing.
+    pub(crate) fn within(&self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
+    }
+
+    /// Every ID that could lie in it.
+    pub(crate) fn ids(&self) -> std::ops::Range<TransactionId> {
+        let first_of = |slice: Slice| TransactionId { created_ms: slice.start_ms(), hash: [0; 32] };
+        first_of(self.start)..first_of(self.end)
+    }
+
+    /// Cuts it along the borders of the lowest level of the tree, from buckets up, that gives at most so many parts.
+    pub(crate) fn split(&self, parts_max: u64) -> impl ExactSizeIterator<Item = Self> + use<> {
+        let (start, end) = (self.start.0, self.end.0);
+        let count = move |step: u64| end.div_ceil(step) - start / step;
+        let mut step = BUCKET;
+        while count(step) > parts_max {
+            step <<= LEVEL_BITS;
+        }
+        (0..count(step) as usize).map(move |at| {
+            let border = (start / step + at as u64) * step;
+            Self { start: Slice(border.max(start)), end: Slice((border + step).min(end)) }
+        })
+    }
+
+    /// Its slices, in order.
+    pub fn slices(&self) -> impl Iterator<Item = Slice> + use<> {
+        (self.start.0..self.end.0).map(Slice)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn parts_tile_the_range_and_are_narrower(start in 0..1u64 << 40, scale in 1..40, width in any::<u64>()) {
+            let range = SliceRange { start: Slice(start), end: Slice(start + BUCKET + 1 + width % (1u64 << scale)) };
+            let parts: Vec<_> = range.split(32).collect();
+            prop_assert!((2..=32).contains(&parts.len()));
+            prop_assert_eq!((parts[0].start, parts[parts.len() - 1].end), (range.start, range.end));
+            prop_assert!(parts.windows(2).all(|pair| pair[0].end == pair[1].start && pair[1].width() > 0));
+        }
+    }
+}

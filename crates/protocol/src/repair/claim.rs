@@ -1,0 +1,134 @@
+//! What a peer has said of one slice, what that is worth, and how to ask for it.
+//!
+//! The difference is estimated from the two counts and one sampled transaction. If the sample is held, the difference
+//! is about the gap between the counts, and a sketch of that size finds it. If not, the sets have little in common, and a
+//! filter is cheaper. A sketch that does not decode is followed by a filter, which cannot fail.
+
+use std::time::Duration;
+use tidewire_sketch::syndromes;
+use tidewire_transaction::Slice;
+
+use crate::holdings::{self, Holdings};
+use crate::wire::{Description, Outcome, Page, SliceFingerprint};
+use crate::{Instant, Pool, Salt, Unreadable};
+
+/// Syndromes beyond the gap between the counts: for two more differences on each side, and one to spare.
+const SYNDROMES_EXTRA: u64 = 5;
+
+#[derive(Debug, Clone)]
+pub(super) struct Claim {
+    pub theirs: SliceFingerprint,
+    pub renewed_at: Instant,
+    /// It is not pulled before.
+    pub ripe_at: Instant,
+    /// For how long it has been kept from being pulled by what other peers owe in its slice.
+    pub waited: Duration,
+    /// At least how many it would bring, when that was last worked out.
+    pub gain: u64,
+    pub was_refused: bool,
+    needs_filter: bool,
+    /// If the slice is too large for one filter, the next page, and the salt that cuts them.
+    pub paging: Option<(Page, Salt)>,
+}
+
+/// What pulling a claim would bring.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Prospect {
+    Nothing,
+    /// The peer has no more than this node, and its sample is held. But it does not have a subset that can be proven.
+    Doubtful {
+        surplus: u64,
+    },
+    /// The peer has so many more.
+    Surplus(u64),
+    /// Its sample is not held, so it may have up to so many.
+    Unlike(u64),
+}
+
+impl Prospect {
+    /// How many to ask for.
+    pub fn size(self) -> usize {
+        match self {
+            Self::Nothing => 0,
+            Self::Doubtful { .. } => 2,
+            Self::Surplus(count) | Self::Unlike(count) => (count + count / 8 + 2) as usize,
+        }
+    }
+}
+
+impl Claim {
+    pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
+        let (waited, was_refused, needs_filter, paging) = Default::default();
+        Self { theirs, renewed_at: now, ripe_at, waited, gain, was_refused, needs_filter, paging }
+    }
+
+    /// `salt` is the link's.
+    pub fn assess(
+        &self,
+        holdings: &mut Holdings<impl Pool>,
+        slice: Slice,
+        salt: &Salt,
+    ) -> Result<Prospect, Unreadable> {
+        let SliceFingerprint { whole, sample, is_in_flight } = self.theirs;
+        let (held, has_sample) = if holdings.is_stuffed(slice) {
+            let ours = holdings.slice_fingerprint(slice, salt, false)?.whole;
+            if ours == whole || is_in_flight && ours.count >= whole.count {
+                return Ok(Prospect::Nothing);
+            }
+            (ours.count, true)
+        } else {
+            let hashes = holdings.hashes(slice, salt)?;
+            if holdings::is_subset(whole, &hashes) {
+                return Ok(Prospect::Nothing);
+            }
+            (hashes.len() as u64, hashes.iter().any(|&hash| hash as u16 == sample))
+        };
+        Ok(match whole.count.checked_sub(held) {
+            _ if !has_sample => Prospect::Unlike(whole.count),
+            Some(surplus @ 1..) => Prospect::Surplus(surplus),
+            _ => Prospect::Doubtful { surplus: held - whole.count },
+        })
+    }
+
+    /// What the node has in the slice, in the cheapest form that is likely to do. `salt` is the pull's.
+    pub fn describe(
+        &mut self,
+        holdings: &mut Holdings<impl Pool>,
+        slice: Slice,
+        salt: &Salt,
+        prospect: Prospect,
+    ) -> Result<Description, Unreadable> {
+        let mut elements: Vec<_> = holdings.hashes(slice, salt)?.into_iter().map(Salt::element_of).collect();
+        if let Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } = prospect
+            && let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize
+            && capacity <= Description::SYNDROMES_MAX.min(elements.len() * 2 / 3)
+            && !self.needs_filter
+        {
+            return Ok(Description::Sketch(syndromes(&elements, 0..capacity)));
+        }
+        let page = self.paging.filter(|(_, cut_by)| cut_by == salt).map(|(page, _)| page).unwrap_or_else(|| {
+            let pages = (2 * elements.len()).div_ceil(Description::ELEMENTS_MAX).next_power_of_two();
+            Page { bits: pages.ilog2().min(16) as u8, number: 0 }
+        });
+        self.paging = (page.bits > 0).then_some((page, *salt));
+        elements.retain(|&element| page.contains(element));
+        elements.sort_unstable();
+        elements.truncate(Description::ELEMENTS_MAX);
+        Ok(Description::Filter(page, elements))
+    }
+
+    /// Returns whether there is more to ask.
+    pub fn conclude(&mut self, outcome: Outcome, retry_at: Instant) -> bool {
+        match (outcome, &mut self.paging) {
+            (Outcome::Done, Some((page, _))) if u32::from(page.number) + 1 < 1 << page.bits => page.number += 1,
+            (Outcome::Done, _) => return false,
+            (Outcome::Truncated, _) => {}
+            (Outcome::Undecodable, _) => return !std::mem::replace(&mut self.needs_filter, true),
+            (Outcome::Refused, _) => {
+                self.ripe_at = retry_at;
+                return !std::mem::replace(&mut self.was_refused, true);
+            }
+        }
+        true
+    }
+}

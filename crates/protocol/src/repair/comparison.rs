@@ -1,0 +1,165 @@
+//! Finding the slices in which a peer differs from this node.
+//!
+//! A range that differs is split, and its parts compared, until they are slices. Only the prober keeps any state, and
+//! both ends profit: the prober notes the peer's slices as claims, and offers its own in return. That is how a listener
+//! learns what a node that only dials has for it.
+//!
+//! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn. Where the
+//! counts show a backlog, either way, the oldest parts are, as many as could soon be pulled. Of the rest, a few are
+//! drawn at random, so that no difference can hide behind others.
+
+use rand::seq::SliceRandom;
+use tidewire_transaction::Slice;
+
+use super::zones::Zones;
+use crate::context::{Context, Violation};
+use crate::holdings::{self, Holdings};
+use crate::wire::{Fingerprint, Method, Parts, Query, SliceFingerprint};
+use crate::{Instant, Pool, Salt, Unreadable};
+
+/// Counts that differ by more than this show a backlog, and not a few misses or transactions in flight.
+const BACKLOG_FROM: u64 = 16;
+/// How many parts of each kind are followed on each level, at the least and at the most.
+const FOLLOWED_MIN: usize = 8;
+const FOLLOWED_MAX: usize = Query::MAX / 3;
+/// Beyond two parts, a backlog is followed only up to so many transactions.
+const BACKLOG_FOLLOWED_MIN: u64 = 50_000;
+
+/// A comparison that waits for an answer.
+pub(super) struct Comparison {
+    pub began_at: Instant,
+    /// The next answer is the echo.
+    pub is_probing: bool,
+    /// Which query is for the flood's own slices, if one is. They are only to be agreed on, and never followed.
+    pub live: Option<usize>,
+    /// They did agree.
+    pub is_exact: bool,
+    /// It covers all but the flood's own slices.
+    pub is_deep: bool,
+    /// The transactions a second that either end is pulling.
+    pub appetite: u64,
+    /// What has been asked.
+    pub queries: Vec<Query>,
+    /// Some part that differs has not been followed.
+    pub is_partial: bool,
+    /// This node has something that the peer may lack.
+    pub has_offered: bool,
+}
+
+/// What one answer has shown.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The peer's fingerprints of slices that differ, and this node's.
+    pub claims: Vec<(Slice, SliceFingerprint)>,
+    pub offers: Vec<(Slice, SliceFingerprint)>,
+    /// How many more the peer holds, summed over the parts where it does.
+    pub surplus: u64,
+}
+
+/// A wide part that differs.
+struct Difference {
+    query: Query,
+    theirs: u64,
+    ours: u64,
+}
+
+impl Comparison {
+    /// Takes the answer to the queries, and leaves the next ones in their place.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        (holdings, zones): (&mut Holdings<impl Pool>, &Zones),
+        salt: &Salt,
+        mut answers: Vec<Parts>,
+    ) -> Result<Findings, Violation> {
+        let (mut findings, mut differences) = (Findings::default(), Vec::new());
+        let unfitting = Violation("an answer that does not fit its question");
+        (answers.len() == self.queries.len()).then_some(()).ok_or(unfitting)?;
+        if let Some(live) = self.live.take() {
+            self.is_exact = std::mem::replace(&mut answers[live], Parts::Same) == Parts::Same;
+        }
+        for (query, parts) in std::mem::take(&mut self.queries).into_iter().zip(answers) {
+            match parts {
+                Parts::Same => {}
+                Parts::Refused => self.is_partial = true,
+                Parts::Slices(slices) if slices.len() as u64 == query.range.width() => {
+                    let mut each = query.range.slices().zip(slices);
+                    let read =
+                        each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
+                    self.is_partial |= read.is_err();
+                }
+                Parts::Ranges(ranges) if !query.is_narrow() && ranges.len() == query.parts().len() => {
+                    let each = query.parts().map(|range| Query { range, ..query }).zip(ranges);
+                    differences.extend(each.filter_map(|(part, theirs)| differ(holdings, salt, part, theirs)));
+                }
+                _ => return Err(unfitting),
+            }
+        }
+        findings.surplus += differences.iter().map(|it| it.theirs.saturating_sub(it.ours)).sum::<u64>();
+        self.has_offered |= !findings.offers.is_empty();
+        self.follow(context, differences);
+        Ok(findings)
+    }
+
+    fn follow(&mut self, context: &mut Context, differences: Vec<Difference>) {
+        let found = differences.len();
+        let (backlog, mut few): (Vec<_>, Vec<_>) =
+            differences.into_iter().partition(|it| it.theirs.abs_diff(it.ours) > BACKLOG_FROM);
+        for is_theirs in [true, false] {
+            let mut followed = 0;
+            let oldest = backlog.iter().filter(|it| (it.theirs > it.ours) == is_theirs).enumerate();
+            let oldest = oldest.take(FOLLOWED_MAX).take_while(|(at, it)| {
+                let is_wanted = followed < 2 * self.appetite || *at < FOLLOWED_MIN && followed < BACKLOG_FOLLOWED_MIN;
+                followed += it.theirs.max(it.ours);
+                is_wanted || *at < 2
+            });
+            self.queries.extend(oldest.map(|(_, it)| it.query));
+        }
+        few.shuffle(&mut context.random);
+        // Sums are for late stamps, which leave a few in flight in every part. A real miss could be in any of them.
+        let is_wanted = |&(at, it): &(usize, &Difference)| {
+            it.query.method == Method::Sum && self.appetite < BACKLOG_FOLLOWED_MIN / 100
+                || (at as u64).saturating_sub(FOLLOWED_MIN as u64) * it.theirs.max(it.ours) <= self.appetite
+        };
+        self.queries.extend(few.iter().enumerate().filter(is_wanted).take(FOLLOWED_MAX).map(|(_, it)| it.query));
+        self.queries.sort_unstable_by_key(|query| query.range);
+        self.is_partial |= self.queries.len() < found;
+    }
+}
+
+fn differ(holdings: &mut Holdings<impl Pool>, salt: &Salt, query: Query, theirs: Fingerprint) -> Option<Difference> {
+    let ours = holdings.count(query.range);
+    // Counts cost nothing, and in a catch-up they tell.
+    let is_same = ours == theirs.count && holdings.fingerprint(query, salt) == Ok(theirs);
+    (!is_same).then_some(Difference { query, theirs: theirs.count, ours })
+}
+
+impl Findings {
+    fn compare(
+        &mut self,
+        holdings: &mut Holdings<impl Pool>,
+        zones: &Zones,
+        salt: &Salt,
+        slice: Slice,
+        theirs: SliceFingerprint,
+    ) -> Result<(), Unreadable> {
+        let in_flight = zones.in_flight(slice);
+        let ours = holdings.slice_fingerprint(slice, salt, in_flight > 0)?;
+        if ours.whole == theirs.whole {
+            return Ok(());
+        }
+        self.surplus += theirs.whole.count.saturating_sub(ours.whole.count);
+        let lead = ours.whole.count.saturating_sub(theirs.whole.count);
+        let is_subset = theirs.whole.count == 0
+            || lead > 0
+                && !holdings.is_stuffed(slice)
+                && holdings::is_subset(theirs.whole, &holdings.hashes(slice, salt)?);
+        if !is_subset {
+            self.claims.push((slice, theirs));
+        }
+        if ours.whole.count > 0 && !(is_subset && lead <= in_flight) {
+            self.offers.push((slice, ours));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! Which peer is probed when.
+//!
+//! The node probes its outbound peers in rotation, at one pace however many it has, so that nothing here grows with the
+//! number of links. The probe is also the only heartbeat, and the measure of the round trip.
+
+use std::time::Duration;
+
+use crate::links::{Links, SILENCE_MAX};
+use crate::{Instant, LinkId};
+
+/// With 32 peers, the one honest peer of a node under siege is heard every 2 s.
+const INTERVAL: Duration = Duration::from_millis(60);
+/// A quiet network can do with less, since it has no window to open afterwards.
+const QUIET_INTERVAL: Duration = Duration::from_millis(180);
+/// The network is quiet once it has carried less than this, in transactions a second, for so long. Attackers who cut a
+/// node's supply therefore do not slow its search.
+const QUIET_BELOW: f64 = 300.0;
+const QUIET_AFTER: Duration = Duration::from_secs(15);
+/// However many peers there are, each is probed well before it would take the link for dead.
+const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
+/// The pause between two deep probes while late stamps are in flight.
+const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) struct Prober {
+    due_at: Instant,
+    busy_at: Instant,
+    deep_due_at: Instant,
+    /// Whom the last probe went to, and the last deep one among late stamps.
+    last: [LinkId; 2],
+}
+
+impl Prober {
+    pub fn new(now: Instant) -> Self {
+        Self { due_at: now, busy_at: now, deep_due_at: now, last: [LinkId(0); 2] }
+    }
+
+    /// The next peer to probe, if it is time. It passes over those that are not `idle`.
+    pub fn next(&mut self, now: Instant, links: &Links, rate: f64, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+        if rate >= QUIET_BELOW {
+            self.busy_at = now;
+        }
+        if now < self.due_at {
+            return None;
+        }
+        let interval = if now - self.busy_at > QUIET_AFTER { QUIET_INTERVAL } else { INTERVAL };
+        let interval = interval.min(ROTATION_MAX / links.outbound_count().max(1) as u32);
+        self.due_at = self.due_at.max(now - 2 * INTERVAL) + interval;
+        rotate(&mut self.last[0], links, is_idle)
+    }
+
+    /// The same for the deep probes that take the place of most while late stamps are in flight.
+    pub fn next_deep(&mut self, now: Instant, links: &Links, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+        let link = rotate(&mut self.last[1], links, |link| now >= self.deep_due_at && is_idle(link))?;
+        self.deep_due_at = now + NOISY_DEEP_INTERVAL;
+        Some(link)
+    }
+}
+
+fn rotate(last: &mut LinkId, links: &Links, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+    let idle = links.outbound().map(|(link, _)| link).filter(|&link| is_idle(link));
+    *last = idle.min_by_key(|&link| (link <= *last, link))?;
+    Some(*last)
+}

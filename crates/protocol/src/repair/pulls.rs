@@ -1,0 +1,303 @@
+//! Which claimed slices are pulled, and from whom.
+//!
+//! 1. **Window.** A peer may owe what its [window] allows. So little waits on any link, whoever is slow.
+//! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
+//!    Parents thus come before their children, and no body comes twice.
+//! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
+//!    is then pulled anyway. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
+//!    could deliver each just before, and keep the honest peer's window shut.
+//! 4. **The flood comes first.** While it lags, each peer is asked for its window's floor once a second.
+//! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
+//!    something new may cost a kilobyte a second.
+//!
+//! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
+//! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later. Others can then
+//! hold that claim up for the patience (3 s). For the rest of the time it stands in that peer's own queue, which a window
+//! that nearly trebles in each round trip works off in about six. That is **7 s + 8 R**, whatever the other peers do,
+//! short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust to spend.
+//!
+//! [window]: crate::measure::Window
+
+use rand::seq::SliceRandom;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::claim::{Claim, Prospect};
+use super::zones::FLIGHT_TIME;
+use crate::context::{Context, Violation};
+use crate::holdings::Holdings;
+use crate::links::{Links, Peer};
+use crate::measure::TokenBucket;
+use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Outcome, Pull, SliceFingerprint};
+use crate::{Event, Instant, LinkId, Message, Pool, Salt, SliceRange};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A claim that has not been made again for so long is out of date.
+const CLAIM_LIFE: Duration = Duration::from_secs(10);
+/// The claims that are kept of each peer, beyond one for each transaction that it has earned.
+const CLAIMS_MIN: usize = 256;
+const CLAIMS_MAX: usize = 4096;
+/// How long others are given to get a slice that its holder would not send.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
+const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
+const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    sources: BTreeMap<LinkId, Source>,
+    /// For each slice that is being pulled, by how many pulls.
+    busy: BTreeMap<Slice, u32>,
+    ticked_at: Instant,
+}
+
+struct Source {
+    claims: BTreeMap<Slice, Claim>,
+    open: VecDeque<Open>,
+    asked_at: Instant,
+    doubt: TokenBucket,
+    /// Its last pull should have brought something, and did not.
+    has_failed: bool,
+}
+
+struct Open {
+    asked_at: Instant,
+    claims: Vec<(Slice, Claim)>,
+    unanswered: usize,
+    is_promising: bool,
+    is_holding: bool,
+}
+
+/// What bounds the next pull.
+pub(super) struct Terms<F> {
+    /// What a peer may owe that has delivered nothing.
+    pub floor: usize,
+    pub is_throttled: bool,
+    /// The slices that are the flood's.
+    pub live: SliceRange,
+    /// Whether the flood has asked some peer for something in a slice.
+    pub is_owed_in: F,
+}
+
+impl Pulls {
+    /// A peer has said what it holds in some slices.
+    pub fn claimed(
+        &mut self,
+        now: Instant,
+        holdings: &mut Holdings<impl Pool>,
+        (link, peer): (LinkId, &Peer),
+        slices: &[(Slice, SliceFingerprint)],
+    ) {
+        let claims = &mut self.sources.entry(link).or_insert_with(|| Source::new(now)).claims;
+        let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
+        for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
+        {
+            let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
+            let ripe_at = if theirs.is_in_flight { now + FLIGHT_TIME } else { now };
+            match claims.get_mut(&slice) {
+                // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
+                Some(claim) if theirs.is_in_flight => claim.renewed_at = now,
+                Some(claim) => (claim.theirs, claim.renewed_at, claim.gain) = (theirs, now, gain),
+                None => _ = claims.insert(slice, Claim::new(theirs, now, ripe_at, gain)),
+            }
+        }
+        while claims.len() > if peer.is_outbound() { CLAIMS_MAX } else { claims_max } {
+            claims.pop_last();
+        }
+    }
+
+    /// Pulls from a peer as much as the rules allow.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        holdings: &mut Holdings<impl Pool>,
+        (link, peer): (LinkId, &mut Peer),
+        terms: &Terms<impl Fn(Slice) -> bool>,
+    ) {
+        let (Some(source), now) = (self.sources.get_mut(&link), context.now) else { return };
+        let room = match terms.is_throttled {
+            false => peer.repair.room(now, terms.floor),
+            true if peer.repair.owed == 0 && now - source.asked_at >= THROTTLED_INTERVAL => terms.floor,
+            true => 0,
+        };
+        if room == 0 {
+            return;
+        }
+        let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
+        let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
+        let candidates = source.candidates(context, last, terms.live, is_busy);
+        let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
+        open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
+        (peer.repair.owed, source.asked_at) = (peer.repair.owed + open.unanswered, now);
+        source.open.push_back(open);
+        context.count(Event::Pull, 1);
+        context.send(link, Message::Pull(pull));
+    }
+
+    /// So many bodies have come for a peer's oldest open pull.
+    pub fn received(&mut self, (link, peer): (LinkId, &mut Peer), count: usize) -> Result<(), Violation> {
+        let unasked = Violation("transactions that were not pulled");
+        let source = self.sources.get_mut(&link).ok_or(unasked)?;
+        let open = source.open.front_mut().ok_or(unasked)?;
+        open.unanswered = open.unanswered.checked_sub(count).ok_or(unasked)?;
+        peer.repair.owed -= count;
+        if count > 0 {
+            (open.is_promising, source.has_failed) = (false, false);
+        }
+        Ok(())
+    }
+
+    pub fn ended(
+        &mut self,
+        now: Instant,
+        (link, peer): (LinkId, &mut Peer),
+        outcomes: &[Outcome],
+    ) -> Result<(), Violation> {
+        let unasked = Violation("the end of a pull that was not made");
+        let source = self.sources.get_mut(&link).ok_or(unasked)?;
+        let mut open = source.open.pop_front_if(|open| open.claims.len() == outcomes.len()).ok_or(unasked)?;
+        peer.repair.owed -= open.unanswered;
+        release(&mut self.busy, &mut open);
+        let mut has_more = false;
+        for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
+            // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
+            if claim.conclude(outcome, now + REFUSAL_PAUSE) && !(open.is_promising && outcome == Outcome::Truncated) {
+                has_more = true;
+                source.claims.insert(slice, claim);
+            }
+        }
+        source.has_failed |= open.is_promising && !has_more;
+        Ok(())
+    }
+
+    /// Runs down the patience of the claims that wait. Returns the peers that have any, the best first.
+    pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
+        let now = context.now;
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        for (&link, source) in &mut self.sources {
+            for open in source.open.iter_mut().filter(|open| open.is_holding) {
+                if links.get(link).is_none_or(|peer| peer.has_stalled(open.asked_at, now)) {
+                    context.count(Event::RequestStalled, 1);
+                    source.has_failed |= open.is_promising;
+                    release(&mut self.busy, open);
+                }
+            }
+            source.claims.retain(|&slice, claim| {
+                if self.busy.contains_key(&slice) || is_owed_in(slice) {
+                    claim.waited += elapsed;
+                }
+                now - claim.renewed_at < CLAIM_LIFE
+            });
+        }
+        let mut claimants: Vec<_> =
+            self.sources.iter().filter(|(_, it)| !it.claims.is_empty()).map(|it| *it.0).collect();
+        claimants.sort_by_cached_key(|&link| Reverse(links.get(link).map(|peer| peer.repair.earned(now))));
+        claimants
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        let open = self.sources.remove(&link).into_iter().flat_map(|source| source.open);
+        open.for_each(|mut open| release(&mut self.busy, &mut open));
+    }
+
+    pub fn is_pulling(&self, slice: Slice) -> bool {
+        self.busy.contains_key(&slice)
+    }
+
+    /// Whether a peer that can be believed has claimed something before this slice that has yet to come.
+    pub fn has_claim_before(&self, link: LinkId, end: Slice) -> bool {
+        self.sources.get(&link).filter(|source| !source.has_failed).is_some_and(|source| {
+            let open = source.open.iter().flat_map(|open| &open.claims);
+            source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
+        })
+    }
+
+    /// At least how many a peer has claimed and not been asked for.
+    pub fn claimed_by(&self, link: LinkId) -> u64 {
+        self.sources.get(&link).map_or(0, |source| source.claims.values().map(|claim| claim.gain).sum())
+    }
+}
+
+impl Source {
+    fn new(now: Instant) -> Self {
+        let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), asked_at: Instant::default(), doubt, has_failed: false }
+    }
+
+    /// The slices that may be pulled now, in the order in which they should be.
+    fn candidates(
+        &self,
+        context: &mut Context,
+        last: Slice,
+        live: SliceRange,
+        is_busy: impl Fn(Slice) -> bool,
+    ) -> Vec<Slice> {
+        let (mut overdue, mut free) = (Vec::new(), Vec::new());
+        let is_own = |slice| self.open.iter().flat_map(|open| &open.claims).any(|(open, _)| *open == slice);
+        for (&slice, claim) in self.claims.range(..=last) {
+            match claim.ripe_at <= context.now && !live.contains(slice) {
+                true if !is_busy(slice) => free.push(slice),
+                true if claim.waited >= PATIENCE && !is_own(slice) => overdue.push(slice),
+                _ => {}
+            }
+        }
+        overdue.shuffle(&mut context.random);
+        overdue.extend(free);
+        overdue
+    }
+
+    /// Takes claims for one pull, until there is no more `room`, and drops those on the way that are worth nothing.
+    fn compose(
+        &mut self,
+        context: &mut Context,
+        holdings: &mut Holdings<impl Pool>,
+        peer: &Peer,
+        candidates: Vec<Slice>,
+        room: usize,
+    ) -> Option<(Pull, Open)> {
+        let (mut chosen, mut limit, mut bytes, mut terms) = (Vec::new(), 0, 0, None::<(Salt, bool)>);
+        let mut is_promising = false;
+        for slice in candidates {
+            let mut claim = self.claims.remove(&slice)?;
+            let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else { continue };
+            let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
+            if prospect == Prospect::Nothing || is_doubtful && self.doubt.level(context.now) <= 0.0 {
+                continue;
+            }
+            claim.gain = prospect.size() as u64;
+            // Part of a slice costs as large a filter as the whole, so it is asked for only of a peer that owes nothing.
+            let fits = limit + prospect.size() <= room || limit == 0 && peer.repair.owed == 0;
+            let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && claim.paging.is_none());
+            if !fits || !is_alike || chosen.len() == Pull::SLICES_MAX || bytes > MESSAGE_SIZE_MAX / 2 {
+                self.claims.insert(slice, claim);
+                break;
+            }
+            let paging_salt = claim.paging.map(|(_, salt)| salt);
+            let (salt, _) =
+                *terms.get_or_insert_with(|| (paging_salt.unwrap_or_else(|| context.new_salt()), claim.was_refused));
+            let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else { continue };
+            let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
+            context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
+            self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 } else { 0.0 });
+            (limit, bytes) = (room.min(limit + prospect.size()), bytes + 8 + 4 * words.len());
+            is_promising |= !is_doubtful;
+            chosen.push((Held { slice, description }, (slice, claim)));
+        }
+        let (salt, insists) = terms.filter(|_| !chosen.is_empty())?;
+        chosen.sort_unstable_by_key(|(held, _)| held.slice);
+        let (slices, claims) = chosen.into_iter().unzip();
+        let open = Open { asked_at: context.now, claims, unanswered: limit, is_promising, is_holding: true };
+        Some((Pull { limit: limit as u64, insists, salt, slices }, open))
+    }
+}
+
+fn release(busy: &mut BTreeMap<Slice, u32>, open: &mut Open) {
+    for (slice, _) in open.claims.iter().filter(|_| open.is_holding) {
+        match busy.get_mut(slice) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = busy.remove(slice),
+        }
+    }
+    open.is_holding = false;
+}

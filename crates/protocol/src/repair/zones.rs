@@ -1,0 +1,104 @@
+//! Which stamps the repair covers, and how.
+//!
+//! Stamps near the present are the flood's. All others are compared in each probe, by the hash tree, which costs next to
+//! nothing while they agree. But clients with wrong clocks, and clients that retry, put transactions *in flight* among
+//! those too, and then no two nodes ever agree on them. While the flood is bringing such *late stamps*, most probes
+//! cover only the newest seconds, and fingerprints are sums, which do not have to be hashed anew for each arrival.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::range::BUCKET;
+use crate::wire::{Method, Query};
+use crate::{Instant, SliceRange};
+
+/// The flood has this long from a stamp to reach everyone.
+pub(crate) const FLOOD_TIME: Duration = Duration::from_secs(2);
+/// Stamps up to this far ahead are the flood's too.
+pub(crate) const LEAD_TIME: Duration = Duration::from_secs(1);
+/// How long after a transaction has reached one node it may still be on its way to another.
+pub(super) const FLIGHT_TIME: Duration = Duration::from_millis(1500);
+/// The newest zone has so many slices, and up to a bucket more. A probe of each of 32 peers falls within it.
+const NEWEST_SLICES: u64 = 40;
+/// So many late stamps in flight make it unlikely that a probe would agree.
+const NOISY_FROM: usize = 3;
+const IN_FLIGHT_MAX: usize = 1 << 18;
+
+const _: () = assert!(NEWEST_SLICES + BUCKET <= Query::SLICES_MAX, "an echo must describe the newest zone by slices");
+
+#[derive(Default)]
+pub(crate) struct Zones {
+    pub now_ms: u64,
+    /// The late stamps that the flood has just brought.
+    arrivals: VecDeque<(Instant, Slice)>,
+    in_flight: BTreeMap<Slice, u64>,
+}
+
+impl Zones {
+    pub fn tick(&mut self, now: Instant, unix_ms: u64) {
+        self.now_ms = unix_ms;
+        while let Some((_, slice)) = self.arrivals.pop_front_if(|(at, _)| now - *at > FLIGHT_TIME) {
+            let count = self.in_flight.get_mut(&slice).expect("every arrival is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.in_flight.remove(&slice);
+            }
+        }
+    }
+
+    /// The slices that are left to the flood.
+    pub fn live(&self) -> SliceRange {
+        let start = Slice::containing(self.now_ms.saturating_sub(FLOOD_TIME.as_millis() as u64));
+        SliceRange { start, end: Slice::containing(self.now_ms.saturating_add(LEAD_TIME.as_millis() as u64)) }
+    }
+
+    /// The flood, or a client, has brought a transaction.
+    pub fn arrived(&mut self, now: Instant, slice: Slice) {
+        if !self.live().contains(slice) && self.arrivals.len() < IN_FLIGHT_MAX {
+            self.arrivals.push_back((now, slice));
+            *self.in_flight.entry(slice).or_default() += 1;
+        }
+    }
+
+    /// How many of a slice's transactions may still be on their way to other nodes.
+    pub fn in_flight(&self, slice: Slice) -> u64 {
+        self.in_flight.get(&slice).copied().unwrap_or(0)
+    }
+
+    /// Whether late stamps are in flight beyond the newest zone.
+    pub fn is_noisy(&self) -> bool {
+        let newest = self.newest();
+        let beyond = self.in_flight.range(..newest.start).chain(self.in_flight.range(newest.end..));
+        beyond.take(NOISY_FROM).map(|(_, count)| *count as usize).sum::<usize>() >= NOISY_FROM
+    }
+
+    /// What a probe covers, within the `span` that both ends hold. Unless it `is_deep`, that is the newest zone alone.
+    pub fn queries(&self, span: SliceRange, clock_error: Duration, is_deep: bool) -> Vec<Query> {
+        let (newest, live, is_noisy) = (self.newest(), self.live(), self.is_noisy());
+        let reach = if is_noisy {
+            (clock_error.as_millis() as u64 / Slice::MS + 8 * BUCKET).min(Query::SUM_WIDTH_MAX)
+        } else {
+            0
+        };
+        let late = Slice(newest.start.0.saturating_sub(reach / BUCKET * BUCKET));
+        let early = Slice(live.end.0 + reach);
+        let zones = [
+            (span.start, late, Method::Tree),
+            (late, newest.start, Method::Sum),
+            (newest.start, newest.end, if is_noisy { Method::Sum } else { Method::Tree }),
+            (live.end, early, Method::Sum),
+            (early, span.end, Method::Tree),
+        ];
+        let wanted =
+            zones.into_iter().filter(|(start, end, _)| is_deep || (*start, *end) == (newest.start, newest.end));
+        let queries =
+            wanted.map(|(start, end, method)| Query { range: SliceRange { start, end }.within(span), method });
+        queries.filter(|query| query.range.width() > 0).collect()
+    }
+
+    fn newest(&self) -> SliceRange {
+        let end = self.live().start;
+        SliceRange { start: Slice(end.0.saturating_sub(NEWEST_SLICES) / BUCKET * BUCKET), end }
+    }
+}

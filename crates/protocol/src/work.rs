@@ -1,0 +1,100 @@
+//! The processor time that peers may cost the node without a transaction moving.
+//!
+//! A limit for each peer alone would have to be tiny, or 152 of them would add up to several cores. One for all
+//! together would let attackers shut honest peers out. So each peer has a small token bucket of its own, and all share
+//! one more. Its own starts empty, so reconnecting gains nothing. Every transaction that the work brings or sends pays
+//! some of it back, so a real catch-up is never slowed. All together, peers can waste about 3% of a core.
+
+use std::collections::BTreeMap;
+
+use crate::measure::TokenBucket;
+use crate::{Instant, LinkId};
+
+const OWN_PER_SECOND: f64 = 128_000.0;
+const SHARED_PER_SECOND: f64 = 10_000_000.0;
+/// How many seconds of income each bucket holds.
+const OWN_SECONDS: f64 = 32.0;
+const SHARED_SECONDS: f64 = 4.0;
+/// The rate that the incomes are made for. Comparing costs in proportion to the traffic, so beyond it they grow too.
+const PEAK_RATE: f64 = 7000.0;
+
+/// What things cost, in nanoseconds, roughly.
+pub(crate) mod price {
+    /// Salting one key.
+    pub const KEY: u64 = 1;
+    /// Reading one entry of the pool.
+    pub const ENTRY: u64 = 40;
+    /// Finding a slice's keys.
+    pub const SLICE: u64 = 100;
+    /// Summing up a range from the tree, or opening a slice.
+    pub const RANGE: u64 = 1500;
+    /// Decoding with one more syndrome.
+    pub const SYNDROME: u64 = 1500;
+    /// What each transaction that moves pays back.
+    pub const REFUND: u64 = 500;
+}
+
+pub(crate) struct Work {
+    shared: TokenBucket,
+    own: BTreeMap<LinkId, TokenBucket>,
+    discount: f64,
+}
+
+impl Work {
+    pub fn new(now: Instant) -> Self {
+        let shared = TokenBucket::full(SHARED_SECONDS * SHARED_PER_SECOND, SHARED_PER_SECOND, now);
+        Self { shared, own: BTreeMap::new(), discount: 1.0 }
+    }
+
+    pub fn link_up(&mut self, link: LinkId, now: Instant) {
+        self.own.insert(link, TokenBucket::empty(OWN_SECONDS * OWN_PER_SECOND, OWN_PER_SECOND, now));
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.own.remove(&link);
+    }
+
+    /// The node is admitting so many transactions a second.
+    pub fn scale_to(&mut self, rate: f64) {
+        self.discount = (rate / PEAK_RATE).max(1.0);
+    }
+
+    /// Whether a peer may have the node do more.
+    pub fn allows(&mut self, link: LinkId, now: Instant) -> bool {
+        self.shared.level(now) > 0.0 || self.own.get_mut(&link).is_some_and(|own| own.level(now) > 0.0)
+    }
+
+    /// Pays for work that has been done. A peer's own bucket is kept for when the shared one is empty.
+    pub fn charge(&mut self, link: LinkId, now: Instant, price: u64) {
+        match self.own.get_mut(&link) {
+            Some(own) if self.shared.level(now) <= 0.0 => own.spend(price as f64 / self.discount),
+            _ => self.shared.spend(price as f64 / self.discount),
+        }
+    }
+
+    /// So many transactions have come from a peer, or gone to it.
+    pub fn refund(&mut self, link: LinkId, transactions: usize) {
+        if let Some(own) = self.own.get_mut(&link) {
+            own.earn((price::REFUND * transactions as u64) as f64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn a_hog_empties_the_shared_bucket_but_not_anothers_and_gains_nothing_by_reconnecting() {
+        let (start, [modest, hog, reborn]) = (Instant::default(), [1, 2, 3].map(LinkId));
+        let (mut work, now) = (Work::new(start), start + Duration::from_secs(1));
+        [modest, hog].into_iter().for_each(|link| work.link_up(link, start));
+        let served = (0..1000).take_while(|_| (work.allows(hog, now), work.charge(hog, now, 1_000_000)).0).count();
+        assert_eq!(served, 41);
+        work.link_up(reborn, now);
+        assert_eq!([modest, hog, reborn].map(|link| work.allows(link, now)), [true, false, false]);
+        work.refund(hog, 2000);
+        assert!(work.allows(hog, now));
+    }
+}
