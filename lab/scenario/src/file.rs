@@ -103,6 +103,7 @@ impl Scenario {
         within("network.listener_mbit", network.listener_mbit, 0.1..=1e6)?;
         within("network.dial_only_mbit", network.dial_only_mbit, 0.1..=1e6)?;
         within("network.line_spread", network.line_spread, 1.0..=1000.0)?;
+        within("network.loss", network.loss, 0.0..=0.5)?;
         within("network.cores", network.cores, 0.001..=1e6)?;
         within("network.transaction_cost", network.transaction_cost, 0.0..=1e6)?;
         require("network.start_spread", network.start_spread <= self.warm_up, "must not be longer than `warm_up`")?;

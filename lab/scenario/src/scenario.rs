@@ -79,8 +79,9 @@ impl Scenario {
 
     /// The first thing in it that only the simulator can do, if there is any.
     pub fn simulated_only(&self) -> Option<&'static str> {
-        let Network { cores, transaction_cost, start_spread, .. } = self.network;
+        let Network { loss, cores, transaction_cost, start_spread, .. } = self.network;
         let keys = [
+            ("network.loss", loss > 0.0),
             ("network.cores", cores != 1.0),
             ("network.transaction_cost", transaction_cost != 1.0),
             ("network.start_spread", !start_spread.is_zero()),
@@ -135,6 +136,8 @@ pub struct Network {
     pub dial_only_mbit: Option<f64>,
     /// Lines differ: each node's cap is from one to this many times that of its kind.
     pub line_spread: f64,
+    /// The share of packets that are lost at random.
+    pub loss: f64,
     /// How much of one core each node has.
     pub cores: f64,
     /// Each transaction takes this many times the usual CPU, so that a small load can stand for a large one.
@@ -159,6 +162,7 @@ impl Default for Network {
             listener_mbit: None,
             dial_only_mbit: None,
             line_spread: 1.0,
+            loss: 0.0,
             cores: 1.0,
             transaction_cost: 1.0,
             start_spread: Duration::ZERO,

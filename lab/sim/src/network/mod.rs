@@ -2,15 +2,18 @@
 //!
 //! A segment waits in its socket while the window is full or the path is cut, then queues for the sender's uplink,
 //! travels for half a round trip, queues for the receiver's downlink, and lies unread until the process there reads it.
-//! Nothing is lost or reordered within a link. A partition tells nobody: the sender tries again at doubling intervals,
+//! Nothing is reordered within a link: a lost packet is sent again, and all that follows it waits. A partition tells nobody: the sender tries again at doubling intervals,
 //! as TCP does, and a close that meets it is lost.
 
 mod shaper;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use foldhash::HashMap;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId};
@@ -21,18 +24,20 @@ use crate::processor::Work;
 use crate::world::{World, ip_of, key_of, node_at};
 use shaper::{Shaper, Turn};
 use socket::{Segment, Socket, Stage};
+use window::{Acknowledgement, PACKET, RETRY_MIN};
 
 /// The bytes of each step of opening a link: two of TCP's, whose headers are not counted, and three of Noise's.
 const HANDSHAKE: [usize; 5] = [0, 0, 34, 98, 66];
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long Linux waits before it first sends again: a SYN, and anything else beside the round trip.
+/// How long Linux waits before it first sends a SYN again.
 const SYN_RETRY: Duration = Duration::from_secs(1);
-const RETRY_MIN: Duration = Duration::from_millis(200);
 
 pub(crate) struct Stack<'w, M> {
     world: &'w World,
     node: usize,
     now: Instant,
+    /// Decides which packets are lost.
+    random: ChaCha8Rng,
     /// Whether a process is there to accept links.
     pub is_listening: bool,
     sockets: HashMap<LinkId, Socket<M>>,
@@ -64,9 +69,11 @@ pub(crate) struct Packet<M> {
 enum Content<M> {
     /// One step of [`HANDSHAKE`].
     Handshake(usize),
+    /// A frame, or the end of one.
     Frame(Vec<M>),
-    /// So many more bytes have been read.
-    Acknowledgement(u64),
+    /// As much of the next frame as there was room for.
+    PartOfFrame,
+    Acknowledgement(Acknowledgement),
     Close,
 }
 
@@ -166,20 +173,27 @@ impl<M> Stack<'_, M> {
     fn read_segment(&mut self, link: LinkId, segment: Segment<M>) -> Option<News<M>> {
         let socket = self.sockets.get_mut(&link)?;
         let (peer, topology) = (socket.peer, &self.world.plan.topology);
+        if socket.has_read_enough() && segment.size > 0 && topology.way(self.node) == Some(Way::Deaf) {
+            return None;
+        }
+        let round_trip = self.world.round_trip(self.node, peer, self.now);
+        if let Some(news) = socket.incoming.read(self.now, round_trip, segment.size) {
+            // It tells of room, and times nothing.
+            self.acknowledge(link, peer, news, self.now);
+        }
+        let socket = self.sockets.get_mut(&link)?;
         match segment.content {
-            Content::Frame(_) if socket.has_read_enough() && topology.way(self.node) == Some(Way::Deaf) => None,
+            Content::PartOfFrame => {
+                socket.frame_read += segment.size;
+                None
+            }
             Content::Frame(messages) => {
-                if let Some(size) = socket.read(segment.size) {
-                    let segment =
-                        Segment { released_at: segment.released_at, ..Segment::new(Content::Acknowledgement(size), 0) };
-                    self.depart(Packet { from: self.node, to: peer, link: other_end(link), segment });
-                }
-                Some(News::Frame(link, messages, segment.size))
+                Some(News::Frame(link, messages, std::mem::take(&mut socket.frame_read) + segment.size))
             }
             // Each end is done once it has read its last step.
             Content::Handshake(step) if step + 2 >= HANDSHAKE.len() => {
                 socket.stage = Stage::Open;
-                let (dialled, round_trip) = (socket.dialled.clone(), self.world.round_trip(self.node, peer, self.now));
+                let dialled = socket.dialled.clone();
                 // An attacker dials under a new key each time.
                 let is_disguised = dialled.is_none() && topology.way(peer).is_some();
                 let key = key_of(if is_disguised { link.0 as usize } else { peer });
@@ -212,6 +226,8 @@ impl<'w, M> Stack<'w, M> {
             world,
             node,
             now: Instant::default(),
+            // A stream that no host or processor has.
+            random: world.random(2 * world.plan.topology.machines() + node),
             is_listening: false,
             sockets: HashMap::default(),
             dials: 0,
@@ -298,15 +314,21 @@ impl<'w, M> Stack<'w, M> {
     fn pump(&mut self, link: LinkId) {
         let Some(socket) = self.sockets.get_mut(&link) else { return };
         let (from, to, now) = (self.node, socket.peer, self.now);
+        let round_trip = self.world.round_trip(from, to, now);
         if socket.back_off.is_none() && socket.has_waiting() && self.world.is_cut(from, to, now) {
-            let round_trip = self.world.round_trip(from, to, now);
             let pause = if socket.stage == Stage::Open { RETRY_MIN + round_trip } else { SYN_RETRY };
             socket.back_off = Some(pause);
             self.timers.add(now + pause, Timer::Retry(link));
         }
         while socket.back_off.is_none()
-            && let Some(segment) = socket.release(now)
+            && let Some(mut segment) = socket.release(now, round_trip)
         {
+            if let Some(delay) =
+                draw_loss(&mut self.random, self.world.plan.scenario.network.loss, &segment, round_trip)
+            {
+                segment.resent_ms = delay.as_millis() as u32;
+                socket.window.lose(now, round_trip);
+            }
             let (size, packet) = (segment.size, Packet { from, to, link: other_end(link), segment });
             if let Some(uplink) = &mut self.uplink {
                 uplink.push(now, &mut socket.uplink_turn, size, packet);
@@ -348,9 +370,15 @@ impl<'w, M> Stack<'w, M> {
         self.departed.push((self.now + self.world.latency(packet.from, packet.to), packet));
     }
 
-    /// Holds a packet back for a longer path, and behind any other of its stream that is late.
+    fn acknowledge(&mut self, link: LinkId, to: usize, news: Acknowledgement, released_at: Instant) {
+        let segment = Segment { released_at, ..Segment::new(Content::Acknowledgement(news), 0) };
+        self.depart(Packet { from: self.node, to, link: other_end(link), segment });
+    }
+
+    /// Holds a packet back for a longer path, for its own loss, and behind any other of its stream that is late.
     fn arrive_in_order(&mut self, mut packet: Packet<M>) {
-        let mut due = self.now + self.world.detour(packet.from, self.node, self.now);
+        let resent = Duration::from_millis(packet.segment.resent_ms.into());
+        let mut due = self.now + self.world.detour(packet.from, self.node, self.now) + resent;
         let mut is_late = due > self.now;
         if !matches!(packet.segment.content, Content::Acknowledgement(_))
             && let Some(socket) = self.sockets.get_mut(&packet.link)
@@ -376,8 +404,9 @@ impl<'w, M> Stack<'w, M> {
             }
             (Content::Close | Content::Acknowledgement(_), None, _) => {}
             (_, None, _) => self.send_close(link, from, Turn::default()),
-            (&Content::Acknowledgement(size), Some(socket), _) => {
-                socket.acknowledged(size, self.now - packet.segment.released_at);
+            (&Content::Acknowledgement(news), Some(socket), _) => {
+                let round_trip = self.world.round_trip(self.node, from, self.now);
+                socket.acknowledged(self.now, round_trip, news, self.now - packet.segment.released_at);
                 self.pump(link);
             }
             (_, Some(socket), Some(downlink)) => {
@@ -392,6 +421,27 @@ impl<'w, M> Stack<'w, M> {
             self.traffic.received += segment.size as u64;
             self.overhead += segment.overhead as u64;
         }
+        if let Some(news) = self.sockets.get_mut(&link).and_then(|socket| socket.incoming.arrive(segment.size)) {
+            self.acknowledge(link, from, news, segment.released_at);
+        }
         self.unread.push_back(Unread::Segment(link, segment));
     }
+}
+
+/// How much later a segment arrives, if any of its packets is lost. Each is, with the chance `loss`.
+fn draw_loss<M>(random: &mut impl Rng, loss: f64, segment: &Segment<M>, round_trip: Duration) -> Option<Duration> {
+    let packets = (segment.size as u64).div_ceil(PACKET).max(1);
+    if loss == 0.0 || random.random_bool((1.0 - loss).powi(packets as i32)) {
+        return None;
+    }
+    let mut delay = match segment.content {
+        Content::Handshake(0 | 1) => SYN_RETRY,
+        // No later packet shows the gap, so it takes a timeout.
+        _ if packets == 1 => RETRY_MIN + round_trip,
+        _ => round_trip,
+    };
+    while random.random_bool(loss) {
+        delay += 2 * delay.max(RETRY_MIN + round_trip);
+    }
+    Some(delay)
 }

@@ -7,17 +7,13 @@ use tidewire_scenario::Way;
 
 use super::Content;
 use super::shaper::Turn;
+use super::window::{ACKNOWLEDGE_EVERY, Acknowledgement, CongestionWindow, PACKET, ReceiveWindow};
 
 /// A frame's length and its tag.
 const FRAME_OVERHEAD: usize = 18;
 const FRAME_CONTENT_MAX: usize = 65_519;
 /// The node gives the kernel this much beyond what has been sent, and counts it as gone.
 const UNSENT_MAX: u64 = 128 * 1024;
-/// The reader acknowledges this much at a time.
-const ACKNOWLEDGE_EVERY: u64 = 32 * 1024;
-/// What a link may have in flight at first and at the least, and the most that Linux allows.
-const WINDOW_MIN: u64 = 2 * ACKNOWLEDGE_EVERY;
-const WINDOW_MAX: u64 = 4 * 1024 * 1024;
 /// The window opens while segments queue for less than this on their way, and closes while they queue for more.
 const QUEUE_TARGET: Duration = Duration::from_millis(25);
 
@@ -38,9 +34,14 @@ pub(super) struct Socket<M> {
     pub downlink_turn: Turn,
     /// What arrives waits until then behind something that is late.
     pub held_until: Instant,
+    pub incoming: ReceiveWindow,
+    /// The bytes that have been read of a frame whose end has not.
+    pub frame_read: usize,
     /// Written, and held back by the window or by a partition.
     waiting: VecDeque<Segment<M>>,
-    window: u64,
+    pub window: CongestionWindow,
+    /// Whether the first frame that waits has begun to leave.
+    is_mid_frame: bool,
     /// An acknowledgement that takes longer than this shows a queue.
     round_trip_max: Duration,
     /// Where in the stream each unreported parcel ends.
@@ -49,9 +50,7 @@ pub(super) struct Socket<M> {
     written: u64,
     released: u64,
     sent: u64,
-    acknowledged: u64,
-    /// Of the incoming stream.
-    unacknowledged: u64,
+    acknowledged: Acknowledgement,
 }
 
 /// Part of a stream.
@@ -60,14 +59,17 @@ pub(super) struct Segment<M> {
     pub size: usize,
     /// How much of the size is the transport's own.
     pub overhead: usize,
-    /// When the window let it out. An acknowledgement carries the time of what it acknowledges.
+    /// When the window let it out, put forward by every delay but queueing. An acknowledgement carries the time of what
+    /// it acknowledges.
     pub released_at: Instant,
+    /// How much later it arrives for having been lost and sent again.
+    pub resent_ms: u32,
 }
 
 impl<M> Segment<M> {
     /// One that is all overhead.
     pub fn new(content: Content<M>, size: usize) -> Self {
-        Self { content, size, overhead: size, released_at: Instant::default() }
+        Self { content, size, overhead: size, released_at: Instant::default(), resent_ms: 0 }
     }
 }
 
@@ -84,20 +86,23 @@ impl<M> Socket<M> {
             downlink_turn: Turn::default(),
             waiting: VecDeque::new(),
             held_until: Instant::default(),
-            window: WINDOW_MIN,
+            incoming: ReceiveWindow::new(),
+            frame_read: 0,
+            window: CongestionWindow::new(),
+            is_mid_frame: false,
             round_trip_max: round_trip + passing_a_frame + QUEUE_TARGET,
             parcels: VecDeque::new(),
             written: 0,
             released: 0,
             sent: 0,
-            acknowledged: 0,
-            unacknowledged: 0,
+            acknowledged: Acknowledgement::FIRST,
         }
     }
 
     /// Adds a message to the last frame, if that is still here and has room.
     pub fn write(&mut self, message: M, size: usize, is_parcel: bool) {
-        match self.waiting.back_mut() {
+        let is_sealed = self.is_mid_frame && self.waiting.len() == 1;
+        match self.waiting.back_mut().filter(|_| !is_sealed) {
             Some(Segment { content: Content::Frame(messages), size: framed, .. })
                 if *framed + size <= FRAME_CONTENT_MAX + FRAME_OVERHEAD =>
             {
@@ -124,9 +129,24 @@ impl<M> Socket<M> {
         !self.waiting.is_empty()
     }
 
-    /// The next segment, if the window has room.
-    pub fn release(&mut self, now: Instant) -> Option<Segment<M>> {
-        let segment = self.waiting.pop_front_if(|_| self.released - self.acknowledged < self.window)?;
+    /// The next segment, or as much of it as both windows have room for.
+    pub fn release(&mut self, now: Instant, round_trip: Duration) -> Option<Segment<M>> {
+        let next = self.waiting.front_mut()?;
+        if self.released - self.acknowledged.arrived < ACKNOWLEDGE_EVERY {
+            self.window.wake(now, round_trip);
+        }
+        let limit = self.acknowledged.limit.min(self.acknowledged.arrived + self.window.bytes);
+        let room = limit.saturating_sub(self.released) as usize;
+        let segment = if next.size <= room {
+            self.is_mid_frame = false;
+            self.waiting.pop_front()?
+        } else if room >= PACKET as usize {
+            (self.is_mid_frame, next.size) = (true, next.size - room);
+            Segment { overhead: 0, ..Segment::new(Content::PartOfFrame, room) }
+        } else {
+            return None;
+        };
+        self.window.sent(now);
         self.released += segment.size as u64;
         Some(Segment { released_at: now, ..segment })
     }
@@ -135,13 +155,16 @@ impl<M> Socket<M> {
         self.sent += size as u64;
     }
 
-    pub fn acknowledged(&mut self, size: u64, round_trip: Duration) {
-        if round_trip > self.round_trip_max {
-            self.window = self.window.saturating_sub(size / 4).max(WINDOW_MIN);
-        } else if 2 * (self.released - self.acknowledged) > self.window {
-            self.window = (self.window + size).min(WINDOW_MAX);
+    /// `took` is from the release of what is acknowledged.
+    pub fn acknowledged(&mut self, now: Instant, round_trip: Duration, news: Acknowledgement, took: Duration) {
+        let Acknowledgement { arrived, limit } = self.acknowledged;
+        let bytes = news.arrived.saturating_sub(arrived);
+        if took > self.round_trip_max {
+            self.window.close(bytes);
+        } else if 2 * (self.released - arrived) > self.window.bytes {
+            self.window.open(now, round_trip, bytes);
         }
-        self.acknowledged += size;
+        self.acknowledged = Acknowledgement { arrived: arrived + bytes, limit: limit.max(news.limit) };
     }
 
     /// Whether one more parcel has been handed to the kernel.
@@ -151,12 +174,6 @@ impl<M> Socket<M> {
 
     /// Whether a deaf attacker has stopped reading.
     pub fn has_read_enough(&self) -> bool {
-        self.unacknowledged >= Way::DEAF_AFTER_BYTES as u64
-    }
-
-    /// Notes that the process has read so much, and returns how much to acknowledge, if it is time to.
-    pub fn read(&mut self, size: usize) -> Option<u64> {
-        self.unacknowledged += size as u64;
-        (self.unacknowledged >= ACKNOWLEDGE_EVERY).then(|| std::mem::take(&mut self.unacknowledged))
+        self.incoming.read >= Way::DEAF_AFTER_BYTES as u64
     }
 }

@@ -117,6 +117,26 @@ fn a_reader_that_is_paused_or_capped_holds_the_sender_back() {
     assert!((14_800..15_100).contains(last_at), "5 MB at 1 MB/s ended at {last_at}");
 }
 
+/// The millisecond at which the last thing was read.
+fn last_read(pair: &mut Pair, until: u64) -> u64 {
+    pair.run_until(until).last().unwrap().0
+}
+
+#[test]
+fn a_window_starts_small_doubles_each_round_trip_and_closes_again_when_idle() {
+    // The round trip is 100 ms.
+    let world = world("fault = [{ kind = 'long-paths', at = '1s', lasting = '59s', degree = 0.098 }]");
+    let (mut pair, link) = Pair::linked(&world);
+    let mut time_to_send = |from: u64| {
+        pair.run_until(from);
+        (0..8).for_each(|parcel| pair.send(link, parcel, 50_000, false));
+        last_read(&mut pair, from + 700) - from
+    };
+    let [cold, warm, cooled] = [2000, 2700, 9000].map(&mut time_to_send);
+    // 14.5 kB, doubled four times, add up to 449 kB. The first time, the receiver's buffer has to grow too.
+    assert_eq!((cold, warm, cooled), (550, 150, 450));
+}
+
 #[test]
 fn a_path_that_grows_shorter_reorders_nothing() {
     let world = world("fault = [{ kind = 'long-paths', at = '1s', lasting = '1s', degree = 0.6 }]");
@@ -131,4 +151,18 @@ fn a_path_that_grows_shorter_reorders_nothing() {
         log,
         [line(1301, 0, "[1000]"), line(2201, 0, "[1900]"), line(2201, 0, "[2100]"), line(2301, 0, "[2300]")]
     );
+}
+
+#[test]
+fn losses_slow_a_stream_about_as_they_slow_reno_and_reorder_nothing() {
+    let world = world("network.loss = 0.01\nfault = [{ kind = 'long-paths', lasting = '60s', degree = 0.098 }]");
+    let mut pair = Pair::dialling(&world);
+    pair.run_until(2400);
+    let link = *pair.stacks[1].sockets.keys().next().unwrap();
+    (0..100).for_each(|parcel| pair.send(link, parcel, 50_000, false));
+    let log = pair.run_until(60_000);
+    assert!(log.iter().map(|(.., what)| what.clone()).eq((0..100).map(|parcel| format!("[{parcel}]"))));
+    // Mathis's formula gives 1.22 packets over the root of the loss for each round trip: 28 s.
+    let took = log[99].0 - 2400;
+    assert!((20_000..45_000).contains(&took), "{took}");
 }

@@ -7,6 +7,8 @@ use tidewire_scenario::{Fault, FaultKind, NodeSettings, Override, Scenario};
 
 /// Listeners beyond a node's links, so that it has some choice.
 const SPARE_LISTENERS: usize = 4;
+/// Beyond this, losses would not just slow a link but stall it.
+const LOSS_MAX: f64 = 0.02;
 
 /// What scenarios are shrunk to.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -42,6 +44,8 @@ pub(super) fn to_size(scenario: &Scenario, size: Size, links: usize) -> Vec<Over
     changes.scale("network.listener_mbit", network.listener_mbit, rate);
     changes.scale("network.dial_only_mbit", network.dial_only_mbit, rate);
     changes.scale("network.transaction_cost", network.transaction_cost, 1.0 / rate);
+    // What TCP carries goes as one over the square root of its losses.
+    changes.set("network.loss", network.loss, (network.loss / (rate * rate)).min(LOSS_MAX).max(network.loss));
     for (key, bytes) in [("node.max_pool_size", node.max_pool_size), ("node.max_upload", node.max_upload)] {
         let Some(bytes) = bytes.map(|bytes| bytes.as_u64() as f64) else { continue };
         changes.set(key, bytes, (bytes * rate).round());
