@@ -42,3 +42,36 @@ timers, which is not charged. On one crowded machine real nodes take twice these
 
 A node may run a millisecond ahead of its processor, so an idle one needs no event for each input, and the flood's timing in a quiet
 network is as it was: 1.13 s at p99, before and after.
+
+## TCP
+
+A link's window had been at least 64 KiB, and never closed for idleness, so a peer that was newly asked sent at full speed. Now it starts
+at ten packets and restarts after a pause. Events for each packet would have made a heal forty times as dear, so a frame is cut only
+where the window ends, and acknowledged piece by piece. A loss is drawn for each piece, and delays it and all behind it. The peak on 100 nodes
+took 34 s of CPU to simulate with this and the processors, against 33.
+
+It matters. With a quarter of 24 nodes starved, one of them took its late reading for a thin uplink, and said `busy`, on 3 seeds of 24 in
+the old simulator and on 8 in this one.
+
+As a check of the whole, I ran `partition-shared-cores.toml` at its own size, with `network.transaction_cost=2.4`, since a real heal on one machine
+costs 9 µs for each transaction and not 3.75. It healed in 26.3 s (seed 1), where 100 real nodes on 32 cores take 22 to 35.
+
+## What the first sweep showed
+
+Two seeds at 8 and at 32 links, so four runs of each. [The whole table](../results/sweep/first-design.txt).
+
+| Case | Passed | Worst |
+|---|---|---|
+| A tenth of the nodes gain 600 ms; all do | 0; 0 | p99 12 s; 24 s, with 66 B of duplicates |
+| 1.5 times capacity from the start | 0 | p99 70 s, with 93 B of duplicates |
+| 1.5 or 5 times capacity, as a surge | 0 | In time, but under 70% of capacity, or `busy` for too long |
+| A thin uplink, for minutes | 0 | 161 s |
+| A sole holder | 0 | 45 s at 8 links, and never at 32 |
+| A tenth of the nodes are short of CPU | 0 | They fall behind by more than their shortfall, or stay `busy` |
+| 31 of 32 peers turn, and withhold; trickle; censor | 2; 3; 2 | p99 21 s; 11 s; the slowest 14 s |
+
+I had expected every new scenario to fail. `cut-off-partly`, `cut-off-one-way`, `partition-three-sides`, `partition-shared-cores`, `staggered-start`
+and `unlike-lines` pass when shrunk. The first three had failed only over real TCP, so there the simulator is still too kind.
+
+Some failures look like the shrinking's doing. The limits on overhead in `peak`, `no-feeds`, `sim-thousand` and `sim-hostile` were set for larger loads or networks, and
+`sim-kestrel` and `sim-discovery` have too little load for growth to mean much. So may be `storm` in the two uneven partitions (1.17 in one run, against 1.1). Judge those at their own size.
