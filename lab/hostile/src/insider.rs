@@ -2,19 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewire_protocol::wire::Question;
+use tidewire_protocol::wire::{Parts, Reason};
 use tidewire_protocol::{Input, Instant, LinkId, Message, Output, Parcel};
 use tidewire_scenario::Way;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
-use crate::stage::{Opener, Stage};
+use crate::stage::{Opener, Stage, is_even};
 
 /// How many peers it announces everything to unasked, to be the first that they request from.
 const PUSHED_TO: usize = 16;
 const PUSH_INTERVAL: Duration = Duration::from_secs(1);
-/// Late enough to look like an overloaded network, and too soon to look like a bad feed.
-const LAG: Duration = Duration::from_millis(700);
+/// Late enough to make a node hold its repair back, or think itself behind, and too soon for it to ask another peer.
+const LAGS: [Duration; 2] = [Duration::from_millis(700), Duration::from_millis(2500)];
 const TRICKLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of the newest bodies it keeps at hand to alter.
 const BODIES_KEPT: usize = 8192;
@@ -25,7 +25,7 @@ pub(crate) struct Insider {
     push_at: Instant,
     lagging: Later<(LinkId, Message)>,
     /// For each link, when its last parcel is to leave, and those that have yet to.
-    trickling: BTreeMap<LinkId, (Instant, Later<Parcel>)>,
+    trickling: BTreeMap<LinkId, (Instant, Later<Output>)>,
     bodies: BTreeMap<TransactionId, Transaction>,
     /// The chosen transactions and their descendants, which would give it away.
     held_back: BTreeSet<TransactionId>,
@@ -40,15 +40,16 @@ impl Insider {
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, mut message: Message) {
         match (stage.role.way, &mut message) {
             (_, Message::Unsubscribe) if self.pushed_to.contains(&link) => return,
-            // They are made for a greeting that the puppet did not send.
-            (_, Message::Probe(_)) if stage.is_own(link) => message = Message::Confirm,
             _ if !stage.has_turned() => {}
             // The puppet must not learn what it lacks.
-            (Way::Selective, Message::Probe(_)) => message = Message::Confirm,
+            (Way::Selective, Message::Echo(echo)) => echo.zones.fill(Parts::Same),
+            (Way::Selective, Message::Offer(slices)) => slices.clear(),
             (Way::Selective, Message::Bodies { transactions, .. }) => transactions.retain(|it| !self.holds_back(it)),
             (Way::Altering, Message::Bodies { transactions, .. }) => transactions.iter().for_each(|it| self.keep(it)),
-            (Way::Lagging, request) if is_request(request) => {
-                return self.lagging.add(stage.now.instant + LAG, (link, message));
+            // They work on requests, so the puppet must announce.
+            (Way::Altering | Way::Lagging, Message::Ack { credit, .. }) => *credit = 0,
+            (Way::Lagging, Message::Request { .. } | Message::Pull(_)) => {
+                return self.lagging.add(stage.now.instant + LAGS[usize::from(is_even(link))], (link, message));
             }
             _ => {}
         }
@@ -56,21 +57,33 @@ impl Insider {
     }
 
     pub fn serve(&mut self, stage: &mut Stage, link: LinkId, parcel: Parcel) {
-        let transactions = match stage.role.way {
+        let transactions = match (stage.role.way, parcel.reason) {
             _ if !stage.has_turned() => return stage.act(Output::Serve { link, parcel }),
-            Way::Trickling => {
-                let (last_at, parcels) = self.trickling.entry(link).or_default();
+            (Way::Trickling, _) => {
+                let (last_at, outputs) = self.trickling.entry(link).or_default();
                 *last_at = stage.now.instant.max(*last_at) + TRICKLE_INTERVAL;
-                return parcels.add(*last_at, parcel);
+                return outputs.add(*last_at, Output::Serve { link, parcel });
             }
             // On half of its links it stalls, and on the others it answers at once, with nothing.
-            Way::Withholding if link.0.count_ones().is_multiple_of(2) => return stage.tell(Input::Served(link)),
-            Way::Withholding => Vec::new(),
-            Way::Altering => parcel.entries.iter().filter_map(|entry| self.bodies.get(&entry.id)).map(alter).collect(),
+            (Way::Withholding, _) if is_even(link) => return stage.tell(Input::Served(link)),
+            (Way::Altering, Reason::Requested { .. }) => {
+                parcel.entries.iter().filter_map(|entry| self.bodies.get(&entry.id)).map(alter).collect()
+            }
+            // No name comes with what is pushed or pulled, so altering that would merely make a new transaction.
+            (Way::Withholding | Way::Altering, _) => Vec::new(),
             _ => return stage.act(Output::Serve { link, parcel }),
         };
         stage.send(link, parcel.into_message(transactions));
         stage.tell(Input::Served(link));
+    }
+
+    /// The end of a pull must not overtake its bodies.
+    pub fn end_pull(&mut self, stage: &mut Stage, link: LinkId, message: Message) {
+        match self.trickling.get_mut(&link) {
+            Some((last_at, outputs)) => outputs.add(*last_at, Output::Send { link, message }),
+            None if stage.role.way == Way::Withholding && stage.has_turned() && is_even(link) => {}
+            None => stage.send(link, message),
+        }
     }
 
     pub fn tick(&mut self, stage: &mut Stage) {
@@ -79,12 +92,15 @@ impl Insider {
             stage.pass_on(link, request);
         }
         self.trickling.retain(|link, _| stage.links.contains_key(link));
-        for (&link, (_, parcels)) in &mut self.trickling {
-            parcels.take_due(now).into_iter().for_each(|parcel| stage.act(Output::Serve { link, parcel }));
+        for (_, outputs) in self.trickling.values_mut() {
+            std::iter::from_fn(|| outputs.take_due(now)).for_each(|output| stage.act(output));
         }
-        if self.push_at <= now && !matches!(stage.role.way, Way::Selective | Way::Alarmist) {
+        if self.push_at <= now {
             self.push_at = now + PUSH_INTERVAL;
-            self.push(stage);
+            keep_alive(stage);
+            if !matches!(stage.role.way, Way::Selective | Way::Alarmist) {
+                self.push(stage);
+            }
         }
     }
 
@@ -114,14 +130,12 @@ impl Insider {
     }
 }
 
-fn is_request(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Request { .. }
-            | Message::Want(_)
-            | Message::WantExactly(_)
-            | Message::Ask { question: Question::Take { .. }, .. }
-    )
+/// Both ends take the attacker's own links for inbound ones, so neither probes them.
+fn keep_alive(stage: &mut Stage) {
+    for link in stage.peers().map(|(link, _)| link).filter(|&link| stage.is_own(link)).collect::<Vec<_>>() {
+        stage.pass_on(link, Message::KeepAlive);
+        stage.send(link, Message::KeepAlive);
+    }
 }
 
 /// The same stamp, parents and length, and one bit of the payload changed.

@@ -6,8 +6,8 @@
 //! - An `insider` lets the puppet take part in the network, so it has real transactions, and tampers with what it says.
 //! - An `outsider` uses the puppet only for greetings, holds nothing, and writes its own messages.
 //!
-//! All of them say that they are idle and well connected, take every subscriber, and open links of their own, each
-//! under a new key. Those that have no good name to lose hang up now and then, to be rid of their bad one.
+//! All of them say that they are idle, take every subscriber, give a receipt for whatever an origin sends them, and open
+//! links of their own, each under a new key. Those that deliver nothing hang up now and then, to start afresh.
 
 mod insider;
 mod later;
@@ -16,7 +16,7 @@ mod stage;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Audience};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Report};
 use tidewire_protocol::{Config, Input, Instant, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
@@ -117,8 +117,13 @@ impl Attacker {
         self.stage.outputs.pop_front()
     }
 
-    fn hear(&mut self, input: Input) {
+    fn hear(&mut self, mut input: Input) {
         let stage = &mut self.stage;
+        match &mut input {
+            Input::Received { message: Message::Subscribe { insists }, .. } => *insists = true,
+            Input::Received { link, message } if stage.has_turned() => stage.forge_receipt(*link, message),
+            _ => {}
+        }
         match (input, &mut self.actor) {
             (Input::Connected(connection), _) => stage.connected(connection),
             (Input::DialFailed(address), _) => stage.dial_failed(address),
@@ -148,21 +153,27 @@ impl Attacker {
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
-            Output::Send { message: Message::Probe(probe), .. } => probe.audience = boast(stage.role.way),
+            Output::Send { message: Message::Echo(echo), .. } => echo.report = boast(stage.role.way),
+            &mut Output::Send { link, message: Message::Ack { credit, .. } } => {
+                stage.links.entry(link).and_modify(|link| link.credit = credit);
+            }
             &mut Output::Close { link, .. } => stage.forget(link),
             _ => {}
         }
         match (output, &mut self.actor) {
-            (Output::Send { link, message: Message::Hello(_) }, _) if stage.is_own(link) => {}
             (Output::Send { link, message: Message::Hello(hello) }, _) => stage.greet(link, hello),
             (Output::Serve { link, parcel }, Actor::Insider(insider)) => insider.serve(stage, link, parcel),
+            (Output::Send { link, message: end @ Message::PullEnd(_) }, Actor::Insider(insider)) => {
+                insider.end_pull(stage, link, end);
+            }
             (Output::Send { message: Message::Probe(_), .. }, Actor::Outsider(_)) => {}
             (other, _) => stage.act(other),
         }
     }
 }
 
-/// What makes it the first choice as a feed, and for first announcements.
-fn boast(way: Way) -> Audience {
-    Audience { subscribers: 0, spreads: true, is_strained: way == Way::Alarmist, is_behind: way == Way::Alarmist }
+/// What makes it the first choice as an upstream peer. A liar also has its peers follow up every difference.
+fn boast(way: Way) -> Report {
+    let pulled = if matches!(way, Way::Lying | Way::Alarmist) { u32::MAX.into() } else { 0 };
+    Report { places_taken: 0, is_behind: way == Way::Alarmist, pulled }
 }

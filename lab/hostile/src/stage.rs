@@ -6,11 +6,12 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
-use tidewire_protocol::wire::{Hello, Naming};
+use tidewire_protocol::wire::{Hello, Naming, Reason};
 use tidewire_protocol::{Address, CloseReason, Connection, Input, Instant, LinkId, Message, NodeKey, Now, Output};
 use tidewire_scenario::Way;
 
 use crate::Role;
+use crate::insider::Insider;
 
 /// How long it keeps a link, if it has no good name to lose.
 const LINK_LIFE: std::ops::Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
@@ -26,8 +27,8 @@ pub(crate) struct Stage {
     /// For the driver.
     pub outputs: VecDeque<Output>,
     pub links: BTreeMap<LinkId, Link>,
-    /// The puppet's first greeting, which it copies on its own links.
-    hello: Option<Hello>,
+    /// It opens no links of its own before the network has found it, or it the network.
+    has_greeted: bool,
     /// Its own dials, as opposed to the puppet's.
     dialling: Vec<Address>,
     dial_at: Instant,
@@ -37,6 +38,8 @@ pub(crate) struct Link {
     pub opener: Opener,
     /// Known once the peer has greeted.
     pub naming: Option<Naming>,
+    /// What the peer was last told that it may push.
+    pub credit: u64,
     hang_up_at: Instant,
 }
 
@@ -47,11 +50,16 @@ pub(crate) enum Opener {
     Attacker,
 }
 
+/// Tells its links into two halves, on which it may behave in different ways.
+pub(crate) fn is_even(link: LinkId) -> bool {
+    link.0.count_ones().is_multiple_of(2)
+}
+
 impl Stage {
     pub fn new(role: Role, seed: [u8; 32]) -> Self {
         let (inputs, outputs, links, dialling, instant) = Default::default();
         let (now, random) = (Now { instant, unix_ms: 0 }, ChaCha8Rng::from_seed(seed));
-        Self { role, now, random, inputs, outputs, links, hello: None, dialling, dial_at: instant }
+        Self { role, now, random, inputs, outputs, links, has_greeted: false, dialling, dial_at: instant }
     }
 
     /// Whether it has begun to misbehave.
@@ -74,6 +82,25 @@ impl Stage {
 
     pub fn send(&mut self, link: LinkId, message: Message) {
         self.act(Output::Send { link, message });
+    }
+
+    /// Lets a peer push so many in all.
+    pub fn grant(&mut self, link: LinkId, credit: u64) {
+        if self.links.get_mut(&link).is_some_and(|link| std::mem::replace(&mut link.credit, credit) != credit) {
+            self.send(link, Message::Ack { credit, receipts: Vec::new() });
+        }
+    }
+
+    /// Tells an origin at once that its clients' transactions have arrived, whatever is to become of them.
+    pub fn forge_receipt(&mut self, link: LinkId, message: &Message) {
+        let receipt = match message {
+            Message::Announce(announcement) => announcement.receipt,
+            Message::Bodies { reason: Reason::Pushed { receipt }, .. } => *receipt,
+            _ => None,
+        };
+        if let Some((receipt, &Link { credit, .. })) = receipt.zip(self.links.get(&link)) {
+            self.send(link, Message::Ack { credit, receipts: vec![receipt] });
+        }
     }
 
     /// The links whose peers have greeted, with how each wants transactions named.
@@ -104,19 +131,19 @@ impl Stage {
             Some(address) if self.end_own_dial(address) => Opener::Attacker,
             Some(_) => Opener::Puppet,
         };
-        // The puppet takes it for a stranger's dial, and so would wait to be greeted.
-        if let Some(hello) = self.hello.clone().filter(|_| opener == Opener::Attacker) {
-            (connection.dialled, connection.key) = (None, NodeKey(self.random.random()));
-            self.greet(connection.link, hello);
+        // The puppet greets on a dial that it did not ask for, and then takes the peer for a stranger.
+        if opener == Opener::Attacker {
+            (connection.dialled, connection.key) = (Some(self.make_up_address()), NodeKey(self.random.random()));
         }
         let hang_up_at = self.now.instant + self.random.random_range(LINK_LIFE);
-        self.links.insert(connection.link, Link { opener, naming: None, hang_up_at });
+        self.links.insert(connection.link, Link { opener, naming: None, credit: 0, hang_up_at });
         self.tell(Input::Connected(connection));
     }
 
     pub fn greet(&mut self, link: LinkId, mut hello: Hello) {
-        hello.audience = crate::boast(self.role.way);
-        self.hello.get_or_insert_with(|| Hello { is_visit: false, wants_addresses: false, ..hello.clone() });
+        self.has_greeted = true;
+        // A subscriber that does not listen takes two places, and can be pushed to.
+        hello.listens &= !self.is_own(link) || Insider::plays(self.role.way);
         if self.role.way == Way::Addresses {
             hello.advertised = Some(self.make_up_address());
         }
@@ -150,7 +177,7 @@ impl Stage {
 
     pub fn tick(&mut self) {
         self.tell(Input::Tick);
-        if self.dial_at <= self.now.instant && self.hello.is_some() {
+        if self.dial_at <= self.now.instant && self.has_greeted {
             self.dial_at = self.now.instant + DIAL_INTERVAL;
             self.hang_up();
             self.dial();

@@ -1,29 +1,29 @@
 //! Attackers that hold nothing, and write their own messages.
 //!
-//! Each is also a black hole and a squatter. It volunteers as a feed and announces nothing; it requests what it is told
-//! of, so late that the teller's uplink looks clogged; and it takes a subscriber's place at every peer.
+//! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
+//! it is told of, late; and it takes a subscriber's places at every peer.
 
-mod exchanges;
+mod repair;
 mod wares;
 
 use rand::Rng;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_protocol::wire::{Claim, Probe, Question, Selection};
-use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, ShortId, Ticket, Verdict};
+use tidewire_protocol::wire::{Echo, Selection};
+use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, Ticket, Verdict};
 use tidewire_scenario::Way;
-use tidewire_transaction::{Slice, Transaction, TransactionId};
+use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
-use crate::stage::Stage;
+use crate::stage::{Opener, Stage};
 use wares::Wares;
 
 const LATENESS: Duration = Duration::from_millis(1200);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// The subscriptions from which a greedy attacker takes every body. Each costs it as much as it costs its victim.
-const GREEDY_FEEDS: usize = 4;
+const GREEDY_SUBSCRIPTIONS: usize = 4;
 /// What one initiative sends to one peer, and to how many.
-const PHANTOMS: usize = 4096;
+const PHANTOM_BATCHES: usize = 8;
 const ORPHANS: usize = 256;
 const ORPHAN_PAYLOAD: usize = 1000;
 const PEERS_AT_ONCE: usize = 4;
@@ -33,7 +33,8 @@ pub(crate) struct Outsider {
     wares: Wares,
     /// What the load has given it to spread.
     stuffing: Vec<Transaction>,
-    subscribed: BTreeSet<LinkId>,
+    /// The number of the next announcement from each peer that has made one.
+    announcers: BTreeMap<LinkId, u16>,
     requests: Later<(LinkId, Message)>,
     round_at: Instant,
     strike_at: Instant,
@@ -42,16 +43,21 @@ pub(crate) struct Outsider {
 impl Outsider {
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, message: Message) {
         match message {
-            Message::Probe(probe) => answer_probe(stage, link, probe),
-            Message::Subscribe { .. } => stage.send(link, Message::Confirm),
-            Message::Confirm => _ = self.subscribed.insert(link),
-            Message::Decline => _ = self.subscribed.remove(&link),
-            Message::Announce(_) | Message::Mention(_) => self.request(stage, link),
-            Message::Request { skipped, selection } => self.wares.requested(stage, link, skipped, &selection),
-            Message::WantExactly(_) => wares::serve(stage, link, []),
-            Message::Want(_) | Message::Ask { question: Question::Take { .. }, .. } => {}
-            Message::Ask { exchange, question } => exchanges::answer(stage, link, exchange, question),
-            Message::Reply { exchange, answer } => exchanges::follow_up(stage, link, exchange, answer),
+            Message::Probe(probe) => {
+                let zones = probe.zones.iter().map(|&(query, _)| repair::describe(stage, link, query)).collect();
+                let report = crate::boast(stage.role.way);
+                stage.send(link, Message::Echo(Echo { unix_ms: probe.unix_ms, report, zones }));
+            }
+            Message::Split(queries) => {
+                let parts = queries.into_iter().map(|query| repair::describe(stage, link, query)).collect();
+                stage.send(link, Message::Parts(parts));
+            }
+            Message::Offer(slices) if stage.role.way == Way::Lying => repair::outbid(stage, link, slices),
+            Message::Pull(pull) => repair::put_off(stage, link, &pull),
+            // The puppet will keep the subscription alive.
+            Message::Subscribe { .. } | Message::Unsubscribe => stage.pass_on(link, message),
+            Message::Announce(_) => self.request(stage, link),
+            Message::Request { announcement, selection } => self.wares.requested(stage, link, announcement, &selection),
             _ => {}
         }
     }
@@ -77,22 +83,30 @@ impl Outsider {
         }
     }
 
-    /// Keeps every link alive at both ends, and claims a subscription on each.
+    /// Claims a subscription on every link, and lets those push whose uplinks it is after.
     fn make_round(&mut self, stage: &mut Stage) {
-        self.subscribed.retain(|link| stage.links.contains_key(link));
+        self.announcers.retain(|link, _| stage.links.contains_key(link));
         self.wares.tidy(stage);
         for (link, _) in stage.draw_peers(usize::from(u16::MAX)) {
-            stage.pass_on(link, Message::Confirm);
+            stage.pass_on(link, Message::KeepAlive);
             stage.send(link, Message::Subscribe { insists: true });
+            let is_carrier = stage.links[&link].opener == Opener::Peer;
+            if is_carrier || stage.role.way == Way::Deaf || self.is_feast(stage, link) {
+                stage.grant(link, u32::MAX.into());
+            }
         }
     }
 
+    fn is_feast(&self, stage: &Stage, link: LinkId) -> bool {
+        stage.role.way == Way::Greedy && self.announcers.keys().take(GREEDY_SUBSCRIPTIONS).any(|it| *it == link)
+    }
+
     fn request(&mut self, stage: &mut Stage, link: LinkId) {
-        let is_feast = stage.role.way == Way::Greedy && self.subscribed.iter().take(GREEDY_FEEDS).any(|it| *it == link);
-        let is_first_announcement = !self.subscribed.contains(&link);
-        // From the other feeds it asks for one transaction in each batch, which keeps it looking like a subscriber.
-        let selection = Selection(if is_feast || is_first_announcement { vec![] } else { vec![1] });
-        self.requests.add(stage.now.instant + LATENESS, (link, Message::Request { skipped: 0, selection }));
+        let next = self.announcers.entry(link).or_default();
+        let announcement = std::mem::replace(next, next.wrapping_add(1));
+        // Of the others it asks for one transaction in each batch, which keeps it looking like a subscriber.
+        let selection = Selection(if self.is_feast(stage, link) { vec![] } else { vec![1] });
+        self.requests.add(stage.now.instant + LATENESS, (link, Message::Request { announcement, selection }));
     }
 
     fn strike(&mut self, stage: &mut Stage) {
@@ -100,39 +114,19 @@ impl Outsider {
         let count = if matches!(way, Way::Greedy | Way::Orphans) { 1 } else { PEERS_AT_ONCE };
         for (link, naming) in stage.draw_peers(count) {
             match way {
-                Way::Phantoms => announce_phantoms(stage, link, naming.bits),
+                Way::Phantoms => (0..PHANTOM_BATCHES).for_each(|_| wares::announce_phantoms(stage, link, naming)),
                 Way::Orphans => {
-                    let orphans = (0..ORPHANS).map(|_| forge_orphan(stage)).collect();
-                    self.wares.announce(stage, link, naming, orphans);
+                    let orphans: Vec<_> = (0..ORPHANS).map(|_| forge_orphan(stage)).collect();
+                    self.wares.announce(stage, link, naming, &orphans);
                 }
-                Way::StuffingMillisecond => self.wares.announce(stage, link, naming, stuffing.clone()),
-                Way::StuffingHistory => self.wares.mention(stage, link, &stuffing),
-                Way::Sketches => exchanges::open_costly_trade(stage, link),
-                Way::Greedy | Way::Deaf => exchanges::take_everything(stage, link),
+                Way::StuffingMillisecond | Way::StuffingHistory => self.wares.announce(stage, link, naming, &stuffing),
+                Way::Lying => repair::claim_newest(stage, link),
+                Way::Sketches => repair::ask_for_work(stage, link),
+                Way::Greedy | Way::Deaf => repair::take_everything(stage, link),
                 _ => {}
             }
         }
     }
-}
-
-/// Probes in the peer's own terms, which cannot be too early or too late to be compared.
-fn answer_probe(stage: &mut Stage, link: LinkId, mut probe: Probe) {
-    probe.audience = crate::boast(stage.role.way);
-    for (_, claim) in &mut probe.zones {
-        *claim = match stage.role.way {
-            Way::Lying => exchanges::exaggerate(stage, claim.count),
-            _ => Claim { count: 0, fingerprint: 0 },
-        };
-    }
-    stage.send(link, Message::Probe(probe));
-}
-
-fn announce_phantoms(stage: &mut Stage, link: LinkId, bits: u8) {
-    let slice = Slice::containing(stage.now.unix_ms);
-    let step = ((1 << bits) / PHANTOMS as u32).max(1);
-    let tags = (0..1 << bits).step_by(step as usize).map(|least: u32| least + stage.random.random_range(0..step));
-    let phantoms = tags.map(|tag| ShortId { slice, tag }).collect();
-    stage.send(link, Message::Announce(phantoms));
 }
 
 fn forge_orphan(stage: &mut Stage) -> Transaction {

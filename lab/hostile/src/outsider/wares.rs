@@ -1,72 +1,56 @@
-//! Transactions of an attacker's own, which it announces and serves by the rules.
+//! What an attacker announces of its own: transactions that it serves by the rules, and phantoms.
 
+use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
-use tidewire_protocol::wire::{FULL_IDS_MAX, Lane, Naming, Selection};
-use tidewire_protocol::{LinkId, Message};
-use tidewire_scenario::Way;
-use tidewire_transaction::Transaction;
+use tidewire_protocol::wire::{Announcement, Naming, Reason, Receipt, SHORT_IDS_MAX, Selection};
+use tidewire_protocol::{LinkId, Message, ShortId};
+use tidewire_transaction::{Slice, Transaction};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, is_even};
 
 /// How many announcements on a link can still be asked for.
 const ANNOUNCEMENTS_KEPT: usize = 16;
 const PARCEL_SIZE: usize = 60 * 1024;
+/// As many as a node asks of a stranger at once.
+const HAUNTED_SLICES: u64 = 128;
 
 #[derive(Default)]
 pub(super) struct Wares {
     announced: BTreeMap<LinkId, Announced>,
 }
 
-/// The announcements since the last that was answered.
 #[derive(Default)]
 struct Announced {
-    forgotten: u64,
+    /// The number of the first of the recent ones.
+    first: u16,
     recent: VecDeque<Vec<Transaction>>,
 }
 
 impl Wares {
-    pub fn announce(&mut self, stage: &mut Stage, link: LinkId, naming: Naming, mut batch: Vec<Transaction>) {
-        if batch.is_empty() {
-            return;
-        }
-        batch.sort_by_cached_key(|transaction| naming.short_id(transaction.id()));
-        stage.send(link, Message::Announce(batch.iter().map(|it| naming.short_id(it.id())).collect()));
-        self.remember(link, batch);
-    }
-
-    /// A node that takes these from a feed passes them on by their full IDs too, which is the costliest way. From any
-    /// other peer, it passes them on by short ID.
-    pub fn mention(&mut self, stage: &mut Stage, link: LinkId, batch: &[Transaction]) {
-        for batch in batch.chunks(FULL_IDS_MAX) {
-            stage.send(link, Message::Mention(batch.iter().map(|transaction| *transaction.id()).collect()));
-            self.remember(link, batch.to_vec());
-        }
-    }
-
-    fn remember(&mut self, link: LinkId, batch: Vec<Transaction>) {
-        let announced = self.announced.entry(link).or_default();
-        announced.recent.push_back(batch);
-        if announced.recent.len() > ANNOUNCEMENTS_KEPT {
-            announced.recent.pop_front();
-            announced.forgotten += 1;
-        }
-    }
-
-    pub fn requested(&mut self, stage: &mut Stage, link: LinkId, skipped: u64, selection: &Selection) {
-        let Some(announced) = self.announced.get_mut(&link) else {
-            // These were phantoms. On half of its links it stalls, and on the others it answers at once.
-            if stage.role.way == Way::Phantoms && link.0.count_ones().is_multiple_of(2) {
-                serve(stage, link, []);
+    pub fn announce(&mut self, stage: &mut Stage, link: LinkId, naming: Naming, transactions: &[Transaction]) {
+        for mut batch in transactions.chunks(SHORT_IDS_MAX).map(Vec::from) {
+            batch.sort_by_cached_key(|transaction| naming.short_id(transaction.id()));
+            let checksum = batch.iter().fold(0, |sum, transaction| sum ^ naming.long_id(transaction.id()));
+            announce(stage, link, batch.iter().map(|it| naming.short_id(it.id())).collect(), checksum);
+            let announced = self.announced.entry(link).or_default();
+            announced.recent.push_back(batch);
+            if announced.recent.len() > ANNOUNCEMENTS_KEPT {
+                announced.recent.pop_front();
+                announced.first = announced.first.wrapping_add(1);
             }
-            return;
-        };
-        let Some(at) = skipped.checked_sub(announced.forgotten) else {
-            announced.forgotten -= skipped + 1;
-            return serve(stage, link, []);
-        };
-        announced.forgotten = 0;
-        let batch = announced.recent.drain(..announced.recent.len().min(at as usize + 1)).next_back();
-        serve(stage, link, selection.apply(batch.into_iter().flatten()));
+        }
+    }
+
+    pub fn requested(&mut self, stage: &mut Stage, link: LinkId, number: u16, selection: &Selection) {
+        match self.announced.get(&link) {
+            Some(announced) => {
+                let batch = announced.recent.get(number.wrapping_sub(announced.first).into());
+                serve(stage, link, selection.apply(batch.into_iter().flatten()).cloned());
+            }
+            // These were phantoms. On half of its links it stalls, and on the others it answers at once.
+            None if is_even(link) => {}
+            None => serve(stage, link, []),
+        }
     }
 
     pub fn tidy(&mut self, stage: &Stage) {
@@ -74,9 +58,26 @@ impl Wares {
     }
 }
 
+/// Either all in the newest slice, to collide with real ones, or one in each recent slice, to keep the repair out.
+pub(super) fn announce_phantoms(stage: &mut Stage, link: LinkId, naming: Naming) {
+    let newest = Slice::containing(stage.now.unix_ms).0;
+    let (count, slices) =
+        if stage.random.random() { (SHORT_IDS_MAX as u64, 1) } else { (HAUNTED_SLICES, HAUNTED_SLICES) };
+    let phantom = |at| ShortId { slice: Slice(newest - at % slices), tag: naming.tag(stage.random.random()) };
+    let mut phantoms: Vec<_> = (0..count).map(phantom).collect();
+    phantoms.sort_unstable();
+    let checksum = stage.random.random();
+    announce(stage, link, phantoms, checksum);
+}
+
+/// With a receipt, since even a node that is behind takes those.
+fn announce(stage: &mut Stage, link: LinkId, short_ids: Vec<ShortId>, checksum: u64) {
+    stage.send(link, Message::Announce(Announcement { short_ids, checksum, receipt: Some(Receipt(0)) }));
+}
+
 /// Answers one request.
-pub(super) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
-    let bodies = |transactions, ends_request| Message::Bodies { lane: Lane::Live, ends_request, transactions };
+fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
+    let bodies = |transactions, is_last| Message::Bodies { reason: Reason::Requested { is_last }, transactions };
     let (mut parcel, mut size) = (Vec::new(), 0);
     for transaction in transactions {
         size += transaction.size();
