@@ -121,6 +121,7 @@ pub enum Event {
     Split,
     Pull,
     FilterSent,
+    SketchReceived,
     DecodeFailed,
     WorkRefused,
     PeerIncompatible,
@@ -129,7 +130,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Flooded,
         Self::Repaired,
         Self::Orphaned,
@@ -146,6 +147,7 @@ impl Event {
         Self::Split,
         Self::Pull,
         Self::FilterSent,
+        Self::SketchReceived,
         Self::DecodeFailed,
         Self::WorkRefused,
         Self::PeerIncompatible,
@@ -171,6 +173,7 @@ impl Event {
             Self::Split => ("range_splits", "Rounds of narrowing down where a peer differs"),
             Self::Pull => ("pulls", "Pulls sent"),
             Self::FilterSent => ("filters", "Slices pulled with a filter and not a sketch"),
+            Self::SketchReceived => ("sketches", "Sketches that peers had the node try to decode"),
             Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
             Self::WorkRefused => ("refused_work", "Comparisons refused because a peer had asked for too much"),
             Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),

@@ -152,7 +152,7 @@ impl Protocol for Tidewire {
     }
 
     fn sketches_decoded(&self) -> u64 {
-        self.counters().events(Event::Pull) + self.counters().events(Event::DecodeFailed)
+        self.counters().events(Event::SketchReceived)
     }
 
     fn count(&self, tally: &mut Tally) {

@@ -70,6 +70,7 @@ impl Responder {
         }
         let Ok(all) = holdings.entries(held.slice) else { return Outcome::Refused };
         if let Description::Sketch(syndromes) = &held.description {
+            context.count(Event::SketchReceived, 1);
             holdings.add_work(price::SYNDROME * syndromes.len() as u64);
         }
         let Some(lacking) = lacking(all, &pull.salt, &held.description) else {
