@@ -1,29 +1,31 @@
 //! Mallory dials Bob, and tries to keep a payment from him that Alice has accepted.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
-use tidewire_protocol::wire::{Lane, Naming, Selection};
-use tidewire_protocol::{CloseReason, Config, Message, Traffic};
+use tidewire_protocol::wire::{Announcement, Naming, Reason};
+use tidewire_protocol::{CloseReason, Config, Message};
 use tidewire_transaction::{Slice, Transaction};
 
+use crate::meddlers::{Kept, naming_in};
 use crate::network::Network;
 use crate::*;
 
 /// Narrower than usual only so that twins are quick to grind.
 const BITS: u8 = 14;
 const STEP: Duration = milliseconds(10);
-/// Prompt, just short of late, and just short of losing the request.
-const STALLS: [Duration; 3] = [Duration::ZERO, milliseconds(400), milliseconds(900)];
+/// From prompt to just short of losing the request.
+const STALLS: [Duration; 4] = [Duration::ZERO, milliseconds(400), milliseconds(900), milliseconds(2800)];
 
 /// She announces the payment's short ID first, answers with a twin, and announces it again in the same packet.
 struct Censor {
     network: Network,
     /// What Bob has told her in his greeting.
     naming: Naming,
-    is_asked: Rc<Cell<bool>>,
+    /// Those of his that she has yet to answer.
+    requests: Kept,
     payment: Transaction,
     twin: Transaction,
+    /// Whether her checksums are the payment's, which has Bob ask again, or the twin's, which leaves him content.
+    admits_collision: bool,
     /// How long she sits on each request, and how long she has on this one.
     stall: Duration,
     stalled: Duration,
@@ -33,28 +35,21 @@ impl Censor {
     /// Alice is Bob's only honest peer. The payment is made once all have been linked for so long.
     fn after(wait: Duration) -> Self {
         let mut network = Network::new(&[&[], &[ALICE], &[]], |_, config| config.short_id_bits = BITS);
-        let (naming, is_asked) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
-        let ears = (naming.clone(), is_asked.clone());
-        network.meddle(BOB, move |to, message| {
-            match &message {
-                Message::Hello(hello) => ears.0.set(Some(hello.naming)),
-                Message::Request { selection, .. } if to == MALLORY => {
-                    ears.1.set(ears.1.get() || *selection != Selection::nothing());
-                    return None;
-                }
-                _ => {}
-            }
-            Some(message)
-        });
+        let greetings = network.overhear(BOB, |_, message| matches!(message, Message::Hello(_)));
         network.join(Config { discovers: false, feeds: 0, max_subscribers: 0, ..Config::default() }, &[BOB]);
         network.run_for(wait);
-        let (naming, payment) = (naming.get().unwrap(), network.transaction());
+        network.make_puppet(MALLORY);
+        let requests = network.overhear(BOB, |to, message| to == MALLORY && matches!(message, Message::Request { .. }));
+        let (naming, payment) = (naming_in(&greetings), network.transaction());
         let twin = grind(naming, &payment, payment.id().created_ms);
-        Self { network, naming, is_asked, payment, twin, stall: Duration::ZERO, stalled: Duration::ZERO }
+        let (stall, stalled) = Default::default();
+        Self { network, naming, requests, payment, twin, admits_collision: true, stall, stalled }
     }
 
     fn announce(&mut self) {
-        self.network.forge(MALLORY, BOB, Message::Announce(vec![self.naming.short_id(self.payment.id())]));
+        let checksum = self.naming.long_id(if self.admits_collision { self.payment.id() } else { self.twin.id() });
+        let short_ids = vec![self.naming.short_id(self.payment.id())];
+        self.network.forge(MALLORY, BOB, Message::Announce(Announcement { short_ids, checksum, receipt: None }));
     }
 
     /// Alice accepts the payment just after Mallory has announced it.
@@ -66,15 +61,11 @@ impl Censor {
 
     fn run_for(&mut self, duration: Duration) {
         for _ in 0..duration.div_duration_f32(STEP) as u32 {
-            self.stalled += if self.is_asked.get() { STEP } else { Duration::ZERO };
-            if self.stalled > self.stall && self.is_asked.take() {
+            self.stalled += if self.requests.borrow().is_empty() { Duration::ZERO } else { STEP };
+            if self.stalled > self.stall && self.requests.borrow_mut().pop_front().is_some() {
                 self.stalled = Duration::ZERO;
-                let transactions = vec![self.twin.clone()];
-                self.network.forge(
-                    MALLORY,
-                    BOB,
-                    Message::Bodies { lane: Lane::Live, ends_request: true, transactions },
-                );
+                let (reason, transactions) = (Reason::Requested { is_last: true }, vec![self.twin.clone()]);
+                self.network.forge(MALLORY, BOB, Message::Bodies { reason, transactions });
                 self.announce();
             }
             self.network.run_for(STEP);
@@ -90,17 +81,14 @@ fn grind(naming: Naming, target: &Transaction, created_ms: u64) -> Transaction {
 
 #[test]
 fn a_claim_that_is_renewed_with_a_twin_does_not_keep_a_payment_from_a_node() {
-    // An idle link carries a probe every 4 s, and she may strike at any moment of that.
-    for (wait_ms, stall) in (0..4000).step_by(250).flat_map(|wait_ms| STALLS.map(|stall| (wait_ms, stall))) {
-        let mut censor = Censor { stall, ..Censor::after(seconds(10) + milliseconds(wait_ms)) };
+    // She may strike at any moment between two probes.
+    let cases = (0..4000).step_by(250).flat_map(|wait_ms| STALLS.map(|stall| (wait_ms, stall)));
+    for ((wait_ms, stall), admits_collision) in cases.flat_map(|case| [(case, true), (case, false)]) {
+        let mut censor = Censor { stall, admits_collision, ..Censor::after(seconds(10) + milliseconds(wait_ms)) };
         censor.strike();
-        censor.run_for(milliseconds(500));
-        assert!(!censor.network.holds(BOB, &censor.payment), "the flood is fooled");
-        censor.run_for(milliseconds(9500));
-        assert!(
-            censor.network.holds(BOB, &censor.payment),
-            "not in 10 s, {wait_ms} ms into the interval, with {stall:?}"
-        );
+        censor.run_for(seconds(10));
+        assert!(censor.network.holds(BOB, &censor.twin), "she was not asked first");
+        assert!(censor.network.holds(BOB, &censor.payment), "not in 10 s, after {wait_ms} ms and with {stall:?}");
     }
 }
 
@@ -109,7 +97,7 @@ fn the_children_of_a_censored_parent_are_fetched_at_most_twice() {
     STALLS.into_iter().for_each(censor_a_parent);
 }
 
-/// Of 40 MB of children, which is more than a node parks.
+/// Of 40 MB of children, which is more than a node keeps of one peer's orphans.
 fn censor_a_parent(stall: Duration) {
     let mut censor = Censor { stall, ..Censor::after(seconds(10)) };
     censor.strike();
@@ -122,8 +110,7 @@ fn censor_a_parent(stall: Duration) {
     }
     censor.run_for(seconds(8));
     let size: usize = children.iter().map(Transaction::size).sum();
-    let fetched =
-        censor.network.received(BOB, Traffic::Transactions) + censor.network.received(BOB, Traffic::Duplicates);
+    let fetched = censor.network.fetched(BOB);
     assert!(fetched <= 2 * size as u64, "{fetched} B for {size} B of children");
     assert!(children.iter().all(|child| censor.network.holds(BOB, child)));
 }
@@ -134,5 +121,5 @@ fn a_body_from_a_slice_with_the_same_low_bits_is_not_the_one_requested() {
     censor.twin = grind(censor.naming, &censor.payment, censor.payment.id().created_ms + (Slice::MS << 32));
     censor.strike();
     censor.run_for(milliseconds(500));
-    assert_eq!(censor.network.close_reasons(BOB), [CloseReason::Violation("another transaction than was requested")]);
+    assert_eq!(censor.network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
 }

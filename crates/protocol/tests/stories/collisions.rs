@@ -1,11 +1,11 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use tidewire_protocol::wire::Question;
-use tidewire_protocol::{Event, Message, Salt, Traffic};
+use tidewire_protocol::{Event, Key, Message, Pool, Salt, Traffic};
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::network::{Network, never_announce};
+use crate::meddlers::{never_announce, never_pull};
+use crate::network::Network;
 use crate::*;
 
 /// Two transactions with the same stamp and the same name. For 32 bits the birthday bound makes that 80,000 tries.
@@ -18,29 +18,17 @@ fn grind(created_ms: u64, name: impl Fn(&TransactionId) -> u32) -> [Transaction;
 #[test]
 fn transactions_ground_to_collide_under_a_known_announcement_salt_both_arrive() {
     let mut network = Network::line(2);
-    let overheard = Rc::new(Cell::new(None));
-    let ear = overheard.clone();
-    network.meddle(BOB, move |_, message| {
-        if let Message::Hello(hello) = &message {
-            ear.set(Some(hello.naming));
-        }
-        Some(message)
-    });
-    network.restart(BOB);
-    network.run_for(seconds(2));
-
-    let twins = grind(network.now_ms(), |id| overheard.get().unwrap().short_id(id).tag);
+    let naming = network.learn_naming(BOB);
+    let twins = grind(network.now_ms(), |id| naming.short_id(id).tag);
     network.accept(BOB, &twins[0]);
     network.accept(ALICE, &twins[1]);
     network.run_for(seconds(1));
-    assert!(!network.holds(BOB, &twins[1]), "the flood is fooled");
-    network.run_for(seconds(6));
     network.assert_everywhere(&twins);
-    assert_eq!(network.events(BOB, Event::Collision), 1);
+    assert_eq!((network.events(BOB, Event::Collision), network.events(BOB, Event::Pull)), (1, 0));
 }
 
 #[test]
-fn a_feed_that_repeats_a_short_id_is_asked_for_the_twin_at_once() {
+fn a_peer_that_repeats_a_short_id_is_asked_for_the_twin_at_once() {
     let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.short_id_bits = 8);
     let transactions = network.load(&[ALICE], 2000, seconds(1));
     network.run_for(milliseconds(400));
@@ -51,15 +39,15 @@ fn a_feed_that_repeats_a_short_id_is_asked_for_the_twin_at_once() {
 
 #[test]
 fn transactions_ground_to_collide_under_a_known_sketch_salt_both_arrive() {
-    // Each node holds one of a pair, and only the repair can tell. Returns the salts of each one's first trade.
+    // Each node holds one of a pair, and only the repair can tell. Returns the salts of each one's first pull.
     let tell = |pair: &dyn Fn(u64) -> [Transaction; 2]| {
         let mut network = Network::line(2);
         let salts = Rc::new([Cell::new(None::<Salt>), Cell::new(None)]);
         for node in [ALICE, BOB] {
             let ear = salts.clone();
             network.meddle(node, move |to, message| {
-                if let Message::Ask { question: Question::Trade { salt, .. }, .. } = &message {
-                    ear[node].set(ear[node].get().or(Some(*salt)));
+                if let Message::Pull(pull) = &message {
+                    ear[node].set(ear[node].get().or(Some(pull.salt)));
                 }
                 never_announce(to, message)
             });
@@ -69,13 +57,13 @@ fn transactions_ground_to_collide_under_a_known_sketch_salt_both_arrive() {
         network.accept(BOB, &pair[1]);
         network.run_for(seconds(20));
         network.assert_everywhere(&pair);
-        (salts[BOB].get().unwrap(), network.events(BOB, Event::TradeFruitless))
+        (salts[BOB].get().unwrap(), network.events(BOB, Event::Pull))
     };
     // The network is deterministic, so a rehearsal gives the attacker the salt that Bob is going to draw.
-    let (salt, fruitless) = tell(&|now_ms| [b"a", b"b"].map(|payload| Transaction::new(now_ms, &[], payload).unwrap()));
-    assert_eq!(fruitless, 0);
-    let (same_salt, fruitless) = tell(&|now_ms| grind(now_ms, |id| salt.element(id)));
-    assert_eq!((same_salt, fruitless), (salt, 1), "Bob's first trade is fooled");
+    let (salt, pulls) = tell(&|now_ms| [b"a", b"b"].map(|payload| Transaction::new(now_ms, &[], payload).unwrap()));
+    assert_eq!(pulls, 1);
+    let (same_salt, pulls) = tell(&|now_ms| grind(now_ms, |id| salt.element(Key::of(&id.hash))));
+    assert_eq!((same_salt, pulls), (salt, 2), "Bob's first pull is fooled");
 }
 
 #[test]
@@ -85,4 +73,20 @@ fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_st
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
     assert!((0..6).map(|node| network.events(node, Event::Repaired)).sum::<u64>() > 6 * 1000);
+}
+
+#[test]
+fn what_joins_a_stuffed_slice_floods_though_every_short_id_in_it_is_taken() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.short_id_bits = 8);
+    let created_ms = network.now_ms() - 60_000;
+    for _ in 0..66_000 {
+        let stuffing = network.stamped(created_ms, &[]);
+        [ALICE, BOB].into_iter().for_each(|node| _ = network.pool(node).insert(&stuffing, 0));
+    }
+    [ALICE, BOB].into_iter().for_each(|node| network.restart(node));
+    network.run_for(seconds(3));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_pull));
+    let added = network.load_with(&[ALICE, BOB], 50, seconds(1), |network| network.stamped(created_ms, &[]));
+    network.run_for(milliseconds(500));
+    network.assert_everywhere(&added);
 }

@@ -116,10 +116,10 @@ fn both_ends_learn_why_they_do_not_fit() {
 #[test]
 fn a_dialler_of_another_version_is_told_this_one() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
-    network.meddle(BOB, |_, message| matches!(message, Message::Hello(_)).then_some(Message::OtherVersion(9)));
+    network.meddle(BOB, |_, message| matches!(message, Message::Hello(_)).then_some(Message::OldHello(2)));
     network.introduce(BOB, ALICE);
     network.run_for(seconds(1));
-    assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Version(9)));
+    assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Versions(2, 2)));
     assert!(network.received(BOB, Traffic::Control) > 0);
 }
 

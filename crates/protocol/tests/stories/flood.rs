@@ -1,6 +1,7 @@
 use tidewire_protocol::{CloseReason, Config, Event, Message, Room, Traffic};
 
-use crate::network::{Network, never_announce, never_ask, withhold_bodies};
+use crate::meddlers::{never_announce, never_pull, withhold_bodies};
+use crate::network::Network;
 use crate::*;
 
 #[test]
@@ -11,7 +12,7 @@ fn a_transaction_crosses_a_line_of_nodes_without_any_repair() {
     network.run_for(milliseconds(500));
     network.assert_everywhere(&[transaction]);
     network.run_for(seconds(10));
-    assert!((0..4).all(|node| network.events(node, Event::Trade) == 0));
+    assert!((0..4).all(|node| network.events(node, Event::Pull) == 0));
 }
 
 #[test]
@@ -42,31 +43,33 @@ fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
     assert!(!network.holds(BOB, &transaction), "Bob asks one peer at a time");
     network.run_for(milliseconds(700));
     assert!(network.holds(BOB, &transaction));
-    assert_eq!((network.events(BOB, Event::DownloadStalled), network.events(BOB, Event::Trade)), (1, 0));
+    assert_eq!((network.events(BOB, Event::RequestStalled), network.events(BOB, Event::Pull)), (1, 0));
 }
 
 #[test]
-fn a_feed_that_stops_announcing_is_replaced_within_seconds() {
+fn an_upstream_peer_that_stops_announcing_is_replaced_within_seconds() {
     let mut network = Network::mesh(8, |_, _| {});
-    let silent = *network.peers(ALICE, |peer| peer.is_feed).first().unwrap();
+    let follower = network.join(Config::default(), &[0, 1, 2, 3, 4, 5, 6, 7]);
+    network.run_for(seconds(5));
+    let silent = *network.upstream(follower).first().unwrap();
     network.meddle(silent, never_announce);
-    let others: Vec<_> = (1..8).filter(|&node| node != silent).collect();
+    let others: Vec<_> = (0..8).filter(|&node| node != silent).collect();
     let transactions = network.load(&others, 200, seconds(4));
 
-    let feeds = network.peers(ALICE, |peer| peer.is_feed);
-    assert!(feeds.len() == 2 && !feeds.contains(&silent), "{silent} is still among {feeds:?}");
+    let upstream = network.upstream(follower);
+    assert!(upstream.len() == 1 && !upstream.contains(&silent), "{silent} is still among {upstream:?}");
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);
 }
 
 #[test]
-fn a_new_feed_announces_what_was_missed_while_the_old_ones_were_silent() {
+fn a_new_upstream_peer_announces_what_was_missed_while_the_old_one_was_silent() {
     let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
     let follower = network.join(Config::default(), &[1, 2, 3]);
     let mut transactions = network.load(&[ALICE], 200, seconds(5));
-    network.cut_off(network.peers(follower, |peer| peer.is_feed));
-    // So that no trade can bring any of them.
-    network.meddle(follower, never_ask);
+    network.cut_off(network.upstream(follower));
+    // So that no pull can bring any of them.
+    network.meddle(follower, never_pull);
     transactions.extend(network.load(&[ALICE], 200, seconds(2)));
     network.run_for(milliseconds(600));
     assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));
@@ -75,11 +78,11 @@ fn a_new_feed_announces_what_was_missed_while_the_old_ones_were_silent() {
 #[test]
 fn a_node_with_a_full_pool_sends_its_subscribers_elsewhere_at_once() {
     let mut network = Network::mesh(8, |_, _| {});
-    let full = *network.peers(ALICE, |peer| peer.is_feed).first().unwrap();
+    let (full, count) = (*network.upstream(ALICE).first().unwrap(), network.upstream(ALICE).len());
     network.pool(full).room = Room::Full;
     network.run_for(milliseconds(300));
-    let feeds = network.peers(ALICE, |peer| peer.is_feed);
-    assert!(feeds.len() == 2 && !feeds.contains(&full), "{full} is still among {feeds:?}");
+    let upstream = network.upstream(ALICE);
+    assert!(upstream.len() == count && !upstream.contains(&full), "{full} is still among {upstream:?}");
 }
 
 #[test]
@@ -102,16 +105,16 @@ fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
 fn a_listener_declines_subscribers_beyond_its_budget_and_they_go_elsewhere() {
     let network = Network::mesh(10, |_, config| config.max_subscribers = 3);
     for node in 0..10 {
-        assert_eq!(network.peers(node, |peer| peer.is_feed).len(), 2);
-        assert!(network.peers(node, |peer| peer.is_subscriber).len() <= 3);
+        assert!((2..=3).contains(&network.upstream(node).len()));
+        assert!(network.downstream(node).len() <= 3);
     }
 }
 
 #[test]
-fn inbound_peers_are_not_feeds_while_there_are_outbound_ones() {
+fn inbound_peers_are_not_subscribed_to_while_there_are_outbound_ones() {
     let hub: &[usize] = &[ALICE];
     let network = Network::new(&[&[BOB, CAROL], &[], &[], hub, hub, hub, hub, hub], |_, _| {});
-    assert_eq!(network.peers(ALICE, |peer| peer.is_feed), [BOB, CAROL].into());
+    assert_eq!(network.upstream(ALICE), [BOB, CAROL].into());
 }
 
 #[test]
@@ -131,8 +134,8 @@ fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
 }
 
 #[test]
-fn a_lone_listener_feeds_more_than_its_fair_share_when_they_have_nowhere_else_to_go() {
+fn a_lone_listener_serves_more_than_its_fair_share_when_they_have_nowhere_else_to_go() {
     let seeds: Vec<&[usize]> = (0..20).map(|node| if node == ALICE { &[][..] } else { &[ALICE][..] }).collect();
     let network = Network::new(&seeds, |_, _| {});
-    assert_eq!(network.peers(ALICE, |peer| peer.is_subscriber).len(), 19);
+    assert_eq!(network.downstream(ALICE).len(), 19);
 }

@@ -1,12 +1,11 @@
-use std::cell::RefCell;
-use std::rc::Rc;
 use tidewire_protocol::wire::{
-    Audience, Claim, Description, ExchangeId, Lane, Probe, Question, SHORT_IDS_MAX, TALLIES,
+    Announcement, Echo, Method, Outcome, Parts, Probe, Query, Reason, Report, SHORT_IDS_MAX,
 };
-use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, ShortId, Stretch, Traffic};
+use tidewire_protocol::{CloseReason, Config, Event, Message, ShortId, SliceRange, Traffic};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::network::{Network, ONE_WAY, never_announce};
+use crate::meddlers::{Kept, behave, is_delivery, never_announce, pull_everything};
+use crate::network::{Network, ONE_WAY};
 use crate::*;
 
 #[test]
@@ -16,14 +15,12 @@ fn an_altered_body_is_not_held_and_the_true_one_still_is() {
     let altered = Transaction::new(transaction.id().created_ms, &[], b"pay Mallory").unwrap();
     let transactions = vec![altered.clone()];
     network.meddle(MALLORY, move |_, message| match message {
-        Message::Bodies { .. } => {
-            Some(Message::Bodies { lane: Lane::Live, ends_request: true, transactions: transactions.clone() })
-        }
+        Message::Bodies { reason, .. } => Some(Message::Bodies { reason, transactions: transactions.clone() }),
         other => Some(other),
     });
     network.accept(MALLORY, &transaction);
     network.run_for(seconds(1));
-    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("another transaction than was requested")]);
+    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
 
     network.accept(ALICE, &transaction);
     network.run_for(milliseconds(400));
@@ -31,33 +28,28 @@ fn an_altered_body_is_not_held_and_the_true_one_still_is() {
 }
 
 #[test]
-fn a_liar_cannot_clear_its_record_by_coming_back() {
-    let letdowns = |restarts: bool| {
+fn a_liar_gains_nothing_by_coming_back() {
+    let pulls = |restarts: bool| {
         let mut network = Network::new(&[&[], &[MALLORY], &[], &[]], |_, _| {});
-        network.meddle(MALLORY, |_, mut message| {
-            if let Message::Probe(probe) = &mut message {
-                probe.zones[1].1 = Claim { count: 100, fingerprint: 1 };
-            }
-            Some(message)
-        });
+        network.lie(MALLORY, 100);
         for _ in 0..12 {
             network.run_for(seconds(5));
             if restarts {
                 network.restart(MALLORY);
             }
         }
-        network.events(BOB, Event::Letdown)
+        network.events(BOB, Event::Pull)
     };
-    assert!((3..=5).contains(&letdowns(false)), "each spell of doubt is twice the last");
-    assert!((3..=5).contains(&letdowns(true)));
+    let (staying, returning) = (pulls(false), pulls(true));
+    assert!((1..=staying).contains(&returning), "{returning} pulls against {staying}");
 }
 
 #[test]
-fn a_peer_that_has_often_been_too_slow_is_still_repaired_from() {
+fn a_peer_that_has_often_failed_to_deliver_is_still_repaired_from() {
     let mut network = Network::line(2);
-    network.meddle(ALICE, |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Reply { .. })));
+    network.meddle(ALICE, |to, message| never_announce(to, message).filter(|it| !it.is_backlog()));
     let transactions = network.load(&[ALICE], 10, seconds(50));
-    assert!(network.events(BOB, Event::Letdown) >= 4);
+    assert!(network.events(BOB, Event::Pull) >= 4 && network.fetched(BOB) == 0);
 
     network.meddle(ALICE, never_announce);
     network.run_for(seconds(10));
@@ -85,114 +77,159 @@ fn under_a_cap_on_upload_history_gets_what_live_traffic_leaves() {
     network.assert_everywhere(&history);
 }
 
+/// Mallory has dialled Bob, and says what the story tells her to.
+fn network_with_puppet() -> Network {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, config| config.feeds = 0);
+    network.make_puppet(MALLORY);
+    network
+}
+
+/// The widest range that can be summed, of those that follow each other from the start of time.
+fn wide_query(number: u64) -> Query {
+    let [start, end] = [number, number + 1].map(|number| Slice(number * Query::SUM_WIDTH_MAX));
+    Query { range: SliceRange { start, end }, method: Method::Sum }
+}
+
+fn size_of(messages: &Kept) -> u64 {
+    messages.borrow().iter().map(|(_, message)| message.encoded_size() as u64).sum()
+}
+
 #[test]
-fn a_flood_of_probes_is_ignored_and_a_burst_after_a_stall_is_not() {
-    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
-    let zones = [(Stretch { start: Slice(0), end: Slice(0) }, Claim { count: 0, fingerprint: 0 }); 3];
-    let mut ignored_after = |count| {
-        let probe = Message::Probe(Probe { audience: Audience::default(), zones });
+fn a_flood_of_probes_is_refused_and_a_burst_after_a_stall_is_not() {
+    let mut network = network_with_puppet();
+    let zones: Vec<_> = (0..Probe::ZONES_MAX as u64).map(|number| (wide_query(number), 1)).collect();
+    let mut refused_after = |count| {
+        let probe = Message::Probe(Probe { unix_ms: network.now_ms(), zones: zones.clone() });
         (0..count).for_each(|_| network.forge(MALLORY, BOB, probe.clone()));
         network.run_for(seconds(10));
         network.events(BOB, Event::WorkRefused)
     };
-    assert_eq!(ignored_after(12), 0);
-    assert!(ignored_after(1000) >= 980);
+    assert_eq!(refused_after(12), 0);
+    let refused = refused_after(1000);
+    assert!(refused >= 980, "{refused}");
 }
 
 #[test]
-fn a_flood_of_roll_calls_brings_two_probes_a_second_at_most() {
-    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
-    let probes = Rc::new(RefCell::new(0));
-    let count = probes.clone();
-    network.meddle(BOB, move |_, message| {
-        *count.borrow_mut() += usize::from(matches!(message, Message::Probe(_)));
-        Some(message)
-    });
+fn a_flood_of_subscriptions_brings_two_rewinds_a_second_at_most() {
+    let mut network = network_with_puppet();
+    let announcements =
+        network.overhear(BOB, |_, message| matches!(message, Message::Announce(it) if it.receipt.is_none()));
     for _ in 0..200 {
-        network.forge(MALLORY, BOB, Message::RollCall);
-        network.run_for(milliseconds(50));
+        network.forge(MALLORY, BOB, Message::Subscribe { insists: true });
+        network.forge(MALLORY, BOB, Message::Unsubscribe);
+        network.load(&[BOB], 100, milliseconds(50));
     }
-    assert!((10..=20).contains(&probes.take()));
+    let count = |(_, message)| if let Message::Announce(it) = message { it.short_ids.len() } else { 0 };
+    let announced: usize = announcements.take().into_iter().map(count).sum();
+    assert!((1..=20 * 200).contains(&announced), "{announced} short IDs, where a rewind has 200");
 }
 
 #[test]
-fn strangers_share_the_room_for_deferred_announcements_and_the_largest_goes_first() {
+fn a_stranger_has_room_for_one_full_announcement_and_cannot_take_anothers() {
     let mut seeds = [&[ALICE][..]; 6];
     seeds[ALICE] = &[];
     let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    (1..6).for_each(|stranger| network.make_puppet(stranger));
     let slice = Slice::containing(network.now_ms());
-    let mut skipped_after = |stranger, count: usize| {
-        network.forge(
-            stranger,
-            ALICE,
-            Message::Announce((0..count as u32).map(|tag| ShortId { slice, tag }).collect()),
-        );
+    let mut skipped_after = |stranger| {
+        let short_ids = (0..SHORT_IDS_MAX as u32).map(|tag| ShortId { slice, tag }).collect();
+        network.forge(stranger, ALICE, Message::Announce(Announcement { short_ids, checksum: 0, receipt: None }));
         network.run_for(ONE_WAY);
-        network.events(ALICE, Event::AnnouncementSkipped) as usize
+        network.events(ALICE, Event::AnnouncementSkipped)
     };
-    assert_eq!([1, 2, 3, 4].map(|stranger| skipped_after(stranger, SHORT_IDS_MAX)), [0; 4]);
-    assert_eq!(skipped_after(5, 1000), SHORT_IDS_MAX);
-}
-
-/// Opens a trade about everything up to now, as if the asker had none of it.
-fn trade_everything(network: &Network) -> Message {
-    let stretch = Stretch { start: Slice(1), end: Slice::containing(network.now_ms()) };
-    let description = Description { count: 0, tallies: [0; TALLIES], syndromes: Vec::new() };
-    let question = Question::Trade { stretch, salt: Salt([0; 16]), description };
-    Message::Ask { exchange: ExchangeId(u16::MAX), question }
+    assert_eq!([1, 2, 3, 4, 1, 1, 5].map(&mut skipped_after), [0, 0, 0, 0, 1, 2, 2]);
 }
 
 #[test]
-fn offers_that_are_never_taken_do_not_use_up_the_cap_on_upload() {
+fn pulls_of_everything_do_not_use_up_the_cap_on_upload() {
     const CAP: u64 = 200_000;
     let mut network = Network::new(&[&[], &[ALICE], &[], &[ALICE]], |node, config| {
         config.max_upload = CAP.try_into().ok().filter(|_| node == ALICE);
     });
     network.load(&[ALICE], 200, seconds(10));
+    network.make_puppet(MALLORY);
+    let sent = network.overhear(ALICE, |to, message| to == MALLORY && is_delivery(message));
     let transactions = network.load_with(&[ALICE], 100, seconds(5), |network| {
-        network.forge(MALLORY, ALICE, trade_everything(network));
+        network.forge(MALLORY, ALICE, pull_everything(network.now_ms(), 10_000));
         network.transaction()
     });
-    assert!(transactions[..450].iter().all(|transaction| network.holds(BOB, transaction)));
-    assert!(network.received(MALLORY, Traffic::Offers) <= 5 * CAP);
+    assert!(network.holds_all(BOB, &transactions[..450]));
+    assert!((1..=5 * CAP).contains(&size_of(&sent)), "{} B", size_of(&sent));
 }
 
 #[test]
-fn a_wide_stretch_is_paid_for_even_if_nothing_comes_of_it() {
-    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
-    (0..10_000).for_each(|_| network.forge(MALLORY, BOB, trade_everything(&network)));
+fn a_peer_that_answers_what_was_never_asked_loses_its_link() {
+    let answers = [
+        (Message::Echo(Echo { unix_ms: 0, report: Report::default(), zones: vec![] }), "an answer to no question"),
+        (Message::Parts(vec![Parts::Refused]), "an answer to no question"),
+        (Message::PullEnd(vec![Outcome::Done]), "the end of a pull that was not made"),
+        (Message::Bodies { reason: Reason::Pulled, transactions: vec![] }, "transactions that were not pulled"),
+    ];
+    for (answer, violation) in answers {
+        let mut network = network_with_puppet();
+        network.forge(MALLORY, BOB, answer);
+        network.run_for(ONE_WAY);
+        assert_eq!(network.close_reasons(BOB), [CloseReason::Violation(violation)]);
+    }
+}
+
+#[test]
+fn an_answer_may_come_after_the_asker_has_given_up_but_only_once() {
+    let mut network = Network::line(2);
+    let answers = network.hold_back(ALICE, |_, message| is_delivery(message), never_announce);
+    network.load(&[ALICE], 10, seconds(1));
+    network.run_for(seconds(6));
+    assert!(network.events(BOB, Event::RequestStalled) > 0);
+    let late = answers.borrow().clone();
+    network.meddle(ALICE, never_announce);
+    for closed in 0..2 {
+        late.iter().for_each(|(_, answer)| network.forge(ALICE, BOB, answer.clone()));
+        network.run_for(seconds(1));
+        assert_eq!(network.close_reasons(BOB).len(), closed);
+    }
+}
+
+#[test]
+fn a_wide_range_is_paid_for_even_if_nothing_comes_of_it() {
+    let mut network = network_with_puppet();
+    let range = SliceRange { start: Slice(1), end: Slice::containing(network.now_ms()) };
+    (0..10_000).for_each(|_| network.forge(MALLORY, BOB, Message::Split(vec![Query { range, method: Method::Tree }])));
     network.run_for(seconds(1));
     assert!(network.events(BOB, Event::WorkRefused) > 5000);
 }
 
 #[test]
-fn peers_that_hold_every_place_for_backlogs_only_delay_a_catch_up() {
+fn peers_that_pull_everything_and_read_nothing_only_delay_a_catch_up() {
     let mut seeds = [&[ALICE][..]; 9];
     seeds[ALICE] = &[];
     let mut network = Network::new(&seeds, |_, _| {});
     let history = network.load(&[ALICE], 1000, seconds(2));
+    let pull = pull_everything(network.now_ms(), 10_000);
     network.run_for(seconds(20));
+    for squatter in 1..=8 {
+        network.make_puppet(squatter);
+        network.deafen(squatter);
+    }
     let squat = |network: &mut Network| {
-        (1..=8).for_each(|squatter| network.forge(squatter, ALICE, trade_everything(network)));
+        (1..=8).for_each(|squatter| network.forge(squatter, ALICE, pull.clone()));
         network.run_for(milliseconds(1500));
     };
     squat(&mut network);
     let newcomer = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
-    (0..4).for_each(|_| squat(&mut network));
-    assert!(!network.holds(newcomer, &history[0]), "the places were not all held");
-    (0..6).for_each(|_| squat(&mut network));
+    squat(&mut network);
+    assert!(!network.holds(newcomer, &history[0]), "it was not sent elsewhere");
+    (0..9).for_each(|_| squat(&mut network));
     network.assert_everywhere(&history);
 }
 
 #[test]
-fn old_transactions_are_passed_on_without_their_ids_being_sent_back() {
+fn old_transactions_spread_without_their_ids_being_sent_back() {
     let mut network = Network::line(3);
     network.meddle(ALICE, never_announce);
     let old: Vec<_> = (0..60).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
     old.iter().for_each(|transaction| network.accept(ALICE, transaction));
     network.run_for(seconds(10));
     network.assert_everywhere(&old);
-    assert!(network.received(CAROL, Traffic::Announcements) >= 60 * 40, "they were not mentioned");
     assert!(network.received(BOB, Traffic::Requests) < 60);
 }
 
@@ -202,68 +239,45 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() 
         config.feeds = 1;
         config.batch_interval /= if node == MALLORY { 4 } else { 1 };
     });
-    let parcels = Rc::new(RefCell::new(Vec::new()));
-    let put_off = |parcels: Rc<RefCell<Vec<Message>>>| {
-        move |to, message| match message {
-            Message::Bodies { .. } if to == BOB => {
-                parcels.borrow_mut().push(message);
-                None
-            }
-            other => Some(other),
-        }
-    };
+    let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let (mut asked_for, mut late) = (0, 0);
+    let (mut asked_for, mut late) = (Vec::new(), 0);
     for round in 0..10 {
-        network.meddle(MALLORY, put_off(parcels.clone()));
         let transactions = network.load(&[ALICE], 200, milliseconds(1200));
         late += transactions[..100].iter().filter(|it| round > 1 && !network.holds(BOB, it)).count();
         network.load(&[ALICE], 200, milliseconds(300));
-        network.meddle(MALLORY, |_, message| Some(message));
-        for parcel in parcels.take() {
-            if let (Message::Bodies { transactions, .. }, 1..) = (&parcel, round) {
-                asked_for += transactions.len();
-            }
-            network.forge(MALLORY, BOB, parcel);
-        }
+        let count = |(_, it): &(usize, Message)| {
+            if let Message::Bodies { transactions, .. } = it { transactions.len() } else { 0 }
+        };
+        asked_for.push(parcels.borrow().iter().map(count).sum::<usize>());
+        network.release(MALLORY, &parcels);
     }
-    assert!(network.events(BOB, Event::Letdown) > 0, "it was never first");
-    assert!(asked_for < 100, "{asked_for} of 2,700");
+    assert!(asked_for[0] > 0, "it was never first");
+    assert!(asked_for[1..].iter().sum::<usize>() < 100, "{asked_for:?} of 300 each");
     assert_eq!(late, 0);
 }
 
 #[test]
-fn a_few_peers_may_leave_parcels_lying_but_not_a_crowd() {
-    let mut seeds = [&[ALICE][..]; 31];
-    seeds[ALICE] = &[];
-    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
-    for node in 1..=30 {
-        network.deafen(node);
-        network.forge(node, ALICE, Message::WantExactly(Vec::new()));
-    }
-    network.run_for(seconds(8));
-    assert_eq!(network.close_reasons(ALICE), [CloseReason::Deaf; 6]);
-}
-
-#[test]
-fn of_a_crowd_that_leaves_parcels_lying_strangers_are_closed_first() {
-    let mut seeds = [&[ALICE][..]; 31];
+fn a_crowd_that_leaves_parcels_lying_ties_up_little_and_is_closed_but_a_peer_that_reads_is_not() {
+    let mut seeds = [&[ALICE][..]; 32];
     (seeds[ALICE], seeds[BOB]) = (&[BOB], &[]);
     let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
-    for node in BOB..=30 {
+    network.load(&[ALICE], 1000, seconds(5));
+    for node in 2..32 {
+        network.make_puppet(node);
         network.deafen(node);
-        network.forge(node, ALICE, Message::WantExactly(Vec::new()));
-        // The one peer that was dialled has been stuck for longest.
-        network.run_for(milliseconds(if node == BOB { 500 } else { 0 }));
+        (0..10).for_each(|_| network.forge(node, ALICE, pull_everything(network.now_ms(), 10_000)));
     }
     network.run_for(seconds(8));
-    assert_eq!(network.close_reasons(ALICE), [CloseReason::Deaf; 6]);
-    assert_eq!(network.dials(ALICE), 1);
-    assert!(network.peers(ALICE, |_| true).contains(&BOB));
+    assert_eq!(network.close_reasons(ALICE), []);
+    network.run_for(seconds(4));
+    assert_eq!(network.close_reasons(ALICE), [CloseReason::Deaf; 30]);
+    assert!(network.stuck_bytes(ALICE) < 30 * (128 << 10), "{} B", network.stuck_bytes(ALICE));
+    assert_eq!((network.dials(ALICE), network.peers(ALICE, |_| true)), (1, [BOB].into()));
 }
 
 #[test]
-fn one_good_peer_among_many_that_feed_nothing_is_the_next_feed_and_stays_one() {
+fn one_good_peer_among_many_that_pass_on_nothing_is_the_next_upstream_peer_and_stays_one() {
     let mut seeds = vec![&[][..]; 24];
     let listeners: Vec<_> = (0..24).collect();
     seeds[BOB] = &listeners;
@@ -273,15 +287,14 @@ fn one_good_peer_among_many_that_feed_nothing_is_the_next_feed_and_stays_one() {
         config.first_announcements = 0;
         config.max_subscribers = if node == BOB { 0 } else { 1 };
     });
-    assert!(!network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
-    let first_feeds = network.peers(BOB, |peer| peer.is_feed);
-    while network.peers(BOB, |peer| peer.is_feed) == first_feeds {
-        assert!(network.pool(ALICE).admitted().len() < 4000, "no feed was replaced in 8 s");
+    assert!(!network.upstream(BOB).contains(&ALICE));
+    let at_first = network.upstream(BOB);
+    while network.upstream(BOB) == at_first {
+        assert!(network.pool(ALICE).admitted().len() < 4000, "no other peer was tried in 8 s");
         network.load(&[ALICE], 500, milliseconds(100));
     }
-    assert!(network.peers(BOB, |peer| peer.is_feed).is_disjoint(&first_feeds));
     for _ in 0..10 {
-        assert!(network.peers(BOB, |peer| peer.is_feed).contains(&ALICE));
+        assert!(network.upstream(BOB).contains(&ALICE));
         network.load(&[ALICE], 500, seconds(1));
     }
 }

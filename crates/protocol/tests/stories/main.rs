@@ -3,16 +3,17 @@
 mod censorship;
 mod clocks;
 mod collisions;
-mod custody;
 mod discovery;
+mod first_hop;
 mod flood;
 mod hostile;
 mod links;
+mod meddlers;
 mod network;
 mod parents;
-mod pressure;
 mod readiness;
 mod repair;
+mod siege;
 mod submissions;
 
 use std::time::Duration;

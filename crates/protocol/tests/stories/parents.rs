@@ -1,7 +1,8 @@
 use tidewire_protocol::{Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::network::{Network, never_announce};
+use crate::meddlers::{behave, never_announce};
+use crate::network::Network;
 use crate::*;
 
 /// Alice accepts a parent without a word to anyone, and then announces its child.
@@ -10,59 +11,65 @@ fn announce_only_the_child(network: &mut Network) -> [Transaction; 2] {
     let parent = network.transaction();
     network.accept(ALICE, &parent);
     network.run_for(milliseconds(200));
-    network.meddle(ALICE, |_, message| Some(message));
+    network.meddle(ALICE, behave);
     let child = network.child_of(&[&parent]);
     network.accept(ALICE, &child);
     [parent, child]
 }
 
-#[test]
-fn an_early_child_is_parked_and_its_sender_is_asked_once_for_the_parent() {
-    let mut network = Network::line(3);
-    let family = announce_only_the_child(&mut network);
-    network.run_for(milliseconds(600));
-    network.assert_everywhere(&family);
-    assert_eq!((network.events(BOB, Event::Parked), network.events(BOB, Event::ParentRequested)), (1, 1));
-    assert_eq!(network.status(BOB).parked_bytes, 0);
-}
-
-#[test]
-fn a_peer_that_cannot_supply_the_parent_loses_its_parked_children() {
-    let mut network = Network::line(2);
-    let [parent, child] = announce_only_the_child(&mut network);
-    network.meddle(ALICE, move |_, mut message| {
-        if let Message::Bodies { transactions, .. } = &mut message {
-            transactions.retain(|transaction| *transaction != parent);
-        }
-        Some(message)
-    });
-    network.run_for(seconds(3));
-    assert_eq!(network.events(BOB, Event::ParentRequested), 3, "a second apart");
-    network.run_for(milliseconds(400));
-    assert!(!network.holds(BOB, &child));
-    assert_eq!((network.events(BOB, Event::ParkedDropped), network.status(BOB).parked_bytes), (1, 0));
-}
-
-/// How many announcements Bob skips when, after a load of this rate, 14 MB of children come while their parent does not.
-fn skipped_in_a_stall_after(rate: u32) -> u64 {
-    let mut network = Network::line(2);
-    network.load(&[ALICE], rate, seconds(3));
-    let [parent, _] = announce_only_the_child(&mut network);
-    let withheld = parent.clone();
+/// Alice never sends this transaction.
+fn withhold(network: &mut Network, withheld: Transaction) {
     network.meddle(ALICE, move |_, mut message| {
         if let Message::Bodies { transactions, .. } = &mut message {
             transactions.retain(|transaction| *transaction != withheld);
         }
         Some(message)
     });
-    network.load_with(&[ALICE], 20_000, milliseconds(1500), |network| network.child_of(&[&parent]));
-    network.events(BOB, Event::AnnouncementSkipped)
 }
 
 #[test]
-fn a_feed_may_park_more_only_where_the_flood_is_heavier_than_the_peak() {
-    assert!(skipped_in_a_stall_after(7000) > 0);
-    assert_eq!(skipped_in_a_stall_after(50_000), 0);
+fn an_orphan_is_kept_until_the_repair_brings_its_parent_and_neither_comes_twice() {
+    let mut network = Network::line(3);
+    let family = announce_only_the_child(&mut network);
+    network.run_for(seconds(3));
+    network.assert_everywhere(&family);
+    assert_eq!((network.events(BOB, Event::Orphaned), network.received(BOB, Traffic::Duplicates)), (1, 0));
+    assert_eq!(network.status(BOB).parked_bytes, 0);
+}
+
+#[test]
+fn an_orphan_whose_parent_never_comes_is_fetched_once_and_dropped_after_three_minutes() {
+    let mut network = Network::line(2);
+    let [parent, child] = announce_only_the_child(&mut network);
+    withhold(&mut network, parent);
+    network.run_for(seconds(179));
+    assert_eq!(network.fetched(BOB), child.size() as u64);
+    network.run_for(seconds(3));
+    assert!(!network.holds(BOB, &child));
+    assert_eq!(network.events(BOB, Event::OrphanDropped), 1);
+}
+
+/// The memory that Bob's orphans take when, after a load of this rate, 14 MB of children come and their parent does not.
+fn orphaned_in_a_stall_after(rate: u32) -> usize {
+    let mut network = Network::line(2);
+    network.load(&[ALICE], rate, seconds(3));
+    let [parent, _] = announce_only_the_child(&mut network);
+    withhold(&mut network, parent.clone());
+    (0..30_000).for_each(|_| {
+        let child = network.child_of(&[&parent]);
+        network.submit(ALICE, &child);
+        network.run_for(seconds(1) / 20_000);
+    });
+    network.run_for(milliseconds(400));
+    network.status(BOB).parked_bytes
+}
+
+#[test]
+fn a_peer_may_send_more_orphans_only_where_it_has_delivered_more() {
+    let [stranger, at_the_peak, far_beyond] = [0, 7000, 50_000].map(orphaned_in_a_stall_after);
+    assert!(stranger < 1 << 20, "{stranger} B");
+    assert!(at_the_peak < 8 << 20, "{at_the_peak} B");
+    assert!(far_beyond > 14_000_000, "{far_beyond} B");
 }
 
 #[test]
@@ -70,8 +77,8 @@ fn an_invalid_parent_takes_its_children_and_its_sender_with_it_and_is_seldom_fet
     let mut network = Network::line(2);
     let [parent, child] = announce_only_the_child(&mut network);
     network.invalid.push(parent);
-    network.run_for(seconds(1));
-    assert_eq!((network.events(BOB, Event::Parked), network.status(BOB).parked_bytes), (1, 0));
+    network.run_for(seconds(3));
+    assert_eq!((network.events(BOB, Event::Orphaned), network.status(BOB).parked_bytes), (1, 0));
     assert!(network.status(BOB).peers.is_empty());
 
     network.run_for(seconds(600));
@@ -96,7 +103,7 @@ fn a_long_chain_is_caught_up_with_no_body_fetched_twice() {
 
     network.assert_everywhere(&chain);
     let size: usize = network.pool(newcomer).admitted().iter().map(|transaction| transaction.size()).sum();
-    let fetched = network.received(newcomer, Traffic::Transactions) + network.received(newcomer, Traffic::Duplicates);
+    let fetched = network.fetched(newcomer);
     assert_eq!(fetched, size as u64);
 }
 

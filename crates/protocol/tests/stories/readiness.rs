@@ -1,9 +1,8 @@
-use std::cell::Cell;
-use std::rc::Rc;
 use tidewire_protocol::{Config, Message};
 use tidewire_transaction::Transaction;
 
-use crate::network::{Network, never_announce};
+use crate::meddlers::{Kept, behave, false_offer, is_delivery, never_announce};
+use crate::network::Network;
 use crate::*;
 
 /// Runs until a node says that it has caught up, which it must do within a minute, and only once it holds these.
@@ -15,6 +14,19 @@ fn await_ready(network: &mut Network, node: usize, due: &[Transaction]) {
         network.run_for(milliseconds(100));
     }
     assert!(due.iter().all(|transaction| network.holds(node, transaction)), "it is ready too soon");
+}
+
+/// A node's probes to these peers do not leave until they are released, so it does not hear what those hold.
+fn hold_probes(network: &mut Network, node: usize, peers: &'static [usize]) -> Kept {
+    network.hold_back(node, |to, message| peers.contains(&to) && matches!(message, Message::Probe(_)), behave)
+}
+
+/// Runs while peers that have dialled a node claim a million transactions to it, five times a second.
+fn run_among_liars(network: &mut Network, node: usize, liars: &[usize], duration: Duration) {
+    for _ in 0..duration.as_millis() / 200 {
+        network.run_for(milliseconds(200));
+        liars.iter().for_each(|&liar| network.forge(liar, node, false_offer(network.now_ms())));
+    }
 }
 
 #[test]
@@ -32,15 +44,15 @@ fn a_node_is_not_ready_before_what_it_just_missed_has_settled_at_its_peer() {
 }
 
 #[test]
-fn probes_that_waited_through_a_pause_do_not_make_a_node_ready() {
+fn echoes_that_waited_through_a_pause_do_not_make_a_node_ready() {
     for clock_error_ms in [0, 60_000, -60_000] {
         let mut network = Network::line(2);
         network.set_clock_error(BOB, clock_error_ms);
         network.run_for(seconds(10));
         network.pause(BOB);
-        // An idle link carries few probes, so this one is kept up for longer than it would be.
+        // The link is kept up for longer than it would be.
         for _ in 0..12 {
-            network.forge(BOB, ALICE, Message::Confirm);
+            network.forge(BOB, ALICE, Message::KeepAlive);
             network.run_for(seconds(1));
         }
         let missed = network.load(&[ALICE], 10, seconds(1));
@@ -64,31 +76,24 @@ fn the_first_peer_to_speak_does_not_decide_alone() {
     let mut network = Network::new(&[&[], &[ALICE], &[]], |_, _| {});
     let transactions = network.load(&[ALICE], 10, seconds(1));
     network.run_for(seconds(5));
-    let never_probe = |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Probe(_)));
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_probe));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
+    let probes = hold_probes(&mut network, newcomer, &[ALICE, BOB]);
     network.run_for(seconds(6));
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, |_, message| Some(message)));
+    [ALICE, BOB, newcomer].into_iter().for_each(|node| network.meddle(node, behave));
+    network.release(newcomer, &probes);
     await_ready(&mut network, newcomer, &transactions);
 }
 
 #[test]
 fn peers_that_dial_in_do_not_decide() {
     let mut network = Network::line(2);
-    for _ in 0..3 {
-        let liar = network.join(Config::default(), &[BOB]);
-        network.meddle(liar, |_, mut message| {
-            if let Message::Probe(probe) = &mut message {
-                probe.zones[0].1.count = 1_000_000;
-            }
-            Some(message)
-        });
-    }
-    network.run_for(seconds(10));
+    let liars = [(); 3].map(|()| network.join(Config::default(), &[BOB]));
+    run_among_liars(&mut network, BOB, &liars, seconds(10));
     assert!(network.status(BOB).caught_up);
 }
 
-/// Bob joins Alice, who goes on finding old transactions at Carol and mentioning them to him.
+/// Bob joins Alice, who goes on finding old transactions at Carol.
 /// Returns for how many seconds of that, up to a minute, he is not ready.
 fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE]], |_, _| {});
@@ -98,7 +103,6 @@ fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
         if *second == 10 {
             network.introduce(BOB, ALICE);
         }
-        network.forge(ALICE, CAROL, Message::RollCall);
         network.load_with(&[CAROL], 50, seconds(1), |it| it.stamped(stamp(joins_at_ms, it.now_ms()), &[]));
         network.status(BOB).caught_up
     };
@@ -120,22 +124,20 @@ fn latecomers_from_after_its_return_do_not_keep_a_node_waiting() {
 #[test]
 fn a_peer_that_spoke_before_the_last_latecomer_came_must_speak_again() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
-    let never_probe = |to, message| never_announce(to, message).filter(|it| !matches!(it, Message::Probe(_)));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
     let latecomers = [network.transaction(), network.transaction()];
-    network.meddle(BOB, never_probe);
     let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+    let probes_of_bob = hold_probes(&mut network, newcomer, &[BOB]);
     network.run_for(seconds(5));
 
-    network.meddle(ALICE, never_probe);
-    network.meddle(BOB, never_announce);
+    let probes_of_alice = hold_probes(&mut network, newcomer, &[ALICE]);
     network.accept(ALICE, &latecomers[0]);
     network.accept(BOB, &latecomers[1]);
-    for _ in 0..6 {
-        network.forge(newcomer, BOB, Message::RollCall);
-        network.run_for(seconds(1));
-    }
+    network.release(newcomer, &probes_of_bob);
+    network.run_for(seconds(6));
     assert!(network.holds(newcomer, &latecomers[1]));
-    network.meddle(ALICE, never_announce);
+    network.meddle(newcomer, behave);
+    network.release(newcomer, &probes_of_alice);
     await_ready(&mut network, newcomer, &latecomers);
 }
 
@@ -161,21 +163,17 @@ fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer(
 }
 
 #[test]
-fn one_peer_that_holds_more_at_the_last_look_outweighs_the_rest() {
+fn one_peer_that_holds_more_and_answers_last_outweighs_the_rest() {
     let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
     let latecomer = network.transaction();
     network.accept(ALICE, &latecomer);
     network.run_for(seconds(5));
+    network.meddle(ALICE, never_announce);
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
-    let was_called = Rc::new(Cell::new(false));
-    let calls = was_called.clone();
-    network.meddle(newcomer, move |_, message| {
-        calls.set(calls.get() || message == Message::RollCall);
-        Some(message)
-    });
-    network.meddle(ALICE, move |_, message| {
-        (was_called.get() || !matches!(message, Message::Probe(_))).then_some(message)
-    });
+    let probes = hold_probes(&mut network, newcomer, &[ALICE]);
+    network.run_for(seconds(5));
+    network.meddle(newcomer, behave);
+    network.release(newcomer, &probes);
     await_ready(&mut network, newcomer, &[latecomer]);
 }
 
@@ -202,14 +200,8 @@ fn peers_whose_clocks_are_ahead_do_not_seem_to_hold_more() {
 }
 
 #[test]
-fn peers_that_lie_about_their_digests_only_delay_readiness() {
-    let lie = |_, mut message| {
-        if let Message::Probe(probe) = &mut message {
-            probe.zones[0].1.fingerprint = 1;
-        }
-        Some(message)
-    };
-    let waited = wait_beside(|network, node| network.meddle(node, lie));
+fn peers_that_lie_about_their_fingerprints_only_delay_readiness() {
+    let waited = wait_beside(|network, node| network.lie(node, 0));
     assert!(waited <= 35, "{waited} s");
 }
 
@@ -313,14 +305,15 @@ fn wiped_nodes_do_not_vouch_for_each_other_however_long_the_catch_up_and_whoever
 
 #[test]
 fn wiped_nodes_wait_for_the_one_peer_that_is_slow_to_speak_or_to_answer() {
-    let is_probe: fn(&Message) -> bool = |message| matches!(message, Message::Probe(_));
-    for is_lost in [is_probe, |message| matches!(message, Message::Reply { .. })] {
+    let is_echo: fn(&Message) -> bool = |message| matches!(message, Message::Echo(_));
+    for is_late in [is_echo, |message| matches!(message, Message::Parts(_)), is_delivery] {
         let (mut network, history) = full_node(100, 0);
-        network.meddle(ALICE, move |_, message| Some(message).filter(|it| !is_lost(it)));
+        let late = network.hold_back(ALICE, move |_, message| is_late(message), behave);
         let wiped = join_wiped(&mut network);
         wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
         network.run_for(seconds(8));
-        network.meddle(ALICE, |_, message| Some(message));
+        network.meddle(ALICE, behave);
+        network.release(ALICE, &late);
         await_all_ready(&mut network, &wiped, &history);
     }
 }
@@ -345,17 +338,12 @@ fn nodes_that_started_together_are_ready_until_a_peer_proves_that_they_lack_most
 
 #[test]
 fn liars_that_keep_dialling_in_under_new_keys_only_delay_readiness() {
-    let mut network = Network::line(1);
+    let (mut network, mut liars) = (Network::line(1), Vec::new());
     let newcomer = network.join(Config { listens: true, ..Config::default() }, &[ALICE]);
     for _ in 0..11 {
-        let liar = network.join(Config { discovers: false, ..Config::default() }, &[newcomer]);
-        network.meddle(liar, |_, mut message| {
-            if let Message::Probe(probe) = &mut message {
-                probe.zones[0].1.count = 1_000_000;
-            }
-            Some(message)
-        });
-        network.run_for(seconds(3));
+        liars.push(network.join(Config { discovers: false, ..Config::default() }, &[newcomer]));
+        network.run_for(milliseconds(200));
+        run_among_liars(&mut network, newcomer, &liars, milliseconds(2800));
     }
     assert!(network.status(newcomer).caught_up);
 }

@@ -1,10 +1,8 @@
 use rand::{Rng, SeedableRng};
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-use std::rc::Rc;
-use tidewire_protocol::{Config, Event, Message, Room, Traffic};
+use tidewire_protocol::{Config, Event, Room, Traffic};
 
-use crate::network::{Network, never_announce, withhold_bodies};
+use crate::meddlers::{never_announce, withhold_bodies};
+use crate::network::Network;
 use crate::*;
 
 #[test]
@@ -22,7 +20,7 @@ fn what_the_flood_missed_is_found_by_a_sketch_of_a_few_words() {
 }
 
 #[test]
-fn with_no_feeds_at_all_reconciliation_delivers_everything() {
+fn with_no_upstream_peers_at_all_reconciliation_delivers_everything() {
     let mut network = Network::mesh(24, |_, config| (config.feeds, config.outbound) = (0, 6));
     let transactions = network.load(&[0, 1, 2, 3, 4, 5], 4000, seconds(3));
     network.run_for(seconds(8));
@@ -116,26 +114,21 @@ fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
 }
 
 #[test]
-fn a_stretch_that_stalls_goes_to_another_peer() {
+fn a_pull_that_stalls_goes_to_another_peer() {
     let mut network = Network::mesh(4, |_, _| {});
     let transactions = network.load(&[ALICE], 2000, seconds(20));
     [ALICE, CAROL, MALLORY].into_iter().for_each(|node| network.meddle(node, withhold_bodies));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL, MALLORY]);
     network.run_for(seconds(12));
-    assert!(network.events(newcomer, Event::DownloadStalled) > 0);
+    assert!(network.events(newcomer, Event::RequestStalled) > 0);
     assert!(transactions[..38_000].iter().all(|transaction| network.holds(newcomer, transaction)));
 }
 
 #[test]
-fn a_peer_that_lies_in_its_probes_wastes_no_more_than_the_budget() {
+fn a_peer_that_lies_in_its_echoes_wastes_no_more_than_the_budget() {
     let mut network = Network::line(2);
     network.load(&[ALICE], 2000, seconds(5));
-    network.meddle(ALICE, |_, mut message| {
-        if let Message::Probe(probe) = &mut message {
-            probe.zones.iter_mut().for_each(|(_, claim)| (claim.count, claim.fingerprint) = (claim.count + 2000, 1));
-        }
-        Some(message)
-    });
+    network.lie(ALICE, 2000);
     let before = network.overhead();
     network.run_for(seconds(120));
     assert!(network.overhead() - before < 200_000, "{} B", network.overhead() - before);
@@ -146,7 +139,7 @@ fn a_node_that_was_full_catches_up_when_there_is_room() {
     let mut network = Network::line(2);
     network.pool(BOB).room = Room::Full;
     let transactions = network.load(&[ALICE], 500, seconds(10));
-    assert_eq!(network.received(BOB, Traffic::Transactions) + network.received(BOB, Traffic::Duplicates), 0);
+    assert_eq!(network.fetched(BOB), 0);
     network.pool(BOB).room = Room::PeersOnly;
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);
@@ -162,11 +155,11 @@ fn a_peer_whose_clock_is_behind_does_not_bring_the_expired_back() {
         transactions.iter().all(|transaction| network.holds(ALICE, transaction) && !network.holds(BOB, transaction))
     );
     network.run_for(seconds(30));
-    assert_eq!(network.received(BOB, Traffic::Transactions) + network.received(BOB, Traffic::Duplicates), 0);
+    assert_eq!(network.fetched(BOB), 0);
 }
 
 #[test]
-fn a_slice_stuffed_with_more_than_one_offer_can_name_is_still_caught_up() {
+fn a_slice_stuffed_with_more_than_one_pull_can_bring_is_still_caught_up() {
     let mut network = Network::line(1);
     let stamp_ms = network.now_ms();
     let transactions = network.load_with(&[ALICE], 10_000, seconds(5), |network| network.stamped(stamp_ms, &[]));
@@ -176,13 +169,12 @@ fn a_slice_stuffed_with_more_than_one_offer_can_name_is_still_caught_up() {
 }
 
 #[test]
-fn a_node_that_waits_longer_than_its_peer_for_slices_to_settle_still_sees_its_backlog() {
+fn a_node_sees_a_backlog_of_late_stamps_that_its_peer_does_not_deliver() {
     let mut network = Network::line(2);
     network.load(&[BOB], 100, seconds(5));
     let late = |network: &mut Network| network.stamped(network.now_ms() - 4500, &[]);
     let transactions = network.load_with(&[ALICE], 200, seconds(5), late);
     network.run_for(seconds(30));
-    assert!(network.status(BOB).settling_delay > network.status(ALICE).settling_delay + seconds(3));
 
     network.meddle(ALICE, withhold_bodies);
     transactions.iter().for_each(|transaction| network.damage(BOB, transaction));
@@ -205,31 +197,18 @@ fn the_backlog_falls_as_transactions_come_and_not_only_with_each_probe() {
 }
 
 #[test]
-fn a_backlog_is_asked_of_other_peers_than_the_feeds() {
+fn a_backlog_does_not_queue_ahead_of_the_flood() {
     let mut network = Network::mesh(3, |_, _| {});
     let backlog = network.load(&[ALICE], 4000, seconds(20));
     network.run_for(seconds(15));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
-    let (feeds, from_feeds) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(0)));
-    for node in [ALICE, BOB, CAROL, newcomer] {
-        let (feeds, from_feeds) = (feeds.clone(), from_feeds.clone());
-        network.meddle(node, move |to, message| {
-            match &message {
-                Message::Subscribe { .. } if node == newcomer => _ = feeds.borrow_mut().insert(to),
-                Message::Unsubscribe if node == newcomer => _ = feeds.borrow_mut().remove(&to),
-                Message::Bodies { transactions, .. } if feeds.borrow().contains(&node) => {
-                    from_feeds.update(|count| count + transactions.len());
-                }
-                _ => {}
-            }
-            Some(message)
-        });
+    network.limit_downlink(newcomer, 1_000_000);
+    network.run_for(seconds(1));
+    for _ in 0..4 {
+        let live = network.load(&[ALICE, BOB, CAROL], 500, milliseconds(1500));
+        assert!(network.holds_all(newcomer, &live[..250]), "live traffic took over a second");
     }
-    // A feed would rightly be asked if it were the first to tell of the backlog. So all get time to.
-    network.pool(newcomer).room = Room::Full;
-    network.run_for(seconds(3));
-    network.pool(newcomer).room = Room::Plenty;
-    network.run_for(seconds(10));
+    assert!(!network.holds_all(newcomer, &backlog), "the line was not full");
+    network.run_for(seconds(6));
     network.assert_everywhere(&backlog);
-    assert!(from_feeds.get() < backlog.len() / 10, "{from_feeds:?}");
 }

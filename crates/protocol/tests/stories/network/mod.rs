@@ -1,6 +1,8 @@
 //! A network in memory: real relays and real bytes on the wire, in virtual time.
 
-use bytes::BytesMut;
+mod driver;
+mod line;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,12 +11,16 @@ use std::time::Duration;
 use tidewire_protocol::*;
 use tidewire_transaction::{Transaction, TransactionId};
 
+use driver::Packet;
+use line::Line;
+
 pub const ONE_WAY: Duration = Duration::from_millis(50);
 const START_MS: u64 = 1_800_000_000_000;
 
 /// Sees each message that a node sends, with its addressee, and returns what is sent instead.
 type Meddler = Box<dyn FnMut(usize, Message) -> Option<Message>>;
 
+#[derive(Default)]
 pub struct Network {
     nodes: Vec<Node>,
     now: Instant,
@@ -29,10 +35,30 @@ pub struct Network {
     stalled: BTreeSet<LinkId>,
     /// Nothing that is sent before this time leaves until then.
     held_until: Instant,
+    lines: Vec<Line<Packet>>,
+    /// For each link and sender.
+    announced: BTreeMap<(LinkId, usize), Numbers>,
+    /// The links on which a sender's parcels are stuck.
+    blocked: BTreeSet<(LinkId, usize)>,
     verdicts: BTreeMap<Ticket, Verdict>,
     /// What the drivers' validity rule refuses from peers.
     pub invalid: Vec<Transaction>,
-    random: ChaCha8Rng,
+    random: Dice,
+}
+
+struct Dice(ChaCha8Rng);
+
+impl Default for Dice {
+    fn default() -> Self {
+        Self(ChaCha8Rng::seed_from_u64(1))
+    }
+}
+
+/// Both ends count a link's announcements. Where a meddler drops some, the numbers in requests have to be put right.
+#[derive(Default)]
+struct Numbers {
+    made: u16,
+    passed: Vec<u16>,
 }
 
 struct Node {
@@ -49,18 +75,23 @@ struct Node {
     /// It reads all that comes so much later.
     lag: Duration,
     meddler: Option<Meddler>,
+    /// Its places among the lines, if it has thin ones.
+    uplink: Option<usize>,
+    downlink: Option<usize>,
+    /// If it is a puppet, when it next shows that it is alive.
+    puppet_due_at: Option<Instant>,
+    is_contrary: bool,
     is_deaf: bool,
+    /// Of the parcels that it has sent to deaf nodes.
+    stuck_bytes: usize,
     close_reasons: Vec<CloseReason>,
 }
 
 impl Network {
     /// Nodes that each dial the nodes listed for them, and no others unless told to discover.
-    /// It has run long enough for links and feeds to settle.
+    /// It has run long enough for links and subscriptions to settle.
     pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
-        let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts, invalid) = Default::default();
-        let random = ChaCha8Rng::seed_from_u64(1);
-        let mut network =
-            Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, invalid, random };
+        let mut network = Self::default();
         for (node, seeds) in seeds.iter().enumerate() {
             let mut config = Config { listens: true, discovers: false, ..Config::default() };
             configure(node, &mut config);
@@ -98,7 +129,12 @@ impl Network {
             busy_until: self.now,
             lag: Duration::ZERO,
             meddler,
+            uplink: None,
+            downlink: None,
+            puppet_due_at: None,
+            is_contrary: false,
             is_deaf: false,
+            stuck_bytes: 0,
             close_reasons,
         });
         self.give_seeds(node);
@@ -146,6 +182,12 @@ impl Network {
         self.give_seeds(node);
     }
 
+    /// The same, with other settings.
+    pub fn restart_with(&mut self, node: usize, configure: impl FnOnce(&mut Config)) {
+        configure(&mut self.nodes[node].config);
+        self.restart(node);
+    }
+
     pub fn cut_off(&mut self, nodes: impl IntoIterator<Item = usize>) {
         self.apart.extend(nodes);
     }
@@ -183,12 +225,32 @@ impl Network {
         self.nodes[node].lag = lag;
     }
 
+    pub fn limit_uplink(&mut self, node: usize, bytes_per_second: u32) {
+        self.nodes[node].uplink = Some(self.lines.len());
+        self.lines.push(Line::new(bytes_per_second));
+    }
+
+    pub fn limit_downlink(&mut self, node: usize, bytes_per_second: u32) {
+        self.nodes[node].downlink = Some(self.lines.len());
+        self.lines.push(Line::new(bytes_per_second));
+    }
+
     pub fn set_clock_error(&mut self, node: usize, error_ms: i64) {
         self.nodes[node].clock_error_ms = error_ms;
     }
 
     pub fn meddle(&mut self, node: usize, meddler: impl FnMut(usize, Message) -> Option<Message> + 'static) {
         self.nodes[node].meddler = Some(Box::new(meddler));
+    }
+
+    /// Stops a node's relay and keeps its links alive. From now on it says only what the story [forges](Self::forge).
+    pub fn make_puppet(&mut self, node: usize) {
+        self.nodes[node].puppet_due_at = Some(self.now);
+    }
+
+    /// A node takes every probe for one that differs, and so describes its zones.
+    pub fn make_contrary(&mut self, node: usize) {
+        self.nodes[node].is_contrary = true;
     }
 
     /// No more parcels get through to a node, and their senders are left waiting.
@@ -199,7 +261,7 @@ impl Network {
     /// Sends a message of the story's own on the newest link between two nodes. No meddler sees it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
         let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
-        self.send_as_it_is(from, LinkId(link as u64), message);
+        self.send_as_it_is(from, LinkId(link as u64), message, false);
     }
 
     /// Takes a transaction out of a node's pool, as damage to its disk would.
@@ -215,7 +277,7 @@ impl Network {
     /// A fresh transaction of 100 bytes and its parents' IDs.
     pub fn stamped(&mut self, created_ms: u64, parents: &[&Transaction]) -> Transaction {
         let parents: Vec<TransactionId> = parents.iter().map(|parent| *parent.id()).collect();
-        Transaction::new(created_ms, &parents, &self.random.random::<[u8; 90]>()).unwrap()
+        Transaction::new(created_ms, &parents, &self.random.0.random::<[u8; 90]>()).unwrap()
     }
 
     pub fn transaction(&mut self) -> Transaction {
@@ -256,7 +318,7 @@ impl Network {
         mut make: impl FnMut(&mut Self) -> Transaction,
     ) -> Vec<Transaction> {
         let submit_one = |_| {
-            let (transaction, node) = (make(self), nodes[self.random.random_range(0..nodes.len())]);
+            let (transaction, node) = (make(self), nodes[self.random.0.random_range(0..nodes.len())]);
             self.accept(node, &transaction);
             self.run_for(Duration::from_secs(1) / rate);
             transaction
@@ -264,23 +326,19 @@ impl Network {
         (0..(duration * rate).as_secs()).map(submit_one).collect()
     }
 
-    pub fn run_for(&mut self, duration: Duration) {
-        let end = self.now + duration;
-        loop {
-            let running = self.nodes.iter().enumerate().filter(|(_, node)| node.unread.is_none());
-            let deadlines = running.map(|(index, node)| (node.relay.deadline(), index));
-            let (deadline, node) = deadlines.min().unwrap();
-            if let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= deadline.min(end)) {
-                let ((at, _), (node, input)) = next.remove_entry();
-                self.now = at;
-                self.handle(node, input);
-            } else if deadline <= end {
-                self.now = self.now.max(deadline);
-                self.handle(node, Input::Tick);
-            } else {
-                return self.now = end;
+    /// Submits so many a second to a node that may be busy, and returns those that it has accepted.
+    pub fn offer(&mut self, node: usize, rate: u32, duration: Duration) -> Vec<Transaction> {
+        let submit_one = |_| {
+            let transaction = self.transaction();
+            let ticket = self.submit(node, &transaction);
+            self.run_for(Duration::from_secs(1) / rate);
+            match self.verdict(ticket) {
+                Some(Verdict::Held) => Some(transaction),
+                Some(Verdict::Busy(_)) => None,
+                other => panic!("a submission was answered with {other:?}"),
             }
-        }
+        };
+        (0..(duration * rate).as_secs()).filter_map(submit_one).collect()
     }
 
     pub fn pool(&mut self, node: usize) -> &mut MemoryPool {
@@ -289,6 +347,10 @@ impl Network {
 
     pub fn holds(&self, node: usize, transaction: &Transaction) -> bool {
         self.nodes[node].relay.pool().get(transaction.id()).is_some()
+    }
+
+    pub fn holds_all(&self, node: usize, transactions: &[Transaction]) -> bool {
+        transactions.iter().all(|transaction| self.holds(node, transaction))
     }
 
     /// Every node holds them all, and has admitted nothing before a parent.
@@ -319,6 +381,23 @@ impl Network {
             .collect()
     }
 
+    pub fn upstream(&self, node: usize) -> BTreeSet<usize> {
+        self.peers(node, |peer| peer.is_feed)
+    }
+
+    pub fn downstream(&self, node: usize) -> BTreeSet<usize> {
+        self.peers(node, |peer| peer.is_subscriber)
+    }
+
+    /// The bytes of the transactions that a node has been sent, of use or not.
+    pub fn fetched(&self, node: usize) -> u64 {
+        self.received(node, Traffic::Transactions) + self.received(node, Traffic::Duplicates)
+    }
+
+    pub fn stuck_bytes(&self, node: usize) -> usize {
+        self.nodes[node].stuck_bytes
+    }
+
     pub fn events(&self, node: usize, event: Event) -> u64 {
         self.nodes[node].relay.counters().events(event)
     }
@@ -338,7 +417,7 @@ impl Network {
     }
 
     fn new_relay(&mut self, node: usize, config: Config, pool: MemoryPool, clock_error_ms: i64) -> Relay<MemoryPool> {
-        Relay::new(config, NodeKey([node as u8; 32]), self.random.random(), pool, self.clocks(clock_error_ms))
+        Relay::new(config, NodeKey([node as u8; 32]), self.random.0.random(), pool, self.clocks(clock_error_ms))
     }
 
     fn give_seeds(&mut self, node: usize) {
@@ -350,88 +429,6 @@ impl Network {
     fn clocks(&self, error_ms: i64) -> Now {
         let unix_ms = START_MS + self.now.since_start().as_millis() as u64;
         Now { instant: self.now, unix_ms: unix_ms.saturating_add_signed(error_ms) }
-    }
-
-    fn handle(&mut self, node: usize, input: Input) {
-        if let Some(unread) = &mut self.nodes[node].unread {
-            return unread.push((self.now, input));
-        }
-        let now = self.clocks(self.nodes[node].clock_error_ms);
-        self.nodes[node].relay.handle(now, input);
-        while let Some(output) = self.nodes[node].relay.poll_output() {
-            match output {
-                Output::Answer { ticket, verdict } => assert!(self.verdicts.insert(ticket, verdict).is_none()),
-                Output::Dial(address) => self.dial(node, address),
-                Output::Send { link, message } => self.send(node, link, message),
-                Output::Serve { link, .. } if self.nodes[self.other_end(link, node)].is_deaf => {}
-                Output::Serve { link, parcel } => {
-                    let pool = self.nodes[node].relay.pool();
-                    let transactions = parcel.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
-                    self.send(node, link, parcel.into_message(transactions));
-                    self.schedule(Duration::from_millis(1), node, Input::Served(link));
-                }
-                Output::Close { link, reason } => {
-                    self.nodes[node].close_reasons.push(reason);
-                    self.transmit(link, node, self.other_end(link, node), Input::Closed(link));
-                }
-            }
-        }
-    }
-
-    fn dial(&mut self, node: usize, address: Address) {
-        self.nodes[node].dials += 1;
-        let listener = self.nodes.iter().position(|it| Some(it.ip) == address.socket().map(|at| at.ip()));
-        let Some(listener) = listener.filter(|&listener| !self.is_cut(node, listener)) else {
-            return self.schedule(DIAL_TIMEOUT, node, Input::DialFailed(address));
-        };
-        let link = LinkId(self.links.len() as u64);
-        self.links.push([node, listener]);
-        for (end, other, dialled) in [(node, listener, Some(address)), (listener, node, None)] {
-            let (key, ip) = (NodeKey([other as u8; 32]), Some(self.nodes[other].ip));
-            let connection = Connection { link, dialled, key, ip, round_trip: 2 * ONE_WAY };
-            self.schedule(4 * ONE_WAY, end, Input::Connected(connection));
-        }
-    }
-
-    fn send(&mut self, node: usize, link: LinkId, message: Message) {
-        let to = self.other_end(link, node);
-        let message = match &mut self.nodes[node].meddler {
-            Some(meddler) => meddler(to, message),
-            None => Some(message),
-        };
-        if let Some(message) = message {
-            self.send_as_it_is(node, link, message);
-        }
-    }
-
-    fn send_as_it_is(&mut self, node: usize, link: LinkId, message: Message) {
-        let mut bytes = Vec::new();
-        message.encode(&mut bytes);
-        if let Some(message) = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap() {
-            let is_invalid = |transaction| self.invalid.contains(transaction);
-            let input = match &message {
-                Message::Bodies { transactions, .. } if transactions.iter().any(is_invalid) => Input::Refused(link),
-                _ => Input::Received { link, message },
-            };
-            self.transmit(link, node, self.other_end(link, node), input);
-        }
-    }
-
-    fn transmit(&mut self, link: LinkId, from: usize, to: usize, input: Input) {
-        if self.is_cut(from, to) || self.stalled.contains(&link) {
-            self.stalled.insert(link);
-        } else {
-            self.schedule(self.held_until.max(self.now) - self.now + ONE_WAY + self.nodes[to].lag, to, input);
-        }
-    }
-
-    fn schedule(&mut self, delay: Duration, node: usize, input: Input) {
-        self.serial += 1;
-        self.in_flight.insert(((self.now + delay).max(self.nodes[node].busy_until), self.serial), (node, input));
-    }
-
-    fn is_cut(&self, one: usize, other: usize) -> bool {
-        self.apart.contains(&one) != self.apart.contains(&other)
     }
 
     fn other_end(&self, link: LinkId, node: usize) -> usize {
@@ -447,28 +444,4 @@ fn ip_of(node: usize) -> IpAddr {
 /// A node answers on any port, and this is the usual one.
 pub fn address_of(node: usize) -> Address {
     SocketAddr::new(ip_of(node), 7400).into()
-}
-
-/// A meddler that empties every announcement, which leaves delivery to the repair.
-pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
-    match message {
-        Message::Announce(_) => Some(Message::Announce(vec![])),
-        Message::Mention(_) => Some(Message::Mention(vec![])),
-        other => Some(other),
-    }
-}
-
-/// A meddler that opens no exchange, which leaves delivery to the flood.
-pub fn never_ask(_to: usize, message: Message) -> Option<Message> {
-    (!matches!(message, Message::Ask { .. })).then_some(message)
-}
-
-/// A meddler that opens no exchange, and answers no announcement either.
-pub fn stay_mute(to: usize, message: Message) -> Option<Message> {
-    never_ask(to, message).filter(|message| !matches!(message, Message::Request { .. }))
-}
-
-/// A meddler that never sends a body.
-pub fn withhold_bodies(_to: usize, message: Message) -> Option<Message> {
-    (!matches!(message, Message::Bodies { .. })).then_some(message)
 }

@@ -1,0 +1,136 @@
+//! Ways for a node to misbehave.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use tidewire_protocol::wire::{
+    Description, Echo, Fingerprint, Held, Naming, Page, Parts, Pull, Reason, SliceFingerprint,
+};
+use tidewire_protocol::{Message, Salt};
+use tidewire_transaction::Slice;
+
+use crate::network::Network;
+
+/// Messages that a story has kept, with their addressees.
+pub type Kept = Rc<RefCell<VecDeque<(usize, Message)>>>;
+
+pub fn behave(_to: usize, message: Message) -> Option<Message> {
+    Some(message)
+}
+
+/// Says that it has nothing to pass on, which leaves delivery to the repair.
+pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
+    match message {
+        Message::Announce(_) | Message::Bodies { reason: Reason::Pushed { .. }, .. } => Some(Message::KeepAlive),
+        other => Some(other),
+    }
+}
+
+/// Pulls nothing, which leaves delivery to the flood.
+pub fn never_pull(_to: usize, message: Message) -> Option<Message> {
+    match message {
+        Message::Pull(pull) => Some(Message::Pull(Pull { limit: 0, ..pull })),
+        other => Some(other),
+    }
+}
+
+/// Pulls nothing, and answers no announcement either.
+pub fn stay_mute(to: usize, message: Message) -> Option<Message> {
+    never_pull(to, message).filter(|message| !matches!(message, Message::Request { .. } | Message::Ack { .. }))
+}
+
+/// Never sends a body, nor says that none will come.
+pub fn withhold_bodies(_to: usize, message: Message) -> Option<Message> {
+    (!is_delivery(&message)).then_some(message)
+}
+
+/// Whether a message brings bodies, or must stay behind those that do.
+pub fn is_delivery(message: &Message) -> bool {
+    matches!(message, Message::Bodies { .. } | Message::PullEnd(_))
+}
+
+impl Network {
+    /// Keeps a copy of some of a node's messages.
+    pub fn overhear(&mut self, node: usize, is_wanted: impl Fn(usize, &Message) -> bool + 'static) -> Kept {
+        let (kept, copies) = pair();
+        self.meddle(node, move |to, message| {
+            copies.borrow_mut().extend(is_wanted(to, &message).then(|| (to, message.clone())));
+            Some(message)
+        });
+        kept
+    }
+
+    /// Holds some of a node's messages back, and leaves the rest to a meddler.
+    pub fn hold_back(
+        &mut self,
+        node: usize,
+        is_held: impl Fn(usize, &Message) -> bool + 'static,
+        meddler: fn(usize, Message) -> Option<Message>,
+    ) -> Kept {
+        let (kept, held) = pair();
+        self.meddle(node, move |to, message| {
+            if !is_held(to, &message) {
+                return meddler(to, message);
+            }
+            held.borrow_mut().push_back((to, message));
+            None
+        });
+        kept
+    }
+
+    /// Sends what has been held back so far.
+    pub fn release(&mut self, node: usize, held: &Kept) {
+        held.take().into_iter().for_each(|(to, message)| self.forge(node, to, message));
+    }
+
+    /// Restarts a node, to learn from its greeting how it wants transactions named.
+    pub fn learn_naming(&mut self, node: usize) -> Naming {
+        let greetings = self.overhear(node, |_, message| matches!(message, Message::Hello(_)));
+        self.restart(node);
+        self.run_for(crate::seconds(2));
+        self.meddle(node, behave);
+        naming_in(&greetings)
+    }
+
+    /// A node agrees with no probe, and in every range it claims a false hash, and so many more than it holds.
+    pub fn lie(&mut self, node: usize, surplus: u64) {
+        let falsify = move |it: &mut Fingerprint| *it = Fingerprint { count: it.count + surplus, hash: 1 };
+        self.make_contrary(node);
+        self.meddle(node, move |_, mut message| {
+            if let Message::Echo(Echo { zones: answers, .. }) | Message::Parts(answers) = &mut message {
+                answers.iter_mut().for_each(|parts| match parts {
+                    Parts::Ranges(ranges) => ranges.iter_mut().for_each(falsify),
+                    Parts::Slices(slices) => slices.iter_mut().for_each(|slice| falsify(&mut slice.whole)),
+                    Parts::Same | Parts::Refused => {}
+                });
+            }
+            Some(message)
+        });
+    }
+}
+
+/// What the first of these greetings asks for.
+pub fn naming_in(greetings: &Kept) -> Naming {
+    let naming =
+        |(_, message): &(usize, Message)| if let Message::Hello(it) = message { Some(it.naming) } else { None };
+    greetings.borrow().iter().find_map(naming).expect("it has greeted")
+}
+
+/// Claims a million transactions in the slices of a minute ago.
+pub fn false_offer(now_ms: u64) -> Message {
+    let claim = SliceFingerprint { whole: Fingerprint { count: 10_000, hash: 1 }, sample: 1, is_in_flight: false };
+    Message::Offer((0..100).map(|at| (Slice(Slice::containing(now_ms - 60_000).0 + at), claim)).collect())
+}
+
+/// Asks for so many of the transactions of the 16 s up to this time, as one that has none of them would.
+pub fn pull_everything(until_ms: u64, limit: u64) -> Message {
+    let (last, nothing) = (Slice::containing(until_ms).0, Description::Filter(Page::default(), Vec::new()));
+    let slices =
+        (last + 1 - Pull::SLICES_MAX as u64..=last).map(|it| Held { slice: Slice(it), description: nothing.clone() });
+    Message::Pull(Pull { limit, insists: true, salt: Salt([1, 2]), slices: slices.collect() })
+}
+
+fn pair() -> (Kept, Kept) {
+    let kept = Kept::default();
+    (kept.clone(), kept)
+}

@@ -1,0 +1,181 @@
+//! Carrying out what the relays ask for, and moving time on.
+
+use bytes::BytesMut;
+use std::time::Duration;
+use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, LinkId, Message, NodeKey, Output};
+
+use super::{Network, ONE_WAY};
+
+/// How often a puppet shows that it is alive.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A message that has been through the wire's encoding.
+pub struct Packet {
+    link: LinkId,
+    from: usize,
+    input: Input,
+    is_parcel: bool,
+}
+
+/// Whose turn it is, when nothing arrives first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Tick(usize),
+    Line(usize),
+}
+
+impl Network {
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        loop {
+            let running = self.nodes.iter().enumerate().filter(|(_, node)| node.unread.is_none());
+            let ticks = running.map(|(at, it)| (it.puppet_due_at.unwrap_or(it.relay.deadline()), Turn::Tick(at)));
+            let lines = self.lines.iter().enumerate().filter_map(|(at, it)| Some((it.deadline()?, Turn::Line(at))));
+            let (deadline, turn) = ticks.chain(lines).min().unwrap();
+            if let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= deadline.min(end)) {
+                let ((at, _), (node, input)) = next.remove_entry();
+                self.now = at;
+                self.handle(node, input);
+            } else if deadline <= end {
+                self.now = self.now.max(deadline);
+                match turn {
+                    Turn::Tick(node) if self.nodes[node].puppet_due_at.is_some() => self.keep_alive(node),
+                    Turn::Tick(node) => self.handle(node, Input::Tick),
+                    Turn::Line(line) => self.lines[line].advance(self.now).into_iter().for_each(|it| self.depart(it)),
+                }
+            } else {
+                return self.now = end;
+            }
+        }
+    }
+
+    pub(super) fn handle(&mut self, node: usize, mut input: Input) {
+        if let Some(unread) = &mut self.nodes[node].unread {
+            return unread.push((self.now, input));
+        }
+        if self.nodes[node].puppet_due_at.is_some() {
+            return;
+        }
+        if let Input::Received { link, message } = &mut input {
+            match message {
+                Message::Probe(probe) if self.nodes[node].is_contrary => {
+                    probe.zones.iter_mut().for_each(|it| it.1 ^= 1)
+                }
+                Message::Request { announcement, .. } => {
+                    let numbers = self.announced.get(&(*link, node)).map(|it| &it.passed);
+                    *announcement =
+                        numbers.and_then(|it| it.get(usize::from(*announcement))).map_or(u16::MAX, |it| *it);
+                }
+                _ => {}
+            }
+        }
+        let now = self.clocks(self.nodes[node].clock_error_ms);
+        self.nodes[node].relay.handle(now, input);
+        while let Some(output) = self.nodes[node].relay.poll_output() {
+            self.carry_out(node, output);
+        }
+    }
+
+    fn carry_out(&mut self, node: usize, output: Output) {
+        match output {
+            Output::Answer { ticket, verdict } => assert!(self.verdicts.insert(ticket, verdict).is_none()),
+            Output::Dial(address) => self.dial(node, address),
+            Output::Send { link, message } => self.send(node, link, message, false),
+            Output::Serve { link, parcel } if self.nodes[self.other_end(link, node)].is_deaf => {
+                self.nodes[node].stuck_bytes += parcel.entries.iter().map(|entry| entry.size as usize).sum::<usize>();
+                self.blocked.insert((link, node));
+            }
+            Output::Serve { link, parcel } => {
+                let pool = self.nodes[node].relay.pool();
+                let transactions = parcel.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
+                self.send(node, link, parcel.into_message(transactions), true);
+            }
+            Output::Close { link, reason } => {
+                self.nodes[node].close_reasons.push(reason);
+                self.transmit(link, node, self.other_end(link, node), Input::Closed(link));
+            }
+        }
+    }
+
+    fn keep_alive(&mut self, node: usize) {
+        self.nodes[node].puppet_due_at = Some(self.now + KEEP_ALIVE_INTERVAL);
+        self.status(node).peers.iter().for_each(|peer| self.send_as_it_is(node, peer.link, Message::KeepAlive, false));
+    }
+
+    fn dial(&mut self, node: usize, address: Address) {
+        self.nodes[node].dials += 1;
+        let listener = self.nodes.iter().position(|it| Some(it.ip) == address.socket().map(|at| at.ip()));
+        let Some(listener) = listener.filter(|&listener| !self.is_cut(node, listener)) else {
+            return self.schedule(DIAL_TIMEOUT, node, Input::DialFailed(address));
+        };
+        let link = LinkId(self.links.len() as u64);
+        self.links.push([node, listener]);
+        for (end, other, dialled) in [(node, listener, Some(address)), (listener, node, None)] {
+            let (key, ip) = (NodeKey([other as u8; 32]), Some(self.nodes[other].ip));
+            let connection = Connection { link, dialled, key, ip, round_trip: 2 * ONE_WAY };
+            self.schedule(4 * ONE_WAY, end, Input::Connected(connection));
+        }
+    }
+
+    /// Sends a message of a node's own, as far as the story lets it.
+    fn send(&mut self, node: usize, link: LinkId, message: Message, is_parcel: bool) {
+        let (to, was_announcement) = (self.other_end(link, node), matches!(message, Message::Announce(_)));
+        // The end of a pull cannot overtake its parcels.
+        let is_stuck = matches!(message, Message::PullEnd(_)) && self.blocked.contains(&(link, node));
+        let message = match &mut self.nodes[node].meddler {
+            _ if is_stuck => None,
+            Some(meddler) => meddler(to, message),
+            None => Some(message),
+        };
+        if was_announcement {
+            let numbers = self.announced.entry((link, node)).or_default();
+            numbers.passed.extend(matches!(message, Some(Message::Announce(_))).then_some(numbers.made));
+            numbers.made += 1;
+        }
+        match message {
+            Some(message) => self.send_as_it_is(node, link, message, is_parcel),
+            None if is_parcel => self.schedule(Duration::from_millis(1), node, Input::Served(link)),
+            None => {}
+        }
+    }
+
+    pub(super) fn send_as_it_is(&mut self, from: usize, link: LinkId, message: Message, is_parcel: bool) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        let message = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap().unwrap();
+        let is_invalid = |transaction| self.invalid.contains(transaction);
+        let input = match &message {
+            Message::Bodies { transactions, .. } if transactions.iter().any(is_invalid) => Input::Refused(link),
+            _ => Input::Received { link, message },
+        };
+        let packet = Packet { link, from, input, is_parcel };
+        match self.nodes[from].uplink.or(self.nodes[self.other_end(link, from)].downlink) {
+            Some(line) => self.lines[line].push(link, bytes.len(), packet),
+            None => self.depart(packet),
+        }
+    }
+
+    fn depart(&mut self, Packet { link, from, input, is_parcel }: Packet) {
+        self.transmit(link, from, self.other_end(link, from), input);
+        if is_parcel {
+            self.schedule(Duration::from_millis(1), from, Input::Served(link));
+        }
+    }
+
+    pub(super) fn transmit(&mut self, link: LinkId, from: usize, to: usize, input: Input) {
+        if self.is_cut(from, to) || self.stalled.contains(&link) {
+            self.stalled.insert(link);
+        } else {
+            self.schedule(self.held_until.max(self.now) - self.now + ONE_WAY + self.nodes[to].lag, to, input);
+        }
+    }
+
+    pub(super) fn schedule(&mut self, delay: Duration, node: usize, input: Input) {
+        self.serial += 1;
+        self.in_flight.insert(((self.now + delay).max(self.nodes[node].busy_until), self.serial), (node, input));
+    }
+
+    fn is_cut(&self, one: usize, other: usize) -> bool {
+        self.apart.contains(&one) != self.apart.contains(&other)
+    }
+}

@@ -1,0 +1,43 @@
+//! A line of limited speed, which its links share packet by packet, as TCP connections do.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_protocol::{Instant, LinkId};
+
+const PACKET_SIZE: usize = 1500;
+
+pub struct Line<T> {
+    bytes_per_second: u32,
+    /// For each link, what waits, with the bytes of it that have yet to leave.
+    queues: BTreeMap<LinkId, VecDeque<(usize, T)>>,
+    turn: LinkId,
+    free_at: Instant,
+}
+
+impl<T> Line<T> {
+    pub fn new(bytes_per_second: u32) -> Self {
+        Self { bytes_per_second, queues: BTreeMap::new(), turn: LinkId(0), free_at: Instant::default() }
+    }
+
+    pub fn push(&mut self, link: LinkId, size: usize, item: T) {
+        self.queues.entry(link).or_default().push_back((size, item));
+    }
+
+    /// When the next packet can leave, if there is one.
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.queues.is_empty()).then_some(self.free_at)
+    }
+
+    /// Sends a packet, and returns what that was the last of.
+    pub fn advance(&mut self, now: Instant) -> Option<T> {
+        self.turn = self.queues.keys().copied().min_by_key(|&link| (link <= self.turn, link))?;
+        let queue = self.queues.get_mut(&self.turn)?;
+        let (left, _) = queue.front_mut()?;
+        let size = PACKET_SIZE.min(*left);
+        *left -= size;
+        self.free_at = now + Duration::from_secs(size as u64) / self.bytes_per_second;
+        let sent = queue.pop_front_if(|(left, _)| *left == 0);
+        self.queues.retain(|_, queue| !queue.is_empty());
+        sent.map(|(_, item)| item)
+    }
+}
