@@ -7,7 +7,7 @@
 
 #![no_main]
 
-#[path = "../../crates/protocol/tests/arbitrary_messages/trial.rs"]
+#[path = "../../crates/protocol/tests/arbitrary_messages/trial/mod.rs"]
 mod trial;
 
 use bytes::BytesMut;
@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut trial = Trial::new(u32::from_le_bytes(settings).into());
     for &step in steps {
         trial.random = ChaCha8Rng::seed_from_u64(u32::from_le_bytes(step).into());
-        let link = trial.unread.keys().copied().choose(&mut trial.random);
+        let link = trial.peers.keys().copied().choose(&mut trial.random);
         let said = match (step[0], link) {
             (0..8, Some(link)) => echo(&mut trial, link),
             (8..12, Some(link)) => echo(&mut trial, link).and_then(|echo| mangle(&mut trial, &echo)),
@@ -46,13 +46,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
 /// Something that the relay itself has said.
 fn echo(trial: &mut Trial, link: LinkId) -> Option<Message> {
-    trial.unread[&link].iter().choose(&mut trial.random).cloned()
+    trial.peers[&link].unread.iter().choose(&mut trial.random).cloned()
 }
 
 fn plausible(trial: &mut Trial, link: LinkId) -> Option<Message> {
-    match trial.unread.get_mut(&link)?.pop_front() {
-        Some(heard) => trial.reaction(heard),
-        None => Some(trial.remark()),
+    match trial.peers.get_mut(&link)?.unread.pop_front() {
+        Some(heard) => trial.reaction(link, heard).pop(),
+        None => Some(trial.remark(link)),
     }
 }
 

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Audience, Hello, Naming};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Hello, Naming};
 use tidewire_protocol::*;
 
 const LISTENERS: usize = 18_000;
@@ -133,7 +133,7 @@ impl Trial {
         }
         if self.chores_at <= at && !self.outbound.is_empty() {
             self.chores_at = at + Duration::from_secs(2);
-            self.outbound.keys().for_each(|&link| self.relay.handle(self.now, received(link, Message::Confirm)));
+            self.outbound.keys().for_each(|&link| self.relay.handle(self.now, received(link, Message::KeepAlive)));
             self.intrude();
         }
         while let Some(output) = self.relay.poll_output() {
@@ -202,14 +202,15 @@ fn received(link: LinkId, message: Message) -> Input {
 }
 
 fn hello(advertised: Option<Address>) -> Message {
-    let (Config { network, lifetime, .. }, salt) = (Config::default(), Salt([0; 16]));
+    let (Config { versions, features, network, lifetime, .. }, salt) = (Config::default(), Salt([0; 2]));
     Message::Hello(Hello {
+        versions,
+        features,
         network,
         lifetime,
         listens: true,
         naming: Naming { salt, bits: 20 },
         fingerprint_salt: salt,
-        audience: Audience::default(),
         wants_addresses: false,
         is_visit: false,
         insists: false,

@@ -1,67 +1,92 @@
 use bytes::BytesMut;
 use data_encoding::HEXLOWER;
 use proptest::prelude::*;
+use std::collections::BTreeSet;
 use tidewire_transaction::Slice;
 
 use super::*;
+use crate::SliceRange;
+
+const SALT: Salt = Salt([0x0706_0504_0302_0100, 0x0f0e_0d0c_0b0a_0908]);
+const SALT_HEX: &str = "000102030405060708090a0b0c0d0e0f";
 
 /// One of each message, with the bytes that `docs/protocol.md` makes of it.
 fn examples() -> Vec<(Message, String)> {
-    let stretch = |start, end| Stretch { start: Slice(start), end: Slice(end) };
-    let short_id = |slice, tag| ShortId { slice: Slice(slice), tag };
-    let short_ids = vec![short_id(300, 1), short_id(300, 2), short_id(302, 13)];
-    let groups = "04 ac02 03 da d402";
-    let (claim, none) = (Claim { count: 5, fingerprint: 9 }, Claim { count: 0, fingerprint: 0 });
-    let (salt, salt_hex) = (Salt([7; 16]), "07".repeat(16));
-    let audience = Audience { subscribers: 3, spreads: true, is_strained: false, is_behind: false };
-    let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 };
+    [link_examples(), flood_examples(), repair_examples()].concat()
+}
+
+fn link_examples() -> Vec<(Message, String)> {
     let addresses = ["192.0.2.1:7400", "[2001:db8::1]:2", "a.b:3"].map(|text| text.parse::<Address>().unwrap());
     let hello = Hello {
+        versions: 3..=4,
+        features: Features::PUSH,
         network: "abc".parse().unwrap(),
-        lifetime,
+        lifetime: Lifetime { ttl_ms: 1000, max_clock_error_ms: 100 },
         listens: true,
-        naming: Naming { salt, bits: 20 },
-        fingerprint_salt: salt,
-        audience,
+        naming: Naming { salt: SALT, bits: 20 },
+        fingerprint_salt: SALT,
         wants_addresses: true,
         is_visit: false,
         insists: true,
         advertised: Some(addresses[0].clone()),
     };
-    let probe = Probe { audience, zones: [(stretch(16, 32), claim), (stretch(32, 40), none), (stretch(64, 80), none)] };
-    let transaction = Transaction::new(2, &[], b"\xee").unwrap();
-    let bodies = Message::Bodies { lane: Lane::Bulk, ends_request: true, transactions: vec![transaction] };
-    let parent = TransactionId { created_ms: 2, hash: [0xab; 32] };
-    let sketch = Description { count: 6, tallies: [1; TALLIES], syndromes: vec![3] };
-    let ask = |question| Message::Ask { exchange: ExchangeId(0x0102), question };
-    let trade = |description| ask(Question::Trade { stretch: stretch(16, 32), salt, description });
-    let reply = |answer| Message::Reply { exchange: ExchangeId(0x0102), answer };
-    let request = SyndromeRequest { bits: 2, prefix: 1, from: 4, to: 9 };
     vec![
-        (Message::Hello(hello), format!("00 02 03616263 e807 64 1b 14 {salt_hex} {salt_hex} 83 fe c0000201 e81c")),
-        (Message::OtherVersion(1), "00 01".into()),
-        (Message::Probe(probe), "01 83 10 10 05 09000000 00 08 00 18 10 00".into()),
+        (Message::Hello(hello), format!("00 04 03 01 03616263 e807 64 1b 14 {SALT_HEX} {SALT_HEX} fe c0000201 e81c")),
+        (Message::OldHello(2), "00 02".into()),
+        (Message::Addresses(addresses.into()), format!("01 fe c0000201 e81c ff 20010db8{:024} 0200 03 612e62 0300", 1)),
+        (Message::Unknown { kind: 21, size: 2 }, "15 0000".into()),
+    ]
+}
+
+fn flood_examples() -> Vec<(Message, String)> {
+    let short_ids = [(300, 1), (300, 2), (302, 13)].map(|(slice, tag)| ShortId { slice: Slice(slice), tag });
+    let announce = |receipt| Message::Announce(Announcement { short_ids: short_ids.into(), checksum: 0x0809, receipt });
+    let bodies = |reason| Message::Bodies { reason, transactions: vec![Transaction::new(2, &[], b"\xee").unwrap()] };
+    let (announced, sent) = ("0908000000000000 04 ac02 03 dad402", "01 1700 01 0000000000000002 00 ee");
+    let receipt = Receipt(0x0102);
+    vec![
         (Message::Subscribe { insists: true }, "02 01".into()),
         (Message::Unsubscribe, "03".into()),
-        (Message::Decline, "04".into()),
-        (Message::Announce(short_ids.clone()), format!("05 {groups}")),
-        (Message::Request { skipped: 2, selection: Selection(vec![5]) }, "06 02 05".into()),
-        (Message::Want(short_ids.clone()), format!("07 {groups}")),
-        (Message::WantExactly(vec![parent]), format!("08 {parent}")),
-        (Message::Cancel(Lane::Bulk), "09 01".into()),
-        (Message::Mention(vec![parent]), format!("0a {parent}")),
-        (Message::Confirm, "0b".into()),
-        (Message::RollCall, "1e".into()),
-        (bodies, "0f 01 1700 01 0000000000000002 00 ee".into()),
-        (ask(Question::Survey(stretch(16, 32))), "10 0201 10 10".into()),
-        (trade(sketch), format!("11 0201 10 10 {salt_hex} 06 {} 03000000", "01".repeat(TALLIES))),
-        (ask(Question::Syndromes(vec![3, 4])), "12 0201 03000000 04000000".into()),
-        (ask(Question::Take { lane: Lane::Live, selection: Selection(vec![]) }), "13 0201 00".into()),
-        (reply(Answer::Parts(vec![claim, none])), "18 0201 05 09000000 00".into()),
-        (reply(Answer::NeedSyndromes(vec![request])), "19 0201 05 04 09".into()),
-        (reply(Answer::Offer { claim, short_ids }), format!("1a 0201 05 09000000 {groups}")),
-        (reply(Answer::Refusal), "1b 0201".into()),
-        (Message::Addresses(addresses.into()), format!("1c fe c0000201 e81c ff 20010db8{:024} 0200 03 612e62 0300", 1)),
+        (Message::KeepAlive, "04".into()),
+        (announce(None), format!("05 {announced}")),
+        (announce(Some(receipt)), format!("06 0201 {announced}")),
+        (Message::Request { announcement: 0x0304, selection: Selection(vec![5]) }, "07 0403 05".into()),
+        (Message::Ack { credit: 300, receipts: vec![receipt, Receipt(3)] }, "08 ac02 0201 0300".into()),
+        (bodies(Reason::Requested { is_last: false }), format!("09 {sent}")),
+        (bodies(Reason::Requested { is_last: true }), format!("0a {sent}")),
+        (bodies(Reason::Pushed { receipt: None }), format!("0b {sent}")),
+        (bodies(Reason::Pushed { receipt: Some(receipt) }), format!("0c 0201 {sent}")),
+        (bodies(Reason::Pulled), format!("0d {sent}")),
+    ]
+}
+
+fn repair_examples() -> Vec<(Message, String)> {
+    let query = |start, end, method| Query { range: SliceRange { start: Slice(start), end: Slice(end) }, method };
+    let (tree, sum) = (query(16, 32, Method::Tree), query(40, 48, Method::Sum));
+    let whole = Fingerprint { count: 5, hash: 9 };
+    let slice = SliceFingerprint { whole, sample: 0x0102, is_in_flight: true };
+    let ranges = Parts::Ranges(vec![whole, Fingerprint::default()]);
+    let slices = Parts::Slices(vec![slice, SliceFingerprint::default()]);
+    let report = Report { places_taken: 3, is_behind: true, pulled: 7 };
+    let held = vec![
+        Held { slice: Slice(16), description: Description::Sketch(vec![3, 4]) },
+        Held {
+            slice: Slice(18),
+            description: Description::Filter(Page { bits: 16, number: 1 }, vec![0x10001, 0x18000]),
+        },
+    ];
+    let outcomes = vec![Outcome::Done, Outcome::Truncated, Outcome::Undecodable, Outcome::Refused];
+    let probe = Probe { unix_ms: 1000, zones: vec![(tree, 1), (sum, 2)] };
+    let echo = Echo { unix_ms: 1000, report, zones: vec![Parts::Same, ranges] };
+    let pull = Pull { limit: 100, insists: true, salt: SALT, slices: held };
+    vec![
+        (Message::Probe(probe), "0e e807 01000000 10 20 02000000 08 11".into()),
+        (Message::Echo(echo), "0f e807 07 07 00 0a 05 09000000 00".into()),
+        (Message::Split(vec![tree, sum]), "10 10 20 08 11".into()),
+        (Message::Parts(vec![Parts::Refused, slices]), "11 01 0b 0b 09000000 0201 00".into()),
+        (Message::Offer(vec![(Slice(16), slice), (Slice(17), slice)]), "12 10 0b090000000201 00 0b090000000201".into()),
+        (Message::Pull(pull), format!("13 c901 {SALT_HEX} 10 04 03000000 04000000 01 05 818004 0300ff7f")),
+        (Message::PullEnd(outcomes), "14 00 01 02 03".into()),
     ]
 }
 
@@ -95,19 +120,55 @@ fn a_stream_may_be_cut_anywhere() {
 }
 
 #[test]
+fn every_type_has_an_example() {
+    let kinds: BTreeSet<_> = examples().iter().map(|(_, hex)| framed(hex)[1]).collect();
+    let is_known = |&kind: &u8| !matches!(decode(&[1, kind]), Ok(Some(Message::Unknown { .. })));
+    assert_eq!((0..=u8::MAX).filter(is_known).find(|kind| !kinds.contains(kind)), None);
+}
+
+#[test]
+fn a_greeting_may_have_fields_of_a_later_version() {
+    let (hello, hex) = link_examples().remove(0);
+    assert_eq!(decode(&framed(&format!("{hex} ffff"))), Ok(Some(hello)));
+}
+
+#[test]
 fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&[0xff, 0xff, 0x7f]), Err(WireError::TooLarge((1 << 21) - 1)));
     assert_eq!(decode(&[0xff; 11]), Err(WireError::OutOfRange("number")));
-    assert_eq!(decode(&framed("00 02 01 0a")), Err(WireError::OutOfRange("network name")));
-    assert_eq!(decode(&framed("1c 01 20 0100")), Err(WireError::OutOfRange("host name")));
-    let too_many = [&[0x85, 0x01, 0x1c][..], &[1, b'a', 1, 0].repeat(ADDRESSES_MAX + 1)].concat();
-    assert_eq!(decode(&too_many), Err(WireError::OutOfRange("number of addresses")));
-    assert_eq!(decode(&framed("14")), Err(WireError::UnknownType(20)));
     assert_eq!(decode(&framed("03 00")), Err(WireError::TrailingBytes));
-    assert_eq!(decode(&framed("05 20 01 02 01000000")), Err(WireError::Truncated));
-    assert_eq!(decode(&framed("05 20 01 ffffff7f")), Err(WireError::OutOfRange("number of short IDs")));
-    assert_eq!(decode(&framed("10 0000 ffffffffffffffff7f 01")), Err(WireError::OutOfRange("slice")));
-    assert_eq!(decode(&framed("0c 01 1500 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
+    assert_eq!(decode(&framed("05 0000000000000000 20 01 02 01000000")), Err(WireError::Truncated));
+    assert_eq!(decode(&framed("0d ffffffffffff3f")), Err(WireError::Truncated));
+    assert_eq!(decode(&framed("0d 01 1500 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
+    let too_many = [&[0x85, 0x01, 0x01][..], &[1, b'a', 1, 0].repeat(ADDRESSES_MAX + 1)].concat();
+    assert_eq!(decode(&too_many), Err(WireError::OutOfRange("length of list")));
+}
+
+#[test]
+fn a_number_that_later_code_relies_on_is_checked() {
+    let cases = [
+        ("00 03 03 00 01 0a".into(), "network name"),
+        ("00 03 03 00 0161 01 01 00 1d".into(), "width of short IDs"),
+        ("01 01 20 0100".into(), "host name"),
+        ("01 0161 0000".into(), "port"),
+        ("05 0000000000000000 21 01 01".into(), "width of short IDs"),
+        ("05 0000000000000000 20 01 00".into(), "number of short IDs"),
+        ("05 0000000000000000 20 01 8108".into(), "number of short IDs"),
+        ("05 0000000000000000 00 01 01 05".into(), "short ID or element"),
+        ("08 81808080808040".into(), "count"),
+        ("10 ffffffffffffffff7f 02".into(), "slice"),
+        ("10 00 00".into(), "range"),
+        ("10 00 ffff03".into(), "range to add up"),
+        ("11 8605".into(), "number of parts"),
+        (format!("13 00 {SALT_HEX} 00 00"), "size of sketch"),
+        (format!("13 00 {SALT_HEX} 00 8201"), "size of sketch"),
+        (format!("13 00 {SALT_HEX} 00 838002 01"), "size of filter"),
+        (format!("13 00 {SALT_HEX} 00 01 808008"), "page"),
+        ("14 04".into(), "outcome"),
+    ];
+    for (hex, field) in cases {
+        assert_eq!(decode(&framed(&hex)), Err(WireError::OutOfRange(field)), "{hex}");
+    }
 }
 
 proptest! {
@@ -129,7 +190,8 @@ proptest! {
 
     #[test]
     fn a_selection_picks_what_was_picked(picks in prop::collection::vec(prop::bool::weighted(0.8), 1..40)) {
-        let picked: Vec<_> = Selection::of(picks.iter().copied()).apply(0..picks.len()).collect();
-        prop_assert_eq!(picked, (0..picks.len()).filter(|&at| picks[at]).collect::<Vec<_>>());
+        let places: Vec<_> = (0..picks.len() as u16).filter(|&at| picks[usize::from(at)]).collect();
+        let picked: Vec<_> = Selection::of_places(&places, picks.len()).apply(0..picks.len() as u16).collect();
+        prop_assert_eq!(picked, places);
     }
 }

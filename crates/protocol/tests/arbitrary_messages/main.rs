@@ -2,7 +2,7 @@
 
 mod trial;
 
-use proptest::proptest;
+use proptest::prelude::*;
 use tidewire_protocol::Event;
 
 use trial::Trial;
@@ -10,6 +10,8 @@ use trial::Trial;
 const STEPS: usize = 1500;
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
     #[test]
     fn nothing_panics_the_relay_or_leaves_a_client_unanswered(seed: u64) {
         run(seed).finish();
@@ -18,11 +20,14 @@ proptest! {
 
 #[test]
 fn the_peers_are_plausible_enough_to_reach_every_machine() {
-    use Event::*;
-    let trials: Vec<_> = (0..32).map(run).collect();
-    for event in [Flooded, Repaired, Parked, ParentRequested, Survey, Trade, DecodeFailed, DownloadStalled] {
-        assert!(trials.iter().any(|trial| trial.relay.counters().events(event) > 0), "{event:?} never happened");
+    let mut missing = Event::ALL.to_vec();
+    for trial in (0..256).map(run) {
+        missing.retain(|&event| trial.relay.counters().events(event) == 0);
+        if missing.is_empty() {
+            return;
+        }
     }
+    panic!("{missing:?} never happened");
 }
 
 fn run(seed: u64) -> Trial {

@@ -1,0 +1,177 @@
+//! What the peers say.
+
+use rand::Rng;
+use tidewire_protocol::wire::*;
+use tidewire_protocol::*;
+use tidewire_transaction::Transaction;
+
+use super::Trial;
+
+impl Trial {
+    /// Something that nobody asked for, and that keeps the rules.
+    pub fn remark(&mut self, link: LinkId) -> Message {
+        match self.random.random_range(0..100) {
+            0..35 => self.announcement(link),
+            35..50 => self.push(link),
+            50..58 => Message::Probe(self.probe()),
+            58..62 => Message::Split(self.queries(Query::MAX)),
+            62..74 => Message::Offer(self.slices().into_iter().map(|it| (it, self.claim(link, it))).collect()),
+            74..84 => Message::Pull(self.pull()),
+            84..90 => Message::Subscribe { insists: self.random.random() },
+            90 => Message::Unsubscribe,
+            91..94 => Message::Request { announcement: self.word() as u16, selection: self.selection() },
+            94..97 => Message::Ack { credit: self.count(), receipts: self.several(|it| Receipt(it.count() as u16)) },
+            _ => self.pick([Message::KeepAlive, Message::Unknown { kind: 200, size: 3 }]),
+        }
+    }
+
+    /// Something that is likely to cost the link.
+    pub fn rudeness(&mut self, link: LinkId) -> Message {
+        let reason = self.pick([Reason::Requested { is_last: true }, Reason::Pushed { receipt: None }, Reason::Pulled]);
+        let queries = self.queries(Probe::ZONES_MAX);
+        match self.random.random_range(0..8) {
+            0 => self.hello(link),
+            1 => self.addresses(link),
+            2 => self.echo(link, &queries),
+            3 => Message::Parts(queries.iter().map(|query| self.parts(link, query)).collect()),
+            4 => Message::PullEnd(self.several(Self::outcome)),
+            _ => Message::Bodies { reason, transactions: self.several(Self::transaction) },
+        }
+    }
+
+    /// An answer in the right form.
+    pub fn reaction(&mut self, link: LinkId, heard: Message) -> Vec<Message> {
+        match heard {
+            Message::Subscribe { .. } if self.lies() => vec![Message::Unsubscribe],
+            Message::Announce(Announcement { receipt, .. }) => {
+                let announcement = self.peer(link).announcements_heard;
+                self.peer(link).announcements_heard = announcement.wrapping_add(1);
+                let request = Message::Request { announcement, selection: self.selection() };
+                [request].into_iter().chain(self.ack(receipt)).collect()
+            }
+            Message::Bodies { reason: Reason::Pushed { receipt }, .. } => self.ack(receipt).into_iter().collect(),
+            Message::Ack { credit, .. } => {
+                self.peer(link).credit = credit;
+                Vec::new()
+            }
+            Message::Request { announcement, selection } => self.requested(link, announcement, &selection),
+            Message::Probe(probe) => vec![self.echo(link, &probe.zones.iter().map(|it| it.0).collect::<Vec<_>>())],
+            Message::Split(queries) => vec![Message::Parts(queries.iter().map(|it| self.parts(link, it)).collect())],
+            Message::Pull(pull) => self.pulled(&pull),
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn hello(&mut self, link: LinkId) -> Message {
+        let naming = Naming { salt: Salt(self.random.random()), bits: self.pick([8, 20, 28]) };
+        let (listens, fingerprint_salt) = (self.random.random(), Salt(self.random.random()));
+        self.peer(link).mix(fingerprint_salt);
+        Message::Hello(Hello {
+            versions: if self.happens(self.mood.rudeness) { u64::MAX..=u64::MAX } else { VERSIONS },
+            features: self.pick([Features(0), Features::ALL, Features(u64::MAX)]),
+            network: NetworkName::default(),
+            lifetime: self.lifetime,
+            listens,
+            naming,
+            fingerprint_salt,
+            wants_addresses: self.random.random(),
+            is_visit: self.random.random_ratio(1, 20),
+            insists: self.random.random(),
+            advertised: listens.then(|| self.address()),
+        })
+    }
+
+    pub(super) fn addresses(&mut self, _: LinkId) -> Message {
+        Message::Addresses((0..self.pick([0, 1, ADDRESSES_MAX])).map(|_| self.address()).collect())
+    }
+
+    fn announcement(&mut self, link: LinkId) -> Message {
+        let mut members = self.several(Self::transaction);
+        members.push(self.transaction());
+        if self.random.random_ratio(1, 100) {
+            members = members.into_iter().cycle().take(SHORT_IDS_MAX).collect();
+        }
+        let naming = self.naming;
+        let short_id = |member: &Transaction| {
+            let ShortId { slice, tag } = naming.short_id(member.id());
+            ShortId { slice: slice.min(SliceRange::END_MAX), tag }
+        };
+        members.sort_unstable_by_key(short_id);
+        let mut short_ids: Vec<_> = members.iter().map(short_id).collect();
+        let mut checksum = members.iter().fold(0, |sum, member| sum ^ naming.long_id(member.id()));
+        if self.lies() {
+            match self.random.random_range(0..3) {
+                0 => short_ids[0].tag = 0,
+                1 => short_ids[members.len() - 1].tag = u32::MAX,
+                _ => checksum = self.random.random(),
+            }
+        }
+        self.peer(link).announced.push(members);
+        Message::Announce(Announcement { short_ids, checksum, receipt: self.receipt() })
+    }
+
+    fn push(&mut self, link: LinkId) -> Message {
+        let (mut transactions, receipt, peer) = (self.several(Self::transaction), self.receipt(), self.peer(link));
+        transactions.truncate(peer.credit.saturating_sub(peer.pushed) as usize);
+        peer.pushed += transactions.len() as u64;
+        Message::Bodies { reason: Reason::Pushed { receipt }, transactions }
+    }
+
+    fn ack(&mut self, receipt: Option<Receipt>) -> Option<Message> {
+        Some(Message::Ack { credit: self.count(), receipts: vec![receipt?] }).filter(|_| !self.lies())
+    }
+
+    /// The bodies in two messages. A liar leaves some out, and sends others twice.
+    fn requested(&mut self, link: LinkId, announcement: u16, selection: &Selection) -> Vec<Message> {
+        let members = self.peer(link).announced.get(usize::from(announcement)).cloned().unwrap_or_default();
+        let mut first: Vec<_> = selection.apply(members.into_iter()).collect();
+        if !first.is_empty() && self.lies() {
+            first = vec![first[0].clone(); self.random.random_range(0..=first.len())];
+        }
+        let last = first.split_off(self.random.random_range(0..=first.len()));
+        let bodies = |(is_last, transactions)| Message::Bodies { reason: Reason::Requested { is_last }, transactions };
+        [(false, first), (true, last)].map(bodies).into()
+    }
+
+    fn probe(&mut self) -> Probe {
+        let zones = self.queries(Probe::ZONES_MAX).into_iter().map(|query| (query, self.word())).collect();
+        Probe { unix_ms: self.clock_ms(), zones }
+    }
+
+    fn echo(&mut self, link: LinkId, queries: &[Query]) -> Message {
+        let mut report = Report::default();
+        if self.lies() {
+            let places_taken = self.pick([0, 9, 10, Report::NO_PLACES - 1, Report::NO_PLACES]);
+            report = Report { places_taken, is_behind: self.random.random(), pulled: self.count() };
+        }
+        let zones = queries.iter().map(|query| self.parts(link, query)).collect();
+        Message::Echo(Echo { unix_ms: self.clock_ms(), report, zones })
+    }
+
+    fn parts(&mut self, link: LinkId, query: &Query) -> Parts {
+        match self.random.random_range(0..20) {
+            0 => Parts::Refused,
+            1..8 => Parts::Same,
+            _ if query.is_narrow() => Parts::Slices(query.range.slices().map(|it| self.claim(link, it)).collect()),
+            _ => Parts::Ranges(query.parts().map(|range| self.fingerprint(range)).collect()),
+        }
+    }
+
+    fn pull(&mut self) -> Pull {
+        let salt = Salt(self.random.random());
+        let slices = self.slices().into_iter().map(|slice| Held { slice, description: self.description(slice, &salt) });
+        let slices = slices.collect();
+        Pull { limit: self.count(), insists: self.random.random(), salt, slices }
+    }
+
+    /// What has been made in the slices, whatever the relay says that it has. A liar sends something else.
+    fn pulled(&mut self, pull: &Pull) -> Vec<Message> {
+        let mut transactions: Vec<_> = pull.slices.iter().flat_map(|held| self.made_in(held.slice)).cloned().collect();
+        if self.lies() {
+            transactions = self.several(Self::transaction);
+        }
+        transactions.truncate(pull.limit as usize);
+        let outcomes = pull.slices.iter().map(|_| self.outcome()).collect();
+        vec![Message::Bodies { reason: Reason::Pulled, transactions }, Message::PullEnd(outcomes)]
+    }
+}
