@@ -28,7 +28,7 @@ Simulated at 7,000 tx/s, in B per transaction:
 
 | | The asker lists | The other end lists |
 |---|---|---|
-| `no-feeds.toml`, 120 nodes: listeners / dial-only | 21.6 / 6.0 | 18.4 / 8.4 |
+| `no-upstream.toml`, 120 nodes: listeners / dial-only | 21.6 / 6.0 | 18.4 / 8.4 |
 | The same, at the worst node | 72.7 | 39.4 |
 | The same, p99 to the last node | 7.95 s | 7.91 s |
 | `partition-even-capped.toml`: sketches and offers | 5.27 + 0.63 (100 nodes) | 0.33 + 1.86 (50 nodes) |

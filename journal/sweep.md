@@ -73,5 +73,5 @@ Two seeds at 8 and at 32 links, so four runs of each. [The whole table](../resul
 I had expected every new scenario to fail. `cut-off-partly`, `cut-off-one-way`, `partition-three-sides`, `partition-shared-cores`, `staggered-start`
 and `unlike-lines` pass when shrunk. The first three had failed only over real TCP, so there the simulator is still too kind.
 
-Some failures look like the shrinking's doing. The limits on overhead in `peak`, `no-feeds`, `sim-thousand` and `sim-hostile` were set for larger loads or networks, and
+Some failures look like the shrinking's doing. The limits on overhead in `peak`, `no-upstream`, `sim-thousand` and `sim-hostile` were set for larger loads or networks, and
 `sim-kestrel` and `sim-discovery` have too little load for growth to mean much. So may be `storm` in the two uneven partitions (1.17 in one run, against 1.1). Judge those at their own size.

@@ -47,7 +47,7 @@ pub struct Report {
     pub recent: Recent,
     /// About how many transactions it lacks. Null until it has compared with a peer.
     pub backlog: Option<u64>,
-    /// Whether it lacks no more than the usual stragglers.
+    /// Whether it lacks no more than what is in flight.
     pub caught_up: bool,
     /// Whether it has yet to catch up for the first time since it started, and so denies nothing.
     #[serde(default)]
@@ -60,9 +60,7 @@ pub struct Report {
     #[serde(default)]
     pub unbroadcast: usize,
     /// The memory of those that wait for a parent.
-    pub parked_bytes: usize,
-    /// How long it gives the flood before it reconciles.
-    pub settling_delay_ms: u64,
+    pub orphan_bytes: usize,
     /// Why it would answer `busy`, or null.
     pub busy: Option<String>,
     /// Why `/readyz` would fail, or null.
@@ -80,10 +78,10 @@ pub struct PeerCounts {
     pub inbound: usize,
     /// The most that it accepts.
     pub inbound_max: usize,
-    /// The peers that announce everything to it.
-    pub feeds: usize,
-    /// The peers that it announces everything to.
-    pub subscribers: usize,
+    /// The peers that it has subscribed to.
+    pub upstream: usize,
+    /// The peers that have subscribed to it.
+    pub downstream: usize,
 }
 
 /// A link to another node.
@@ -99,12 +97,12 @@ pub struct Link {
     pub remote: Option<String>,
     /// How long ago it was made.
     pub age_ms: u64,
-    /// As measured then.
+    /// Smoothed, and with the queues at both ends.
     pub round_trip_ms: u64,
-    /// The peer announces everything to this node.
-    pub feed: bool,
-    /// This node announces everything to the peer.
-    pub subscriber: bool,
+    /// This node has subscribed to the peer.
+    pub upstream: bool,
+    /// The peer has subscribed to this node.
+    pub downstream: bool,
     /// All that has come over it.
     pub received_bytes: u64,
     /// All that has gone over it.
@@ -145,8 +143,8 @@ impl PeerCounts {
             outbound_wanted: config.outbound,
             inbound: count(|peer| peer.dialled.is_none()),
             inbound_max: if config.listens { config.max_inbound } else { 0 },
-            feeds: count(|peer| peer.is_feed),
-            subscribers: count(|peer| peer.is_subscriber),
+            upstream: count(|peer| peer.is_upstream),
+            downstream: count(|peer| peer.is_downstream),
         }
     }
 }

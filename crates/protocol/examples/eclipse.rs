@@ -113,7 +113,7 @@ struct Trial {
 impl Trial {
     fn start(world: World, seed: u64, book: &[Remembered]) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let config = Config { listens: true, outbound: world.outbound, feeds: 0, ..Config::default() };
+        let config = Config { listens: true, outbound: world.outbound, upstream: 0, ..Config::default() };
         let now = Now { instant: Instant::default(), unix_ms: 1_800_000_000_000 };
         let mut relay = Relay::new(config, NodeKey([0xff; 32]), random.random(), MemoryPool::default(), now);
         (LISTENERS..LISTENERS + SEEDS).for_each(|seed| relay.handle(now, Input::Seed(world.address(seed))));

@@ -29,12 +29,12 @@ pub struct Config {
     pub max_upload: Option<NonZeroU64>,
     /// How many near peers a listener subscribes to. It adds a random one half of the time, and a node that only dials
     /// takes one at most. With none, it learns by reconciliation alone.
-    pub feeds: usize,
+    pub upstream: usize,
     /// How many peers may subscribe to this node, if they find no other. One that does not listen costs the whole of
     /// the network's traffic in upload.
-    pub max_subscribers: usize,
+    pub max_downstream: usize,
     /// How many peers are sent a transaction that this node accepted from a client.
-    pub first_announcements: usize,
+    pub first_hops: usize,
     /// How long the flood collects transactions before it passes them on. When there are few it waits up to 200 ms.
     pub batch_interval: Duration,
     /// The width of the short IDs that this node asks for, from 8 to 28. Narrower ones leave more to the repair.
@@ -56,9 +56,9 @@ impl Default for Config {
             outbound: 32,
             max_inbound: 120,
             max_upload: None,
-            feeds: 2,
-            max_subscribers: 24,
-            first_announcements: 3,
+            upstream: 2,
+            max_downstream: 24,
+            first_hops: 3,
             batch_interval: Duration::from_millis(60),
             short_id_bits: 20,
             versions: VERSIONS,

@@ -11,20 +11,18 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The listeners in its address book.
     pub known_addresses: usize,
-    /// About how many settled transactions the node lacks, going by its peers' probes. `None` before the first probe.
+    /// About how many transactions the node lacks, those in flight aside. `None` before the first comparison.
     pub backlog: Option<u64>,
-    /// Whether it has heard from a peer, and lacks no more than the usual stragglers.
+    /// Whether no peer that can be believed shows anything that it lacks, but for what is in flight.
     pub caught_up: bool,
     /// Why a new submission would be refused.
     pub busy: Option<Busy>,
     /// The bytes of transactions that wait for a parent.
-    pub parked_bytes: usize,
+    pub orphan_bytes: usize,
     /// The transactions that have been requested and have not come yet.
     pub downloads: usize,
     /// Its own clients' transactions that no peer is known to hold yet.
     pub unbroadcast: usize,
-    /// How long the flood is given before a slice is reconciled.
-    pub settling_delay: Duration,
     /// How far its clock is ahead of most outbound peers', to a second or so. `None` until they have told it.
     pub clock_ahead_ms: Option<i64>,
 }
@@ -38,10 +36,10 @@ pub struct PeerStatus {
     pub dialled: Option<Address>,
     /// Smoothed, and with the queues at both ends.
     pub round_trip: Duration,
-    /// The peer announces everything to this node.
-    pub is_feed: bool,
-    /// This node announces everything to the peer.
-    pub is_subscriber: bool,
+    /// This node has subscribed to the peer.
+    pub is_upstream: bool,
+    /// The peer has subscribed to this node.
+    pub is_downstream: bool,
 }
 
 /// What received bytes were for. All but [`Traffic::Transactions`] is overhead.

@@ -100,16 +100,16 @@ struct NetworkFlags {
 #[derive(Args)]
 #[command(next_help_heading = "Tuning")]
 struct TuningFlags {
-    /// How many peers to ask to announce everything. With none, the node learns by reconciliation alone
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().feeds)]
-    feeds: usize,
-    /// How many peers may have this node as a feed. Each costs about half the network's traffic in upload
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_subscribers)]
-    max_subscribers: usize,
-    /// How many peers, beside subscribers, hear of a transaction accepted from a client
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().first_announcements)]
-    first_announcements: usize,
-    /// How long announcements are collected when traffic is heavy
+    /// How many near peers to subscribe to (one at most, without --listen). With none, it learns by reconciliation alone
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().upstream)]
+    upstream: usize,
+    /// How many peers may subscribe to this node. Each costs up to the whole of the network's traffic in upload
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_downstream)]
+    max_downstream: usize,
+    /// How many peers are sent a transaction that was accepted from a client
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().first_hops)]
+    first_hops: usize,
+    /// How long transactions are collected before they are passed on, when traffic is heavy
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     #[arg(default_value = humantime::format_duration(RelayConfig::default().batch_interval).to_string())]
     batch_interval: Duration,
@@ -186,9 +186,9 @@ impl Flags {
             outbound: links.outbound,
             max_inbound: links.max_inbound,
             max_upload: links.max_upload,
-            feeds: tuning.feeds,
-            max_subscribers: tuning.max_subscribers,
-            first_announcements: tuning.first_announcements,
+            upstream: tuning.upstream,
+            max_downstream: tuning.max_downstream,
+            first_hops: tuning.first_hops,
             batch_interval: tuning.batch_interval,
             short_id_bits: tuning.short_id_bits,
             ..RelayConfig::default()

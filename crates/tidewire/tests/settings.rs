@@ -20,7 +20,7 @@ fn in_force(listing: &str) -> Vec<&str> {
 
 #[test]
 fn a_flag_beats_the_environment_which_beats_the_file() {
-    let file = "data-dir = 'pool'\nseed = ['a:1', 'b:2']\noutbound = 1\nmax-inbound = 1\nfeeds = 1";
+    let file = "data-dir = 'pool'\nseed = ['a:1', 'b:2']\noutbound = 1\nmax-inbound = 1\nupstream = 1";
     let variables = [("TIDEWIRE_OUTBOUND", "2"), ("TIDEWIRE_MAX_INBOUND", "2")];
     assert_eq!(
         in_force(&config(file, &variables, &["--outbound", "3"]).unwrap()),
@@ -29,7 +29,7 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
             "seed = [\"a:1\", \"b:2\"]  # from the file",
             "outbound = 3  # from --outbound",
             "max-inbound = 2  # from TIDEWIRE_MAX_INBOUND",
-            "feeds = 1  # from the file",
+            "upstream = 1  # from the file",
         ]
     );
     let listing = config("seed = 'a:1'", &[("TIDEWIRE_SEED", "c:3,d:4")], &[]).unwrap();
@@ -65,7 +65,7 @@ fn a_mistake_in_the_file_is_named_with_its_line() {
         ("ttl = 2h", "line 3"),
         ("advertise = 'a:1'", "`advertise` is of no use without `listen`"),
     ] {
-        let error = config(&format!("feeds = 1\n\n{mistake}"), &[], &[]).unwrap_err();
+        let error = config(&format!("upstream = 1\n\n{mistake}"), &[], &[]).unwrap_err();
         assert!(error.contains(complaint), "{error}");
     }
     assert!(config("listen = '127.0.0.1:1'", &[], &["--advertise", "a:1"]).is_ok());
@@ -75,5 +75,5 @@ fn a_mistake_in_the_file_is_named_with_its_line() {
 fn a_mistake_in_the_environment_is_named_with_its_variable() {
     let error = config("", &[("TIDEWIRE_MAX_INBOUND", "many")], &[]).unwrap_err();
     assert!(error.contains("it comes from TIDEWIRE_MAX_INBOUND"), "{error}");
-    assert!(!config("", &[("TIDEWIRE_FEEDS", "1")], &["--feeds", "many"]).unwrap_err().contains("TIDEWIRE_"));
+    assert!(!config("", &[("TIDEWIRE_UPSTREAM", "1")], &["--upstream", "many"]).unwrap_err().contains("TIDEWIRE_"));
 }

@@ -57,7 +57,7 @@ pub struct ScenarioFlags {
     /// Decides the topology, the load and the faults [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Change any key of the scenario, like node.feeds=3 or fault=[]. May be repeated
+    /// Change any key of the scenario, like node.upstream=3 or fault=[]. May be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
 }

@@ -104,7 +104,7 @@ impl Insider {
         }
     }
 
-    /// Subscribes peers without their asking. Its own feeds are spared, or they would drop it.
+    /// Subscribes peers without their asking. Its upstream peers are spared, or they would drop it.
     fn push(&mut self, stage: &mut Stage) {
         self.pushed_to.retain(|link| stage.links.contains_key(link));
         for (link, _) in stage.draw_peers(PUSHED_TO) {

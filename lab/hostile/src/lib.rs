@@ -68,13 +68,13 @@ impl Role {
     /// The settings for its puppet, given those of an honest node.
     pub fn puppet_config(&self, honest: Config) -> Config {
         let open_to_all =
-            Config { listens: true, max_inbound: 10_000, max_subscribers: 10_000, max_upload: None, ..honest };
+            Config { listens: true, max_inbound: 10_000, max_downstream: 10_000, max_upload: None, ..honest };
         if Insider::plays(self.way) {
-            // A third feed and shorter batches put its announcements ahead of honest ones.
+            // A third upstream peer and shorter batches put its announcements ahead of honest ones.
             let batch_interval = open_to_all.batch_interval / 2;
-            Config { outbound: PUPPET_OUTBOUND, feeds: 3, batch_interval, ..open_to_all }
+            Config { outbound: PUPPET_OUTBOUND, upstream: 3, batch_interval, ..open_to_all }
         } else {
-            Config { outbound: 0, feeds: 0, ..open_to_all }
+            Config { outbound: 0, upstream: 0, ..open_to_all }
         }
     }
 }

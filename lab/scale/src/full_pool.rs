@@ -19,7 +19,7 @@ use crate::times::Times;
 /// How often each quick measurement is made.
 const ROUNDS: usize = 3;
 const READS_PER_ROUND: usize = 2000;
-/// Time for links to be made and feeds chosen.
+/// Time for links to be made and upstream peers chosen.
 const WARM_UP: Duration = Duration::from_secs(10);
 
 #[derive(Args)]

@@ -276,10 +276,10 @@ mod tests {
     #[test]
     fn overrides_change_keys_and_add_them() {
         let text = "[load]\nrate = 5\n[[fault]]\nkind = 'partition'\nlasting = '5s'\nshare = 0.5";
-        let changes = ["load.rate=70", "duration=20s", "node.feeds=0", "fault.0.share=0.1"];
+        let changes = ["load.rate=70", "duration=20s", "node.upstream=0", "fault.0.share=0.1"];
         let scenario = Scenario::parse(text, &changes.map(|change| change.parse().unwrap())).unwrap();
         assert_eq!((scenario.load.rate, scenario.duration.as_secs()), (70.0, 20));
-        assert_eq!((scenario.node.feeds, scenario.faults[0].share), (Some(0), Some(0.1)));
+        assert_eq!((scenario.node.upstream, scenario.faults[0].share), (Some(0), Some(0.1)));
 
         assert_eq!(complaint(text, &["fault.1.share=0.1"]), "`fault.1.share` is not in the scenario");
         assert!(complaint(text, &["load.rate=-1"]).starts_with("`load.rate` is -1"), "the file's line is not to blame");

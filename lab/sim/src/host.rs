@@ -251,9 +251,9 @@ impl<'w, P: Protocol> Host<'w, P> {
             outbound: settings.outbound,
             max_inbound: settings.max_inbound,
             max_upload: settings.max_upload.and_then(|size| size.as_u64().try_into().ok()),
-            feeds: settings.feeds.unwrap_or(default.feeds),
-            max_subscribers: settings.max_subscribers.unwrap_or(default.max_subscribers),
-            first_announcements: settings.first_announcements.unwrap_or(default.first_announcements),
+            upstream: settings.upstream.unwrap_or(default.upstream),
+            max_downstream: settings.max_downstream.unwrap_or(default.max_downstream),
+            first_hops: settings.first_hops.unwrap_or(default.first_hops),
             batch_interval: settings.batch_interval.unwrap_or(default.batch_interval),
             short_id_bits: settings.short_id_bits.unwrap_or(default.short_id_bits),
             ..default

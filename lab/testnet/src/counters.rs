@@ -64,7 +64,7 @@ mod tests {
         let mut counters = Counters::default();
         let [earlier, _, later] = [(100, 5), (100, 7), (101, 6)].map(|(process, value)| {
             let metrics = format!(
-                "# HELP tidewire_trades_total x 1\ntidewire_peers 3\ntidewire_trades_total {value}\n\
+                "# HELP tidewire_pulls_total x 1\ntidewire_peers 3\ntidewire_pulls_total {value}\n\
                  tidewire_peer_received_bytes_total{{kind=\"probes\"}} {value}0\n"
             );
             counters.update(process, &metrics);
@@ -74,7 +74,7 @@ mod tests {
         });
         let mut measurements = Measurements::default();
         later.note_rise_since(&earlier, &mut measurements);
-        assert_eq!(measurements.counters, [("trades".into(), 8)].into());
+        assert_eq!(measurements.counters, [("pulls".into(), 8)].into());
         assert_eq!(measurements.received_by_kind, [("probes".into(), 80)].into());
     }
 }

@@ -296,9 +296,9 @@ fn flags(network: Option<NetworkName>, addresses: &Addresses, settings: &NodeSet
         ("max-clock-error", Some(time(settings.max_clock_error))),
         ("max-pool-size", settings.max_pool_size.map(|size| format!("{}B", size.as_u64()))),
         ("max-upload", settings.max_upload.map(|size| format!("{}B", size.as_u64()))),
-        ("feeds", settings.feeds.map(text)),
-        ("max-subscribers", settings.max_subscribers.map(text)),
-        ("first-announcements", settings.first_announcements.map(text)),
+        ("upstream", settings.upstream.map(text)),
+        ("max-downstream", settings.max_downstream.map(text)),
+        ("first-hops", settings.first_hops.map(text)),
         ("batch-interval", settings.batch_interval.map(time)),
         ("short-id-bits", settings.short_id_bits.map(text)),
     ];

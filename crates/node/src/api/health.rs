@@ -40,8 +40,7 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         catch_up: snapshot.catch_up,
         downloads: status.downloads,
         unbroadcast: status.unbroadcast,
-        parked_bytes: status.parked_bytes,
-        settling_delay_ms: status.settling_delay.as_millis() as u64,
+        orphan_bytes: status.orphan_bytes,
         busy: snapshot.busy,
         not_ready: snapshot.not_ready,
     };

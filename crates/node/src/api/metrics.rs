@@ -93,14 +93,12 @@ impl Metrics {
         let limits = both(peers.outbound_wanted, peers.inbound_max);
         self.gauges("max_peers", "The links that the node dials, or accepts at most", "direction", limits);
         self.gauge("known_addresses", "Listeners in the address book", status.known_addresses as u64);
-        self.gauge("feeds", "Peers that announce everything to this node", peers.feeds as u64);
-        self.gauge("subscribers", "Peers that this node announces everything to", peers.subscribers as u64);
-        self.gauge("backlog_transactions", "About how many settled ones the node lacks", status.backlog.unwrap_or(0));
+        self.gauge("upstream_peers", "Peers that this node has subscribed to", peers.upstream as u64);
+        self.gauge("downstream_peers", "Peers that have subscribed to this node", peers.downstream as u64);
+        self.gauge("backlog_transactions", "About how many the node lacks", status.backlog.unwrap_or(0));
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
         self.gauge("unbroadcast_transactions", "Submissions that no peer is known to hold", status.unbroadcast as u64);
-        self.gauge("parked_bytes", "Bytes of transactions that wait for a parent", status.parked_bytes as u64);
-        let delay = status.settling_delay.as_secs_f64();
-        self.gauge("settling_delay_seconds", "How long the flood is given before reconciliation", delay);
+        self.gauge("orphan_bytes", "Bytes of transactions that wait for a parent", status.orphan_bytes as u64);
     }
 
     fn add_validator(&mut self, api: &Api) {

@@ -75,8 +75,8 @@ impl Driver {
             remote: facts.remote.map(|address| address.to_string()),
             age_ms: facts.opened_at.elapsed().as_millis() as u64,
             round_trip_ms: peer.round_trip.as_millis() as u64,
-            feed: peer.is_feed,
-            subscriber: peer.is_subscriber,
+            upstream: peer.is_upstream,
+            downstream: peer.is_downstream,
             received_bytes: facts.received.load(Relaxed),
             sent_bytes: facts.sent.load(Relaxed),
         })

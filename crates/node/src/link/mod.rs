@@ -36,7 +36,7 @@ pub(crate) use outgoing::{Outbox, Outgoing};
 const FAREWELL: Duration = Duration::from_secs(1);
 
 /// The parcels of a backlog that may wait for the driver. Each is a hundred times the work of the flood's usual
-/// message, so if links simply took turns, a feed could not get its many small ones through.
+/// message, so if links simply took turns, an upstream peer could not get its many small ones through.
 pub(crate) const BACKLOG_PARCELS_MAX: usize = 2;
 
 /// What all links share.

@@ -21,7 +21,7 @@ fn both_ends_describe_a_link_alike() {
         let (near, far) = (status(&dialler), status(&listener));
         let ([outbound], [inbound]) = (&near.links[..], &far.links[..]) else { return false };
         assert_eq!((&outbound.key, &inbound.key), (&far.key, &near.key));
-        outbound.feed && inbound.subscriber && (10_000..=inbound.sent_bytes).contains(&outbound.received_bytes)
+        outbound.upstream && inbound.downstream && (10_000..=inbound.sent_bytes).contains(&outbound.received_bytes)
     });
     assert_eq!(dialler.metric("tidewire_admitted_transactions_total"), 1);
     assert!(listener.metric("tidewire_submission_duration_seconds_count") >= 1);

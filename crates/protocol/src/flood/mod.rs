@@ -163,7 +163,7 @@ impl Flood {
         if self.stream.has_subscriber(link) {
             return;
         }
-        if is_available && self.stream.subscribe(link, peer.listens, insists, config.max_subscribers) {
+        if is_available && self.stream.subscribe(link, peer.listens, insists, config.max_downstream) {
             self.welcome(sender, link);
         } else {
             sender.context.send(link, Message::Unsubscribe);
@@ -219,7 +219,7 @@ impl Flood {
                 }
             }
         }
-        let fanout = sender.context.config.first_announcements;
+        let fanout = sender.context.config.first_hops;
         for dispatch in self.first_hop.tick(now, links, self.upstream.first(), fanout) {
             sender.context.count(Event::Rebroadcast, dispatch.batch.len());
             self.dispatch(sender, &dispatch);
@@ -229,7 +229,7 @@ impl Flood {
     /// Sends the batches and acks that are due. `may_push` says whose pushes the node could take.
     pub fn flush(&mut self, sender: &mut Sender, pace: Pace, may_push: impl Fn(LinkId) -> bool) {
         let (links, now, config) = (sender.links, sender.context.now, &sender.context.config);
-        let (listens, batch_interval, fanout) = (config.listens, config.batch_interval, config.first_announcements);
+        let (listens, batch_interval, fanout) = (config.listens, config.batch_interval, config.first_hops);
         if self.first_hop.deadline(batch_interval).is_some_and(|deadline| deadline <= now) {
             let (items, dispatches) = self.first_hop.flush(now, links, self.upstream.first(), fanout);
             dispatches.iter().for_each(|dispatch| self.dispatch(sender, dispatch));
@@ -263,7 +263,7 @@ impl Flood {
     }
 
     pub fn places_taken(&self, context: &Context) -> u8 {
-        let has_room = self.stream.subscribers().len() < context.config.max_subscribers;
+        let has_room = self.stream.subscribers().len() < context.config.max_downstream;
         if has_room { self.stream.places_taken() } else { Report::NO_PLACES }
     }
 

@@ -79,7 +79,7 @@ pub(super) struct Outlook<'a> {
 
 impl Upstream {
     pub fn new(context: &mut Context) -> Self {
-        let (near, listens) = (context.config.feeds, context.config.listens);
+        let (near, listens) = (context.config.upstream, context.config.listens);
         let mut wanted = vec![Role::Near; if listens { near } else { near.min(1) }];
         wanted.extend((listens && near > 0 && context.random.random()).then_some(Role::Random));
         let (chosen, passed_over, gaps) = Default::default();

@@ -146,8 +146,8 @@ impl<P: Pool> Relay<P> {
             link,
             dialled: peer.link.dialled.clone(),
             round_trip: peer.round_trip().smoothed(),
-            is_feed: self.flood.is_upstream(link),
-            is_subscriber: self.flood.is_subscriber(link),
+            is_upstream: self.flood.is_upstream(link),
+            is_downstream: self.flood.is_subscriber(link),
         });
         Status {
             peers: peers.collect(),
@@ -157,9 +157,8 @@ impl<P: Pool> Relay<P> {
             caught_up: self.repair.is_caught_up() && self.clock.refutation().is_none(),
             busy: self.busy(),
             unbroadcast: self.flood.first_hop().unbroadcast(),
-            parked_bytes: self.holdings.orphans.size(),
+            orphan_bytes: self.holdings.orphans.size(),
             downloads: self.links.iter().map(|(_, peer)| peer.flood.owed + peer.repair.owed).sum(),
-            settling_delay: FLOOD_TIME,
             clock_ahead_ms: self.clock.ahead_ms(),
         }
     }

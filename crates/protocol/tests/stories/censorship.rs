@@ -36,7 +36,7 @@ impl Censor {
     fn after(wait: Duration) -> Self {
         let mut network = Network::new(&[&[], &[ALICE], &[]], |_, config| config.short_id_bits = BITS);
         let greetings = network.overhear(BOB, |_, message| matches!(message, Message::Hello(_)));
-        network.join(Config { discovers: false, feeds: 0, max_subscribers: 0, ..Config::default() }, &[BOB]);
+        network.join(Config { discovers: false, upstream: 0, max_downstream: 0, ..Config::default() }, &[BOB]);
         network.run_for(wait);
         network.make_puppet(MALLORY);
         let requests = network.overhear(BOB, |to, message| to == MALLORY && matches!(message, Message::Request { .. }));

@@ -103,7 +103,7 @@ fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
 
 #[test]
 fn a_listener_declines_subscribers_beyond_its_budget_and_they_go_elsewhere() {
-    let network = Network::mesh(10, |_, config| config.max_subscribers = 3);
+    let network = Network::mesh(10, |_, config| config.max_downstream = 3);
     for node in 0..10 {
         assert!((2..=3).contains(&network.upstream(node).len()));
         assert!(network.downstream(node).len() <= 3);

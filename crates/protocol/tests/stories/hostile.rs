@@ -79,7 +79,7 @@ fn under_a_cap_on_upload_history_gets_what_live_traffic_leaves() {
 
 /// Mallory has dialled Bob, and says what the story tells her to.
 fn network_with_puppet() -> Network {
-    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, config| config.feeds = 0);
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, config| config.upstream = 0);
     network.make_puppet(MALLORY);
     network
 }
@@ -128,7 +128,7 @@ fn a_flood_of_subscriptions_brings_two_rewinds_a_second_at_most() {
 fn a_stranger_has_room_for_one_full_announcement_and_cannot_take_anothers() {
     let mut seeds = [&[ALICE][..]; 6];
     seeds[ALICE] = &[];
-    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    let mut network = Network::new(&seeds, |_, config| config.upstream = 0);
     (1..6).for_each(|stranger| network.make_puppet(stranger));
     let slice = Slice::containing(network.now_ms());
     let mut skipped_after = |stranger| {
@@ -236,7 +236,7 @@ fn old_transactions_spread_without_their_ids_being_sent_back() {
 #[test]
 fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() {
     let mut network = Network::new(&[&[], &[CAROL], &[4], &[ALICE, BOB], &[ALICE]], |node, config| {
-        config.feeds = 1;
+        config.upstream = 1;
         config.batch_interval /= if node == MALLORY { 4 } else { 1 };
     });
     let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
@@ -261,7 +261,7 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_is_soon_asked_for_little() 
 fn a_crowd_that_leaves_parcels_lying_ties_up_little_and_is_closed_but_a_peer_that_reads_is_not() {
     let mut seeds = [&[ALICE][..]; 32];
     (seeds[ALICE], seeds[BOB]) = (&[BOB], &[]);
-    let mut network = Network::new(&seeds, |_, config| config.feeds = 0);
+    let mut network = Network::new(&seeds, |_, config| config.upstream = 0);
     network.load(&[ALICE], 1000, seconds(5));
     for node in 2..32 {
         network.make_puppet(node);
@@ -283,9 +283,9 @@ fn one_good_peer_among_many_that_pass_on_nothing_is_the_next_upstream_peer_and_s
     seeds[BOB] = &listeners;
     let mut network = Network::new(&seeds, |node, config| {
         config.outbound = 23;
-        config.feeds = if node == BOB { 2 } else { 0 };
-        config.first_announcements = 0;
-        config.max_subscribers = if node == BOB { 0 } else { 1 };
+        config.upstream = if node == BOB { 2 } else { 0 };
+        config.first_hops = 0;
+        config.max_downstream = if node == BOB { 0 } else { 1 };
     });
     assert!(!network.upstream(BOB).contains(&ALICE));
     let at_first = network.upstream(BOB);

@@ -107,7 +107,7 @@ fn a_node_that_a_partition_leaves_with_one_peer_soon_looks_for_more() {
     let mut network = Network::mesh(40, |_, config| config.outbound = 8);
     network.load(&[39], 100, seconds(10));
     let linked = network.peers(39, |_| true);
-    let kept = *network.peers(39, |peer| is_outbound(peer) && !peer.is_feed).first().unwrap();
+    let kept = *network.peers(39, |peer| is_outbound(peer) && !peer.is_upstream).first().unwrap();
     let stranger =
         (0..39).find(|node| !linked.contains(node) && !network.peers(kept, |_| true).contains(node)).unwrap();
     network.cut_off([39, kept, stranger]);

@@ -34,7 +34,7 @@ fn an_orphan_is_kept_until_the_repair_brings_its_parent_and_neither_comes_twice(
     network.run_for(seconds(3));
     network.assert_everywhere(&family);
     assert_eq!((network.events(BOB, Event::Orphaned), network.received(BOB, Traffic::Duplicates)), (1, 0));
-    assert_eq!(network.status(BOB).parked_bytes, 0);
+    assert_eq!(network.status(BOB).orphan_bytes, 0);
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn orphaned_in_a_stall_after(rate: u32) -> usize {
         network.run_for(seconds(1) / 20_000);
     });
     network.run_for(milliseconds(400));
-    network.status(BOB).parked_bytes
+    network.status(BOB).orphan_bytes
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn an_invalid_parent_takes_its_children_and_its_sender_with_it_and_is_seldom_fet
     let [parent, child] = announce_only_the_child(&mut network);
     network.invalid.push(parent);
     network.run_for(seconds(3));
-    assert_eq!((network.events(BOB, Event::Orphaned), network.status(BOB).parked_bytes), (1, 0));
+    assert_eq!((network.events(BOB, Event::Orphaned), network.status(BOB).orphan_bytes), (1, 0));
     assert!(network.status(BOB).peers.is_empty());
 
     network.run_for(seconds(600));

@@ -21,7 +21,7 @@ fn what_the_flood_missed_is_found_by_a_sketch_of_a_few_words() {
 
 #[test]
 fn with_no_upstream_peers_at_all_reconciliation_delivers_everything() {
-    let mut network = Network::mesh(24, |_, config| (config.feeds, config.outbound) = (0, 6));
+    let mut network = Network::mesh(24, |_, config| (config.upstream, config.outbound) = (0, 6));
     let transactions = network.load(&[0, 1, 2, 3, 4, 5], 4000, seconds(3));
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);

@@ -56,7 +56,7 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
         let mut siege = Siege::new(is_upstream);
         let Siege { ref mut network, victim, hostile_upstream, .. } = siege;
         let strangers =
-            [(); 3].map(|()| network.join(Config { discovers: false, feeds: 0, ..Config::default() }, &[victim]));
+            [(); 3].map(|()| network.join(Config { discovers: false, upstream: 0, ..Config::default() }, &[victim]));
         network.load(&[hostile_upstream], 200, seconds(5));
         strangers.into_iter().for_each(|stranger| network.make_puppet(stranger));
         siege.assert_submissions_get_out(|network, turn| {

@@ -14,7 +14,7 @@ pub fn describe(api: &str, Report { mut links, peers, not_ready, .. }: Report) -
     if links.is_empty() {
         return format!("{api}: {}\n", not_ready.as_deref().unwrap_or("the node has no peer"));
     }
-    links.sort_by_key(|link| (!link.feed, !link.subscriber, link.dialled.is_none(), link.round_trip_ms));
+    links.sort_by_key(|link| (!link.upstream, !link.downstream, link.dialled.is_none(), link.round_trip_ms));
     let rows: Vec<_> = std::iter::once(HEADINGS.map(String::from)).chain(links.iter().map(row)).collect();
     let widths: [usize; COLUMNS] = std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
     let line = |row: &[String; COLUMNS]| {
@@ -34,10 +34,10 @@ pub fn name(link: &Link) -> &str {
 }
 
 fn row(link: &Link) -> [String; COLUMNS] {
-    let role = match (link.feed, link.subscriber) {
-        (true, true) => "feed, subscriber",
-        (true, false) => "feed",
-        (false, true) => "subscriber",
+    let role = match (link.upstream, link.downstream) {
+        (true, true) => "upstream, downstream",
+        (true, false) => "upstream",
+        (false, true) => "downstream",
         (false, false) => "-",
     };
     [

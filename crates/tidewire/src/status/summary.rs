@@ -23,7 +23,7 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("Links", Some(links(report))),
-        ("Fed by", feeds(report)),
+        ("Upstream", upstream(report)),
         ("Traffic", Some(traffic(recent))),
         ("Overhead", Some(overhead(recent))),
         ("Clock", report.clock_ahead_ms.and_then(wrong_clock)),
@@ -54,11 +54,11 @@ fn links(Report { peers, .. }: &Report) -> String {
     }
 }
 
-fn feeds(Report { links, peers, .. }: &Report) -> Option<String> {
-    let feeds = links.iter().filter(|link| link.feed).map(|link| format!("{} ({} ms)", name(link), link.round_trip_ms));
-    let feeds = Some(feeds.collect::<Vec<_>>().join(", ")).filter(|feeds| !feeds.is_empty());
-    let feeds = feeds.unwrap_or_else(|| "nobody".into());
-    (!links.is_empty()).then(|| format!("{feeds}; it feeds {}", peers.subscribers))
+fn upstream(Report { links, peers, .. }: &Report) -> Option<String> {
+    let each =
+        links.iter().filter(|link| link.upstream).map(|link| format!("{} ({} ms)", name(link), link.round_trip_ms));
+    let all = Some(each.collect::<Vec<_>>().join(", ")).filter(|all| !all.is_empty());
+    (!links.is_empty()).then(|| format!("{}; {} downstream", all.as_deref().unwrap_or("none"), peers.downstream))
 }
 
 fn traffic(&Recent { duration_ms, transactions, received_bytes, sent_bytes, .. }: &Recent) -> String {
@@ -94,7 +94,8 @@ mod tests {
 
     #[test]
     fn a_node_in_trouble_fits_on_one_screen() {
-        let feed = Link { dialled: Some("a.example:7400".into()), round_trip_ms: 12, feed: true, ..Link::default() };
+        let near =
+            Link { dialled: Some("a.example:7400".into()), round_trip_ms: 12, upstream: true, ..Link::default() };
         let report = Report {
             version: "1.2.3".into(),
             key: "0123456789abcdef".into(),
@@ -104,7 +105,7 @@ mod tests {
             disk_bytes: 8 << 30,
             max_disk_bytes: 32 << 30,
             peers: PeerCounts { outbound: 2, outbound_wanted: 32, ..PeerCounts::default() },
-            links: vec![feed, Link::default()],
+            links: vec![near, Link::default()],
             recent: Recent {
                 duration_ms: 30_000,
                 transactions: 210_000,
@@ -123,7 +124,7 @@ mod tests {
   Pool         1,234,567 transactions, 8.0 GiB of 32.0 GiB (25%)
   Catching up  25%, 100,000 of 400,000 fetched in 30s, about 1m 30s left
   Links        2 of 32 outbound
-  Fed by       a.example:7400 (12 ms); it feeds 0
+  Upstream     a.example:7400 (12 ms); 0 downstream
   Traffic      7,000 transactions/s, 22.8 Mbit/s in, 40.0 kbit/s out, over the last 30s
   Overhead     7.5 B per transaction, 420.0 kbit/s
   Clock        3m 20s behind most of its peers'

@@ -73,9 +73,9 @@ impl Case {
 }
 
 fn limits(network: &Network, node: &NodeSettings, storm_lasts: Duration) -> Limits {
-    let is_flood_crippled = node.feeds.is_some_and(|feeds| feeds < 2)
-        || node.max_subscribers.is_some()
-        || node.first_announcements.is_some()
+    let is_flood_crippled = node.upstream.is_some_and(|count| count < 2)
+        || node.max_downstream.is_some()
+        || node.first_hops.is_some()
         || node.short_id_bits.is_some();
     let default = Limits::default();
     Limits {
@@ -116,9 +116,9 @@ impl Dice {
         NodeSettings {
             outbound,
             max_inbound: self.maybe(2, |it| inbound_needed + it.0.random_range(0..3)).unwrap_or(default.max_inbound),
-            feeds: self.maybe(4, |it| it.0.random_range(0..=3)),
-            max_subscribers: self.maybe(5, |it| it.0.random_range(0..=4)),
-            first_announcements: self.maybe(5, |it| it.0.random_range(0..=2)),
+            upstream: self.maybe(4, |it| it.0.random_range(0..=3)),
+            max_downstream: self.maybe(5, |it| it.0.random_range(0..=4)),
+            first_hops: self.maybe(5, |it| it.0.random_range(0..=2)),
             batch_interval: self.maybe(5, |it| it.seconds(0.002..0.1)),
             short_id_bits: self.maybe(4, |it| it.0.random_range(8..=16)),
             ..default

@@ -244,8 +244,8 @@ fn config(random: &mut ChaCha8Rng) -> Config {
         outbound: random.random_range(1..5),
         max_inbound: 3,
         max_upload: NonZeroU64::new(*[0, 0, 0, 20_000].choose(random).unwrap()),
-        feeds: random.random_range(0..3),
-        max_subscribers: random.random_range(1..4),
+        upstream: random.random_range(0..3),
+        max_downstream: random.random_range(1..4),
         short_id_bits: *[8, 8, 20, 28].choose(random).unwrap(),
         ..Config::default()
     }

@@ -382,11 +382,11 @@ impl Network {
     }
 
     pub fn upstream(&self, node: usize) -> BTreeSet<usize> {
-        self.peers(node, |peer| peer.is_feed)
+        self.peers(node, |peer| peer.is_upstream)
     }
 
     pub fn downstream(&self, node: usize) -> BTreeSet<usize> {
-        self.peers(node, |peer| peer.is_subscriber)
+        self.peers(node, |peer| peer.is_downstream)
     }
 
     /// The bytes of the transactions that a node has been sent, of use or not.
