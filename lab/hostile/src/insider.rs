@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewire_protocol::wire::{Parts, Reason};
+use tidewire_protocol::wire::{Announcement, Parts, Reason, Receipt};
 use tidewire_protocol::{Input, Instant, LinkId, Message, Output, Parcel};
 use tidewire_scenario::Way;
 use tidewire_transaction::{Transaction, TransactionId};
@@ -15,6 +15,8 @@ const PUSHED_TO: usize = 16;
 const PUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// Late enough to make a node hold its repair back, or think itself behind, and too soon for it to ask another peer.
 const LAGS: [Duration; 2] = [Duration::from_millis(700), Duration::from_millis(2500)];
+/// With the flood's own time, nearly all that the repair leaves to the flood.
+const DAWDLE: Duration = Duration::from_millis(1400);
 const TRICKLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of the newest bodies it keeps at hand to alter.
 const BODIES_KEPT: usize = 8192;
@@ -33,8 +35,8 @@ pub(crate) struct Insider {
 
 impl Insider {
     pub fn plays(way: Way) -> bool {
-        use Way::{Alarmist, Altering, Lagging, Selective, Trickling, Withholding};
-        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist)
+        use Way::{Alarmist, Altering, Dawdling, Forging, Lagging, Selective, Trickling, Withholding};
+        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist | Forging | Dawdling)
     }
 
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, mut message: Message) {
@@ -50,6 +52,10 @@ impl Insider {
             (Way::Altering | Way::Lagging, Message::Ack { credit, .. }) => *credit = 0,
             (Way::Lagging, Message::Request { .. } | Message::Pull(_)) => {
                 return self.lagging.add(stage.now.instant + LAGS[usize::from(is_even(link))], (link, message));
+            }
+            // The puppet hears late, and is prompt from then on, so nobody sees it lag.
+            (Way::Dawdling, Message::Announce(_) | Message::Bodies { reason: Reason::Pushed { .. }, .. }) => {
+                return self.lagging.add(stage.now.instant + DAWDLE, (link, message));
             }
             _ => {}
         }
@@ -88,8 +94,8 @@ impl Insider {
 
     pub fn tick(&mut self, stage: &mut Stage) {
         let now = stage.now.instant;
-        while let Some((link, request)) = self.lagging.take_due(now) {
-            stage.pass_on(link, request);
+        while let Some((link, message)) = self.lagging.take_due(now) {
+            stage.pass_on(link, message);
         }
         self.trickling.retain(|link, _| stage.links.contains_key(link));
         for (_, outputs) in self.trickling.values_mut() {
@@ -98,7 +104,7 @@ impl Insider {
         if self.push_at <= now {
             self.push_at = now + PUSH_INTERVAL;
             keep_alive(stage);
-            if !matches!(stage.role.way, Way::Selective | Way::Alarmist) {
+            if !matches!(stage.role.way, Way::Selective | Way::Alarmist | Way::Dawdling) {
                 self.push(stage);
             }
         }
@@ -127,6 +133,15 @@ impl Insider {
         if self.bodies.len() > BODIES_KEPT {
             self.bodies.pop_first();
         }
+    }
+}
+
+/// Makes what the puppet passes on look as if a client had submitted it there.
+pub(crate) fn forge_origin(output: &mut Output) {
+    if let Output::Send { message: Message::Announce(Announcement { receipt, .. }), .. }
+    | Output::Serve { parcel: Parcel { reason: Reason::Pushed { receipt }, .. }, .. } = output
+    {
+        *receipt = Some(Receipt(0));
     }
 }
 

@@ -149,6 +149,9 @@ impl Attacker {
 
     fn overhear(&mut self, mut output: Output) {
         let stage = &mut self.stage;
+        if stage.role.way == Way::Forging {
+            insider::forge_origin(&mut output);
+        }
         match &mut output {
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();

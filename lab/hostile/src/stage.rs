@@ -161,7 +161,9 @@ impl Stage {
         }
     }
 
-    pub fn greeted(&mut self, link: LinkId, hello: Hello) {
+    pub fn greeted(&mut self, link: LinkId, mut hello: Hello) {
+        // The puppet would never push to a listener.
+        hello.listens &= self.role.way != Way::Forging;
         self.links.entry(link).and_modify(|link| link.naming = Some(hello.naming));
         self.pass_on(link, Message::Hello(hello));
     }

@@ -3,6 +3,7 @@
 //! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
 //! it is told of, late; and it takes a subscriber's places at every peer.
 
+mod duplicates;
 mod repair;
 mod wares;
 
@@ -16,6 +17,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
 use crate::stage::{Opener, Stage};
+use duplicates::Duplicates;
 use wares::Wares;
 
 const LATENESS: Duration = Duration::from_millis(1200);
@@ -31,6 +33,7 @@ const PEERS_AT_ONCE: usize = 4;
 #[derive(Default)]
 pub(crate) struct Outsider {
     wares: Wares,
+    duplicates: Duplicates,
     /// What the load has given it to spread.
     stuffing: Vec<Transaction>,
     /// The number of the next announcement from each peer that has made one.
@@ -56,6 +59,10 @@ impl Outsider {
             Message::Pull(pull) => repair::put_off(stage, link, &pull),
             // The puppet will keep the subscription alive.
             Message::Subscribe { .. } | Message::Unsubscribe => stage.pass_on(link, message),
+            Message::Bodies { transactions, .. } if stage.role.way == Way::Duplicating => {
+                self.duplicates.received(link, transactions);
+            }
+            Message::Ack { credit, .. } => self.duplicates.spend(stage, link, credit),
             Message::Announce(_) => self.request(stage, link),
             Message::Request { announcement, selection } => self.wares.requested(stage, link, announcement, &selection),
             _ => {}
@@ -87,6 +94,7 @@ impl Outsider {
     fn make_round(&mut self, stage: &mut Stage) {
         self.announcers.retain(|link, _| stage.links.contains_key(link));
         self.wares.tidy(stage);
+        self.duplicates.tidy(stage);
         for (link, _) in stage.draw_peers(usize::from(u16::MAX)) {
             stage.pass_on(link, Message::KeepAlive);
             stage.send(link, Message::Subscribe { insists: true });
@@ -120,6 +128,7 @@ impl Outsider {
                     self.wares.announce(stage, link, naming, &orphans);
                 }
                 Way::StuffingMillisecond | Way::StuffingHistory => self.wares.announce(stage, link, naming, &stuffing),
+                Way::Duplicating => self.wares.announce(stage, link, naming, self.duplicates.newest(link)),
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),
                 Way::Greedy | Way::Deaf => repair::take_everything(stage, link),

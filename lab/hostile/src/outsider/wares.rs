@@ -77,7 +77,17 @@ fn announce(stage: &mut Stage, link: LinkId, short_ids: Vec<ShortId>, checksum: 
 
 /// Answers one request.
 fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
-    let bodies = |transactions, is_last| Message::Bodies { reason: Reason::Requested { is_last }, transactions };
+    send_bodies(stage, link, transactions, |is_last| Reason::Requested { is_last });
+}
+
+/// `reason` is told whether a message is the last.
+pub(super) fn send_bodies(
+    stage: &mut Stage,
+    link: LinkId,
+    transactions: impl IntoIterator<Item = Transaction>,
+    reason: fn(bool) -> Reason,
+) {
+    let bodies = |transactions, is_last| Message::Bodies { reason: reason(is_last), transactions };
     let (mut parcel, mut size) = (Vec::new(), 0);
     for transaction in transactions {
         size += transaction.size();

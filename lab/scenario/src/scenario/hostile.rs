@@ -46,7 +46,7 @@ pub enum Way {
     Selective,
     /// Announces transactions that do not exist.
     Phantoms,
-    /// Claims in probes and surveys to have more, and drags out the trades that follow.
+    /// Claims in echoes and offers to have more, and drags out the pulls that follow.
     Lying,
     /// Sends children of parents that do not exist.
     Orphans,
@@ -56,7 +56,7 @@ pub enum Way {
     Lagging,
     /// Announces real transactions, and sends other bytes.
     Altering,
-    /// Opens trades whose sketches cost the most to decode.
+    /// Pulls with the sketches that cost the most to decode, and asks for the widest sums.
     Sketches,
     /// Asks for much, and never reads.
     Deaf,
@@ -64,6 +64,12 @@ pub enum Way {
     StuffingMillisecond,
     /// Makes valid transactions stamped anywhere in the last `ttl`.
     StuffingHistory,
+    /// Passes on all that it hears as its own clients' transactions: with receipts, and pushed wherever it may.
+    Forging,
+    /// Gets credit by asking for receipts, and spends it on pushing a peer's own transactions back.
+    Duplicating,
+    /// Is a faultless upstream peer, but for passing everything on just too soon for the repair to notice.
+    Dawdling,
     /// Announces real transactions, and sends one parcel of them a second.
     Trickling,
     /// Opens many links to every listener.
@@ -76,7 +82,7 @@ pub enum Way {
 
 impl Way {
     /// Every way.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 20] = [
         Self::Silent,
         Self::Withholding,
         Self::Selective,
@@ -94,6 +100,9 @@ impl Way {
         Self::Slots,
         Self::Addresses,
         Self::Alarmist,
+        Self::Forging,
+        Self::Duplicating,
+        Self::Dawdling,
     ];
 
     /// How much of each link a [deaf](Self::Deaf) attacker reads: enough for the handshake and the greeting.
@@ -107,12 +116,19 @@ impl Way {
     /// Whether an honest node may get its first copy of a transaction from such an attacker. Only then do the
     /// attacker's bytes count as traffic, and then all of them do, so overhead among honest nodes is never understated.
     pub fn delivers(self) -> bool {
-        self.stuffs() || matches!(self, Self::Selective | Self::Lagging | Self::Trickling | Self::Alarmist)
+        self.stuffs()
+            || matches!(
+                self,
+                Self::Selective | Self::Lagging | Self::Trickling | Self::Alarmist | Self::Forging | Self::Dawdling
+            )
     }
 
     /// Whether such an attacker can pass for a good peer until its moment comes.
     pub fn can_turn(self) -> bool {
-        matches!(self, Self::Withholding | Self::Trickling | Self::Selective | Self::Lagging | Self::Altering)
+        matches!(
+            self,
+            Self::Withholding | Self::Trickling | Self::Selective | Self::Lagging | Self::Altering | Self::Dawdling
+        )
     }
 
     pub(crate) fn stuffs(self) -> bool {
