@@ -43,6 +43,8 @@ mod range;
 mod relay;
 mod repair;
 mod status;
+#[cfg(test)]
+mod testing;
 mod time;
 mod uploads;
 pub mod wire;

@@ -29,6 +29,10 @@ pub(super) const WINDOW_FLOOR: usize = 128;
 pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
 /// The short IDs that may wait from a peer that this node chose, in 7 MB. Any other has to earn its room.
 const WAITING_MAX: usize = 1 << 18;
+/// Any message from a peer has its announcements gone through again. Between two ticks that may cost so many lookups,
+/// and so many more for each transaction that it has earned.
+const LOOKUPS_MIN: usize = 4 * SHORT_IDS_MAX;
+const LOOKUPS_EARNED: usize = 16;
 
 pub(super) struct Requests {
     links: BTreeMap<LinkId, Source>,
@@ -46,6 +50,8 @@ struct Source {
     announcements: u16,
     waiting: VecDeque<Waiting>,
     waiting_count: usize,
+    /// Since the last tick.
+    lookups: usize,
     open: VecDeque<Request>,
     /// When the oldest announcement came that waits for room in the window.
     starved_since: Option<Instant>,
@@ -111,23 +117,28 @@ impl Requests {
         (link, peer): (LinkId, &mut Peer),
         is_wanted: impl Fn(Slice) -> bool,
     ) {
-        let Some(source) = self.links.get_mut(&link) else { return };
+        let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
+        let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
         let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
         source.starved_since = None;
         source.waiting.retain_mut(|waiting| {
             if source.starved_since.is_some() {
+                source.lookups += 1;
                 return true;
             }
+            source.lookups += waiting.long_ids.len();
             let (mut places, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
             source.starved_since = is_starved.then_some(waiting.at);
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {
                     Check::Sound => (source.receipts.extend(waiting.announcement.receipt), true).1,
-                    Check::Collision(at) if !self.owed.take(waiting.announcement.short_ids[at]) => false,
+                    Check::Collision(at) if room == 0 || !self.owed.take(waiting.announcement.short_ids[at]) => false,
                     Check::Collision(at) => {
                         context.count(Event::Collision, 1);
                         (places, receipt) = (waiting.twins_of(at), waiting.announcement.receipt);
+                        places.truncate(room);
+                        room -= places.len();
                         true
                     }
                     Check::Unsolved => (context.count(Event::CollisionUnsolved, 1), true).1,
@@ -168,6 +179,7 @@ impl Requests {
     pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<LinkId> {
         let now = context.now;
         for (&link, source) in &mut self.links {
+            source.lookups = 0;
             while let Some(old) = source.waiting.pop_front_if(|waiting| now - waiting.at > ANNOUNCEMENT_LIFE) {
                 source.waiting_count -= old.long_ids.len();
                 context.count(Event::AnnouncementSkipped, 1);
@@ -308,3 +320,6 @@ impl Owed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

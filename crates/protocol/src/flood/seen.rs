@@ -14,7 +14,8 @@ use crate::{Instant, LinkId, ShortId};
 pub(crate) const SEEN_FOR: Duration = Duration::from_secs(8);
 /// 30 MB, or 8 s of 130,000 a second.
 const RECORDS_MAX: usize = 1 << 20;
-/// Whoever knows the salt can give many transactions one short ID. The checksum finds those beyond so many.
+/// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
+/// beyond so many are left out of it, and to the checksum.
 const TWINS_MAX: usize = 4;
 
 /// One arrival of a transaction.
@@ -49,15 +50,26 @@ impl Seen {
         Self { naming, records, first: 0, table, hasher, marks, holders }
     }
 
+    /// A repeat makes no second record.
     pub fn add(&mut self, id: &TransactionId, holder: Holder) -> Sighting {
         if self.records.len() == RECORDS_MAX {
             self.forget_oldest();
         }
+        let record = Record { slice: id.slice(), long_id: self.naming.long_id(id), holders: holder.0 };
+        let (short_id, mut twins) = (record.short_id(&self.naming), 0);
+        let repeat =
+            self.twins(short_id).inspect(|_| twins += 1).find(|&at| self.records[at].long_id == record.long_id);
+        if let Some(at) = repeat {
+            self.records[at].holders |= holder.0;
+            return Sighting(self.first.wrapping_add(at as u32));
+        }
         let Self { naming, records, first, table, hasher, .. } = self;
         let number = first.wrapping_add(records.len() as u32);
-        records.push_back(Record { slice: id.slice(), long_id: naming.long_id(id), holders: holder.0 });
+        records.push_back(record);
         let hash = |number: &u32| hasher.hash_one(records[number.wrapping_sub(*first) as usize].short_id(naming));
-        table.insert_unique(hash(&number), number, hash);
+        if twins < TWINS_MAX {
+            table.insert_unique(hasher.hash_one(short_id), number, hash);
+        }
         Sighting(number)
     }
 
@@ -114,7 +126,7 @@ impl Seen {
 
     fn twins(&self, short_id: ShortId) -> impl Iterator<Item = usize> {
         let candidates = self.table.iter_hash(self.hasher.hash_one(short_id)).map(|&number| self.place(number));
-        candidates.filter(move |&at| self.records[at].short_id(&self.naming) == short_id).take(TWINS_MAX)
+        candidates.filter(move |&at| self.records[at].short_id(&self.naming) == short_id)
     }
 
     fn place(&self, number: u32) -> usize {
@@ -124,7 +136,9 @@ impl Seen {
     fn forget_oldest(&mut self) {
         let Some(oldest) = self.records.pop_front() else { return };
         let (hash, number) = (self.hasher.hash_one(oldest.short_id(&self.naming)), self.first);
-        self.table.find_entry(hash, |&it| it == number).expect("every record is in the table").remove();
+        if let Ok(entry) = self.table.find_entry(hash, |&it| it == number) {
+            entry.remove();
+        }
         self.first = number.wrapping_add(1);
     }
 }
@@ -134,3 +148,6 @@ impl Record {
         ShortId { slice: self.slice, tag: naming.tag(self.long_id) }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -187,8 +187,11 @@ impl<P: Pool> Holdings<P> {
 
     fn add_up(&mut self, slice: Slice, salt: &Salt) -> Result<Total, Unreadable> {
         Ok(match self.pool.count(slice) {
-            0 => Total { count: 0, sum: 0, least: 0 },
-            count @ ..=STUFFED_FROM => {
+            0 => {
+                self.work += price::SLICE;
+                Total { count: 0, sum: 0, least: 0 }
+            }
+            count @ 1..=STUFFED_FROM => {
                 let add = |(sum, least): (u64, u64), hash| (sum.wrapping_add(hash), least.min(hash));
                 let (sum, least) = self.keys(slice)?.iter().map(|&key| salt.hash(key)).fold((0, u64::MAX), add);
                 Total { count, sum, least }
@@ -239,3 +242,6 @@ pub(crate) fn is_subset(theirs: Fingerprint, hashes: &[u64]) -> bool {
     let sum = certain.iter().fold(0, |sum: u64, &hash| sum.wrapping_add(hash));
     reaches(theirs, sum, count - certain.len(), &rest[..rest.len().min(EXCHANGED + LATER_MAX)])
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,7 +14,7 @@ use tidewire_transaction::Slice;
 use super::zones::Zones;
 use crate::context::{Context, Violation};
 use crate::holdings::{self, Holdings};
-use crate::wire::{Fingerprint, Method, Parts, Query, SliceFingerprint};
+use crate::wire::{Fingerprint, Method, OFFERED_MAX, Parts, Query, SliceFingerprint};
 use crate::{Instant, Pool, Salt, Unreadable};
 
 /// Counts that differ by more than this show a backlog, and not a few misses or transactions in flight.
@@ -82,7 +82,7 @@ impl Comparison {
             match parts {
                 Parts::Same => {}
                 Parts::Refused => self.is_partial = true,
-                Parts::Slices(slices) if slices.len() as u64 == query.range.width() => {
+                Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                     let mut each = query.range.slices().zip(slices);
                     let read =
                         each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
@@ -96,6 +96,7 @@ impl Comparison {
             }
         }
         findings.surplus += differences.iter().map(|it| it.theirs.saturating_sub(it.ours)).sum::<u64>();
+        findings.offers.truncate(OFFERED_MAX);
         self.has_offered |= !findings.offers.is_empty();
         self.follow(context, differences);
         Ok(findings)

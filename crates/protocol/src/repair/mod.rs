@@ -213,7 +213,9 @@ impl Repair {
         let now = parties.context.now;
         if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
             self.pulls.claimed(now, parties.holdings, (link, peer), slices);
-            self.work.charge(link, now, crate::work::price::SLICE * slices.len() as u64);
+            // Even an empty offer has all the peer's claims gone through.
+            let steps = slices.len() + self.pulls.claims_of(link) / 4;
+            self.work.charge(link, now, crate::work::price::SLICE * steps as u64);
         }
     }
 

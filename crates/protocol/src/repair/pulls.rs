@@ -213,6 +213,11 @@ impl Pulls {
         })
     }
 
+    /// How many slices a peer has claimed and not been asked for.
+    pub fn claims_of(&self, link: LinkId) -> usize {
+        self.sources.get(&link).map_or(0, |source| source.claims.len())
+    }
+
     /// At least how many a peer has claimed and not been asked for.
     pub fn claimed_by(&self, link: LinkId) -> u64 {
         self.sources.get(&link).map_or(0, |source| source.claims.values().map(|claim| claim.gain).sum())

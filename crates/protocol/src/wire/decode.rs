@@ -10,10 +10,9 @@ use tidewire_transaction::{Lifetime, Slice, Transaction};
 use super::bits::{BitReader, LENGTH_BITS};
 use super::{
     ADDRESSES_MAX, Announcement, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX, Message,
-    Method, Naming, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX, Selection,
-    SliceFingerprint, VERSIONS, WireError, form, tag,
+    Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX,
+    Selection, SliceFingerprint, VERSIONS, WireError, form, tag,
 };
-use crate::range::BUCKET;
 use crate::{Address, Salt, ShortId, SliceRange};
 
 type Result<T> = std::result::Result<T, WireError>;
@@ -86,7 +85,7 @@ impl Reader {
             tag::ECHO => Message::Echo(self.echo()?),
             tag::SPLIT => Message::Split(self.ascending(Query::MAX, Self::query)?),
             tag::PARTS => Message::Parts(self.until_end(Query::MAX, Self::parts)?),
-            tag::OFFER => Message::Offer(self.ascending(Query::MAX * BUCKET as usize, Self::offered)?),
+            tag::OFFER => Message::Offer(self.ascending(OFFERED_MAX, Self::offered)?),
             tag::PULL => Message::Pull(self.pull()?),
             tag::PULL_END => Message::PullEnd(self.until_end(Pull::SLICES_MAX, Self::outcome)?),
             kind => Message::Unknown { kind, size: std::mem::take(&mut self.0).len() },

@@ -24,6 +24,8 @@ pub const VERSIONS: RangeInclusive<u64> = 3..=3;
 pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 /// The most short IDs in one announcement.
 pub const SHORT_IDS_MAX: usize = 1024;
+/// The most slices in one offer.
+pub const OFFERED_MAX: usize = 8192;
 /// The most addresses in one message.
 pub const ADDRESSES_MAX: usize = 32;
 

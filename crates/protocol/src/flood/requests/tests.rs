@@ -1,0 +1,203 @@
+use proptest::prelude::*;
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::testing::*;
+
+const NARROW: Naming = Naming { bits: 8, ..NAMING };
+
+/// The machine under test, driven as the flood drives it.
+struct Node {
+    bench: Bench,
+    seen: Seen,
+    requests: Requests,
+    /// What each peer has announced, in the order of the short IDs.
+    announced: BTreeMap<LinkId, Vec<Vec<Transaction>>>,
+}
+
+impl Node {
+    fn new(naming: Naming) -> Self {
+        let mut bench = Bench::new(3);
+        let (seen, requests) = (Seen::new(naming, bench.context.new_hasher()), Requests::new(&mut bench.context));
+        Self { bench, seen, requests, announced: BTreeMap::new() }
+    }
+
+    fn hear(&mut self, link: LinkId, members: &[Transaction], receipt: Option<Receipt>) {
+        let (naming, mut members) = (self.seen.naming, members.to_vec());
+        members.sort_by_key(|member| naming.short_id(member.id()));
+        let short_ids = members.iter().map(|member| naming.short_id(member.id())).collect();
+        let checksum = members.iter().fold(0, |sum, member| sum ^ naming.long_id(member.id()));
+        let announcement = Announcement { short_ids, checksum, receipt };
+        self.requests.announced(&mut self.bench.context, link, announcement, Some(usize::MAX));
+        self.announced.entry(link).or_default().push(members);
+    }
+
+    /// Returns what each new request asks for.
+    fn ask_if(&mut self, link: LinkId, is_wanted: impl Fn(Slice) -> bool) -> Vec<Vec<Transaction>> {
+        let Bench { context, links, .. } = &mut self.bench;
+        self.requests.advance(context, &mut self.seen, (link, links.get_mut(link).unwrap()), is_wanted);
+        let asked = |(_, message)| {
+            let Message::Request { announcement, selection } = message else { panic!("{message:?}") };
+            selection.apply(self.announced[&link][usize::from(announcement)].iter().cloned()).collect()
+        };
+        self.bench.sent().into_iter().map(asked).collect()
+    }
+
+    fn ask(&mut self, link: LinkId) -> Vec<Vec<Transaction>> {
+        self.ask_if(link, |_| true)
+    }
+
+    fn answer(&mut self, link: LinkId, bodies: &[Transaction]) -> Result<(), Violation> {
+        self.requests.answered((link, self.bench.peer(link)), self.seen.naming, bodies, true)?;
+        bodies.iter().for_each(|body| _ = self.seen.add(body.id(), self.seen.holder(link)));
+        Ok(())
+    }
+
+    fn tick(&mut self) {
+        self.requests.tick(&mut self.bench.context, &self.bench.links);
+    }
+}
+
+#[test]
+fn the_next_announcer_is_asked_once_the_first_falls_silent() {
+    let (mut node, members) = (Node::new(NAMING), transactions(slice_before(0), 1));
+    [ALICE, BOB].into_iter().for_each(|link| node.hear(link, &members, None));
+    assert_eq!([ALICE, BOB].map(|link| node.ask(link).len()), [1, 0]);
+    let timeout = node.bench.peer(ALICE).round_trip().timeout();
+    node.bench.pass_without(timeout + ms(1), &[ALICE]);
+    node.tick();
+    assert_eq!(node.ask(BOB), [members]);
+}
+
+#[test]
+fn bodies_that_were_not_asked_for_break_the_rules() {
+    let members = transactions(slice_before(0), 2);
+    for answer in [vec![members[1].clone()], vec![members[0].clone(); 2]] {
+        let mut node = Node::new(NAMING);
+        assert!(node.answer(ALICE, &[]).is_err());
+        node.hear(ALICE, &members[..1], None);
+        node.ask(ALICE);
+        assert!(node.answer(ALICE, &answer).is_err());
+    }
+}
+
+#[test]
+fn a_receipt_is_given_only_for_a_batch_that_has_all_come() {
+    let (mut node, members) = (Node::new(NAMING), transactions(slice_before(0), 2));
+    node.hear(ALICE, &members, Some(Receipt(7)));
+    node.ask(ALICE);
+    node.answer(ALICE, &members[..1]).unwrap();
+    assert_eq!((node.ask(ALICE), node.requests.take_receipts(ALICE)), (vec![], vec![]));
+    node.seen.add(members[1].id(), Holder::default());
+    assert_eq!((node.ask(ALICE), node.requests.take_receipts(ALICE)), (vec![], vec![Receipt(7)]));
+}
+
+#[test]
+fn the_checksum_shows_which_short_id_was_taken_for_another() {
+    let (mut node, twins) = (Node::new(NARROW), twins(NARROW).take(2).collect::<Vec<_>>());
+    let others = transactions(slice_before(1), 3);
+    others.iter().chain(&twins[..1]).for_each(|held| _ = node.seen.add(held.id(), Holder::default()));
+    node.hear(ALICE, &[&others, &twins[1..]].concat(), None);
+    assert_eq!(node.ask(ALICE), [&twins[1..]]);
+}
+
+#[test]
+fn collisions_do_not_get_a_peer_past_its_window() {
+    let (mut node, twins) = (Node::new(NARROW), twins(NARROW).take(2).collect::<Vec<_>>());
+    node.seen.add(twins[0].id(), Holder::default());
+    for _ in 0..3 {
+        node.hear(ALICE, &vec![twins[1].clone(); SHORT_IDS_MAX - 1], None);
+        node.ask(ALICE);
+        node.bench.pass(2 * ANNOUNCEMENT_LIFE);
+        node.tick();
+    }
+    assert_eq!(node.bench.peer(ALICE).flood.owed, WINDOW_FLOOR);
+}
+
+#[test]
+fn small_messages_cannot_have_a_long_queue_gone_through_again_and_again() {
+    let (mut node, looks) = (Node::new(NAMING), std::cell::Cell::new(0));
+    let member = transactions(slice_before(0), 1);
+    for _ in 0..2000 {
+        node.hear(ALICE, &member, None);
+        node.ask_if(ALICE, |_| (looks.set(looks.get() + 1), false).1);
+    }
+    assert!(looks.get() < 10 * 2000, "{looks:?}");
+    node.tick();
+    assert_eq!(node.ask(ALICE), [member]);
+}
+
+/// The rules of the module's head, for peers that tell no lies, with a search through lists for every question.
+#[derive(Default)]
+struct Naive {
+    held: BTreeSet<usize>,
+    /// Who announced, when, and the members that it has not been asked for.
+    announcements: Vec<(LinkId, Instant, Vec<usize>)>,
+    /// Who was asked, when, for what, and whether that still keeps others from being asked.
+    open: Vec<(LinkId, Instant, Vec<usize>, bool)>,
+}
+
+impl Naive {
+    fn ask(&mut self, link: LinkId, now: Instant) -> Vec<Vec<usize>> {
+        let mut requests = Vec::new();
+        for (_, _, members) in self.announcements.iter_mut().filter(|it| it.0 == link) {
+            let owed: usize = self.open.iter().filter(|it| it.0 == link).map(|it| it.2.len()).sum();
+            let is_free = |it: &mut usize| {
+                !self.held.contains(it) && !self.open.iter().any(|(_, _, asked, holds)| *holds && asked.contains(it))
+            };
+            let asked: Vec<_> = members.extract_if(.., is_free).take(WINDOW_FLOOR - owed).collect();
+            if !asked.is_empty() {
+                self.open.push((link, now, asked.clone(), true));
+                requests.push(asked);
+            }
+        }
+        requests
+    }
+
+    fn tick(&mut self, now: Instant, links: &Links) {
+        self.announcements.retain(|(_, at, _)| now - *at <= ANNOUNCEMENT_LIFE);
+        self.open
+            .iter_mut()
+            .for_each(|(link, at, _, holds)| *holds &= !links.get(*link).unwrap().has_stalled(*at, now));
+    }
+}
+
+proptest! {
+    #[test]
+    fn it_asks_for_what_a_naive_twin_does(steps in prop::collection::vec((0..10, 1..=3u64, 0..400usize, 1..90usize), 1..60)) {
+        let (mut node, mut naive) = (Node::new(NAMING), Naive::default());
+        let mut all: Vec<_> = (0..500).map(|number| transaction(slice_before(number as u64 % 5), number)).collect();
+        all.sort_by_key(|it| NAMING.short_id(it.id()));
+        let bodies = |numbers: &[usize]| numbers.iter().map(|&number| all[number].clone()).collect::<Vec<_>>();
+        for (kind, link, start, count) in steps {
+            let link = LinkId(link);
+            match (kind, naive.open.iter().position(|it| it.0 == link)) {
+                (0..4, _) => {
+                    node.hear(link, &all[start..start + count], None);
+                    naive.announcements.push((link, node.bench.now(), (start..start + count).collect()));
+                }
+                (4..7, Some(oldest)) => {
+                    let delivered: Vec<_> = naive.open.remove(oldest).2.into_iter().take(count).collect();
+                    prop_assert_eq!(node.answer(link, &bodies(&delivered)), Ok(()));
+                    naive.held.extend(delivered);
+                }
+                (7, _) => {
+                    node.requests.link_down(link);
+                    (node.bench.peer(link).flood.owed, _) = (0, node.announced.remove(&link));
+                    naive.announcements.retain(|it| it.0 != link);
+                    naive.open.retain(|it| it.0 != link);
+                }
+                _ => node.bench.pass_without(ms(4 * start as u64), &[link]),
+            }
+            node.tick();
+            naive.tick(node.bench.now(), &node.bench.links);
+            for link in [ALICE, BOB, CAROL] {
+                let expected: Vec<_> = naive.ask(link, node.bench.now()).iter().map(|it| bodies(it)).collect();
+                prop_assert_eq!(node.ask(link), expected);
+            }
+            let owed = naive.open.iter().filter(|it| it.3).flat_map(|it| &it.2).map(|&it| all[it].id().slice());
+            let found = (0..5).map(slice_before).filter(|&slice| node.requests.is_owed_in(slice));
+            prop_assert_eq!(found.collect::<BTreeSet<_>>(), owed.collect());
+        }
+    }
+}

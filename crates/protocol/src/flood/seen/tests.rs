@@ -1,0 +1,94 @@
+use proptest::prelude::*;
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::testing::*;
+
+const NARROW: Naming = Naming { bits: 8, ..NAMING };
+
+fn empty() -> Seen {
+    Seen::new(NARROW, FixedState::with_seed(1))
+}
+
+#[test]
+fn a_peer_that_names_a_short_id_twice_means_two_transactions() {
+    let (mut seen, twins) = (empty(), twins(NARROW).take(2).map(|twin| *twin.id()).collect::<Vec<_>>());
+    seen.track(ALICE);
+    twins.iter().for_each(|id| _ = seen.add(id, Holder::default()));
+    let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&twins[0]), seen.holder(ALICE)).unwrap());
+    assert_eq!(BTreeSet::from(meant), twins.iter().map(|id| NARROW.long_id(id)).collect());
+}
+
+/// Entries with one hash make a table as slow as a list.
+#[test]
+fn neither_repeats_nor_twins_pile_up_under_one_short_id() {
+    let (mut seen, first) = (empty(), twins(NARROW).next().unwrap());
+    (0..100).for_each(|_| _ = seen.add(first.id(), Holder::default()));
+    assert_eq!(seen.table.len(), 1);
+    twins(NARROW).take(100).for_each(|twin| _ = seen.add(twin.id(), Holder::default()));
+    assert_eq!(seen.table.len(), TWINS_MAX);
+    [at(0), at(1) + SEEN_FOR].into_iter().for_each(|now| seen.tick(now));
+    assert!(seen.table.is_empty() && seen.records.is_empty());
+}
+
+#[test]
+fn a_peer_beyond_the_last_bit_is_taken_to_hold_nothing() {
+    let mut seen = empty();
+    (0..=64).for_each(|link| seen.track(LinkId(link)));
+    let sighting = seen.add(transaction(slice_before(0), 0).id(), seen.holder(LinkId(64)));
+    assert!((0..=64).all(|link| !seen.is_held_by(sighting, seen.holder(LinkId(link)))));
+}
+
+/// One record of the naive twin, which keeps them in a list.
+struct Naive {
+    id: TransactionId,
+    sighting: Sighting,
+    at: Instant,
+    holders: BTreeSet<LinkId>,
+}
+
+proptest! {
+    #[test]
+    fn it_agrees_with_a_list(first: bool, steps in prop::collection::vec((0..10, 0..40usize, 0..4u64), 1..300)) {
+        let (mut seen, mut now) = (Seen::new(NAMING, FixedState::with_seed(1)), at(0));
+        seen.first = if first { 0 } else { u32::MAX - 20 };
+        let (mut list, mut tracked) = (Vec::<Naive>::new(), BTreeSet::new());
+        for (kind, number, link) in steps {
+            let (id, link) = (*transaction(slice_before(number as u64 % 3), number).id(), LinkId(link));
+            let known = list.iter().position(|it| it.id == id);
+            let holder = Some(link).filter(|link| tracked.contains(link));
+            match (kind, known) {
+                (0..4, None) => {
+                    let sighting = seen.add(&id, seen.holder(link));
+                    list.push(Naive { id, sighting, at: now, holders: holder.into_iter().collect() });
+                }
+                (0..4, Some(known)) => {
+                    prop_assert_eq!(seen.add(&id, seen.holder(link)), list[known].sighting);
+                    list[known].holders.extend(holder);
+                }
+                (4..7, _) => {
+                    let long_id = seen.resolve(NAMING.short_id(&id), seen.holder(link));
+                    prop_assert_eq!(long_id, known.map(|_| NAMING.long_id(&id)));
+                    known.into_iter().for_each(|known| list[known].holders.extend(holder));
+                }
+                (7..9, _) if tracked.insert(link) => seen.track(link),
+                (7..9, _) => {
+                    seen.untrack(link);
+                    tracked.remove(&link);
+                    list.iter_mut().for_each(|it| _ = it.holders.remove(&link));
+                }
+                _ => {
+                    seen.tick(now);
+                    now += SEEN_FOR * number as u32 / 64;
+                    seen.tick(now);
+                    list.retain(|it| now - it.at <= SEEN_FOR);
+                }
+            }
+            prop_assert_eq!(seen.records.len(), list.len());
+            for it in &list {
+                let holders = (0..4).map(LinkId).filter(|&link| seen.is_held_by(it.sighting, seen.holder(link)));
+                prop_assert_eq!(&holders.collect::<BTreeSet<_>>(), &it.holders);
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+use super::*;
+use crate::testing::*;
+
+fn hashes(count: usize) -> Vec<u64> {
+    transactions(slice_before(0), count).iter().map(|it| NAMING.long_id(it.id())).collect()
+}
+
+fn fingerprint_of<'a>(hashes: impl IntoIterator<Item = &'a u64>) -> Fingerprint {
+    let (count, sum) = hashes.into_iter().fold((0, 0u64), |(count, sum), &hash| (count + 1, sum.wrapping_add(hash)));
+    fingerprint(count, sum)
+}
+
+#[test]
+fn what_the_node_had_at_any_earlier_moment_is_a_subset() {
+    let ours = hashes(100);
+    assert!((0..=100).all(|count| is_subset(fingerprint_of(&ours[..count]), &ours)));
+}
+
+#[test]
+fn so_is_the_same_with_the_last_few_overtaken() {
+    let ours = hashes(100);
+    assert!(is_subset(fingerprint_of(ours[..50].iter().chain([&ours[52], &ours[55]])), &ours));
+}
+
+#[test]
+fn a_set_with_anything_else_in_it_is_not() {
+    let all = hashes(101);
+    let (foreign, ours) = all.split_last().unwrap();
+    assert!((0..=100).all(|count| !is_subset(fingerprint_of(ours[..count].iter().chain([foreign])), ours)));
+    assert!(!is_subset(Fingerprint { count: u64::MAX, hash: 0 }, ours));
+}
+
+/// Or a few bytes would buy an answer about thousands of slices.
+#[test]
+fn describing_an_empty_slice_is_not_free() {
+    let mut holdings = Bench::new(0).holdings;
+    holdings.slice_fingerprint(slice_before(0), &NAMING.salt, false).unwrap();
+    assert!(holdings.take_work() > 0);
+}
