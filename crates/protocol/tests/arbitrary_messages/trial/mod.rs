@@ -121,7 +121,10 @@ impl Trial {
     }
 
     pub fn receive(&mut self, link: LinkId, message: Message) {
-        self.handle(Input::Received { link, message: over_the_wire(&message) });
+        match message.encoded_size() {
+            ..=MESSAGE_SIZE_MAX => self.handle(Input::Received { link, message: over_the_wire(&message) }),
+            _ => self.hang_up(link),
+        }
     }
 
     pub fn handle(&mut self, input: Input) {
