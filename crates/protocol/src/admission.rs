@@ -69,3 +69,43 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::at;
+
+    fn is_open_after(is_flood_failing: bool, behind: usize, peers: usize) -> bool {
+        let mut admission = Admission::new();
+        admission.tick(at(0), is_flood_failing, (0..peers).map(|peer| peer < behind));
+        admission.is_open()
+    }
+
+    /// How many are accepted in one second, in which clients offer so many every 100 ms and no peer is behind.
+    fn accepted_in(second: u64, admission: &mut Admission, offered: usize) -> usize {
+        let mut accepted = 0;
+        for now in (0..10).map(|step| at(1000 * second + 100 * step)) {
+            admission.tick(now, false, [false].into_iter());
+            for _ in 0..offered {
+                accepted += usize::from(admission.is_open().then(|| admission.accepted(now)).is_some());
+            }
+        }
+        accepted
+    }
+
+    #[test]
+    fn it_closes_only_if_nearly_all_peers_are_behind_and_the_node_sees_that_itself() {
+        assert!(!is_open_after(true, 32, 32));
+        assert!(is_open_after(false, 32, 32) && is_open_after(true, 16, 32) && is_open_after(true, 0, 0));
+    }
+
+    #[test]
+    fn it_reopens_at_its_old_rate_and_ends_with_no_limit() {
+        let mut admission = Admission::new();
+        (0..60).for_each(|second| assert_eq!(accepted_in(second, &mut admission, 10), 100));
+        admission.tick(at(60_000), true, [true].into_iter());
+        let rates: Vec<_> = (60..180).map(|second| accepted_in(second, &mut admission, 1000)).collect();
+        assert!((50..150).contains(&rates[1]), "{rates:?}");
+        assert_eq!(rates.last(), Some(&10_000));
+    }
+}

@@ -61,3 +61,34 @@ impl PaceMeter {
         self.behind_at.is_some_and(|at| now - at < PROBATION)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    const RATE: f64 = 1000.0;
+
+    fn update(bench: &mut Bench, meter: &mut PaceMeter, lag: Duration, backlog: u64) -> Pace {
+        meter.update(&mut bench.context, lag, backlog, RATE);
+        meter.pace
+    }
+
+    #[test]
+    fn only_the_lag_makes_a_node_late_and_a_small_one_passes_at_once() {
+        let (mut bench, mut meter) = (Bench::new(0), PaceMeter::default());
+        let paces = [Duration::ZERO, BEHIND_FROM, LAGGING_FROM].map(|lag| update(&mut bench, &mut meter, lag, 1 << 30));
+        assert_eq!(paces, [Pace::Prompt, Pace::Lagging, Pace::Prompt]);
+    }
+
+    #[test]
+    fn a_node_stays_behind_until_its_backlog_has_had_time_to_show_and_is_gone() {
+        let (mut bench, mut meter) = (Bench::new(0), PaceMeter::default());
+        assert_eq!(update(&mut bench, &mut meter, ANNOUNCEMENT_LIFE, 0), Pace::Behind);
+        assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 0), Pace::Behind);
+        bench.pass(BEHIND_FOR_MIN);
+        assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 1 << 30), Pace::Behind);
+        assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 0), Pace::Prompt);
+        assert!(meter.was_behind_lately(bench.now()) && !meter.was_behind_lately(bench.now() + PROBATION));
+    }
+}

@@ -1,10 +1,11 @@
 //! What the unit tests of one machine need around it.
 
 use std::time::Duration;
-use tidewire_transaction::{Slice, Transaction};
+use tidewire_transaction::{Entry, Slice, Transaction};
 
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::flood::{Item, Sighting};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::wire::{Hello, Naming, Report};
@@ -120,4 +121,13 @@ pub fn transactions(slice: Slice, count: usize) -> Vec<Transaction> {
 /// Transactions of one slice that share a short ID, without end.
 pub fn twins(naming: Naming) -> impl Iterator<Item = Transaction> {
     (0..).map(|number| transaction(slice_before(0), number)).filter(move |it| naming.short_id(it.id()).tag == 0)
+}
+
+/// A batch for the flood, of so many transactions that were admitted in order.
+pub fn items(count: usize) -> Vec<Item> {
+    let item = |(position, transaction): (u64, Transaction)| {
+        let entry = Entry { id: *transaction.id(), position, size: transaction.size() as u32 };
+        Item { entry, sighting: Sighting::default(), may_push: true }
+    };
+    (0..).zip(transactions(slice_before(0), count)).map(item).collect()
 }

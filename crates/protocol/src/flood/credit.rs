@@ -94,3 +94,6 @@ impl Credit {
         self.links.remove(&link);
     }
 }
+
+#[cfg(test)]
+mod tests;

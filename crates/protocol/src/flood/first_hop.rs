@@ -246,3 +246,6 @@ fn patience(peer: &Peer) -> Duration {
 fn size_of(batch: &Batch) -> usize {
     batch.iter().map(|item| item.entry.size as usize).sum()
 }
+
+#[cfg(test)]
+mod tests;

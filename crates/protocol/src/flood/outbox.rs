@@ -133,3 +133,6 @@ fn announce(batch: &Batch, places: &mut [u16], naming: Naming, receipt: Option<R
         |&it: &u128| crate::ShortId { slice: tidewire_transaction::Slice((it >> 64) as u64), tag: (it >> 16) as u32 };
     Announcement { short_ids: packed.iter().map(unpack).collect(), checksum, receipt }
 }
+
+#[cfg(test)]
+mod tests;

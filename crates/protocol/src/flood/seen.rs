@@ -20,6 +20,7 @@ const TWINS_MAX: usize = 4;
 
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Sighting(u32);
 
 /// A peer's bit in each record. Only the flood's neighbours have one.

@@ -232,3 +232,6 @@ fn distance(peer: &Peer) -> Duration {
 fn has_place(peer: &Peer, listens: bool) -> bool {
     peer.report.is_some_and(|report| report.places_taken + places_for(listens) <= PLACES)
 }
+
+#[cfg(test)]
+mod tests;

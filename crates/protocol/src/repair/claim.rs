@@ -132,3 +132,6 @@ impl Claim {
         true
     }
 }
+
+#[cfg(test)]
+mod tests;

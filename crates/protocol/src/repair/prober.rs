@@ -61,3 +61,37 @@ fn rotate(last: &mut LinkId, links: &Links, is_idle: impl Fn(LinkId) -> bool) ->
     *last = idle.min_by_key(|&link| (link <= *last, link))?;
     Some(*last)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    /// Whom a node with so many peers probes within so long, after a minute at this rate.
+    fn probed(peers: u64, rate: f64, time: Duration, is_idle: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
+        let (bench, mut probed) = (Bench::new(peers), Vec::new());
+        let (mut prober, mut now) = (Prober::new(bench.now()), bench.now() + Duration::from_secs(60));
+        while now <= bench.now() + Duration::from_secs(60) + time {
+            probed.extend(std::iter::from_fn(|| prober.next(now, &bench.links, rate, &is_idle)));
+            now += ms(50);
+        }
+        probed
+    }
+
+    #[test]
+    fn peers_take_turns_and_one_that_has_not_answered_is_passed_over() {
+        assert_eq!(probed(3, QUIET_BELOW, SILENCE_MAX, |link| link != BOB)[..4], [ALICE, CAROL, ALICE, CAROL]);
+    }
+
+    #[test]
+    fn the_pace_depends_on_the_traffic_and_not_on_the_number_of_peers() {
+        let count = |peers, rate| probed(peers, rate, SILENCE_MAX, |_| true).len();
+        assert_eq!(count(4, QUIET_BELOW), count(32, QUIET_BELOW));
+        assert!(count(4, 0.0) < count(4, QUIET_BELOW));
+    }
+
+    #[test]
+    fn however_many_peers_there_are_none_takes_its_link_for_dead() {
+        assert!(probed(200, 0.0, SILENCE_MAX, |_| true).len() > 200);
+    }
+}

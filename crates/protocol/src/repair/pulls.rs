@@ -306,3 +306,6 @@ fn release(busy: &mut BTreeMap<Slice, u32>, open: &mut Open) {
     }
     open.is_holding = false;
 }
+
+#[cfg(test)]
+mod tests;

@@ -102,3 +102,6 @@ impl Zones {
         SliceRange { start: Slice(end.0.saturating_sub(NEWEST_SLICES) / BUCKET * BUCKET), end }
     }
 }
+
+#[cfg(test)]
+mod tests;

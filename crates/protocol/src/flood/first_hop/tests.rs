@@ -1,0 +1,79 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::testing::*;
+
+const FANOUT: usize = 3;
+const STEP: Duration = Duration::from_millis(100);
+
+/// Submits a batch of about so many bytes, with Alice as the upstream peer.
+fn submit(bench: &Bench, first_hop: &mut FirstHop, size: usize) -> Vec<Dispatch> {
+    let mut item = items(1)[0];
+    item.entry.size = size as u32;
+    first_hop.add(item);
+    first_hop.flush(bench.now(), &bench.links, Some(ALICE), FANOUT).1
+}
+
+fn tick(bench: &Bench, first_hop: &mut FirstHop) -> Vec<Dispatch> {
+    first_hop.tick(bench.now(), &bench.links, Some(ALICE), FANOUT)
+}
+
+fn confirm(bench: &Bench, first_hop: &mut FirstHop, link: LinkId, receipt: Receipt) {
+    first_hop.confirmed(bench.now(), link, bench.links.get(link).unwrap(), receipt);
+}
+
+fn links_of(dispatches: &[Dispatch]) -> BTreeSet<LinkId> {
+    dispatches.iter().map(|dispatch| dispatch.link).collect()
+}
+
+#[test]
+fn a_batch_is_unbroadcast_until_a_peer_that_was_sent_it_gives_its_receipt() {
+    let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    let dispatches = submit(&bench, &mut first_hop, 400);
+    let (told, receipt) = (links_of(&dispatches), dispatches[0].receipt);
+    assert!(told.len() == FANOUT && told.contains(&ALICE));
+    confirm(&bench, &mut first_hop, (1..=5).map(LinkId).find(|link| !told.contains(link)).unwrap(), receipt);
+    confirm(&bench, &mut first_hop, ALICE, Receipt(receipt.0.wrapping_add(1)));
+    assert_eq!(first_hop.unbroadcast(), 1);
+    told.iter().for_each(|&link| confirm(&bench, &mut first_hop, link, receipt));
+    assert_eq!((first_hop.unbroadcast(), first_hop.bytes), (0, 0));
+}
+
+#[test]
+fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repair() {
+    let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    let (told, end, mut repeats) = (links_of(&submit(&bench, &mut first_hop, 400)), bench.now() + SEEN_FOR, Vec::new());
+    while bench.now() < end {
+        bench.pass(STEP);
+        first_hop.answered(bench.now());
+        repeats.extend(tick(&bench, &mut first_hop));
+    }
+    assert!(!repeats.is_empty() && links_of(&repeats).is_disjoint(&told));
+    assert_eq!((first_hop.batches.len(), first_hop.unbroadcast()), (0, 1));
+    first_hop.reconciled();
+    assert_eq!(first_hop.unbroadcast(), 0);
+}
+
+/// Whether clients are ever turned away while they submit a megabyte a second.
+fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
+    let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    (0..100).any(|_| {
+        let dispatches = submit(&bench, &mut first_hop, 100_000);
+        bench.pass(STEP);
+        if !is_cut_off {
+            first_hop.answered(bench.now());
+        }
+        for dispatch in dispatches.iter().filter(|dispatch| gives_receipts(dispatch.link)) {
+            confirm(&bench, &mut first_hop, dispatch.link, dispatch.receipt);
+        }
+        tick(&bench, &mut first_hop);
+        first_hop.is_full(bench.now())
+    })
+}
+
+#[test]
+fn clients_are_turned_away_only_if_peers_answer_and_none_gives_receipts() {
+    assert!(turns_clients_away(false, |_| false));
+    assert!(!turns_clients_away(true, |_| false));
+    assert!(!turns_clients_away(false, |link| link == ALICE));
+}

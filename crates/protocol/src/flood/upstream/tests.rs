@@ -1,0 +1,96 @@
+use super::*;
+use crate::testing::*;
+
+/// A node that only dials, and so wants one upstream peer. Alice is the nearest of its peers, and Carol the farthest.
+struct Node {
+    bench: Bench,
+    upstream: Upstream,
+}
+
+impl Node {
+    fn new() -> Self {
+        let mut bench = Bench::new(3);
+        Self { upstream: Upstream::new(&mut bench.context), bench }
+    }
+
+    fn subscribed_to_alice() -> Self {
+        let mut node = Self::new();
+        assert_eq!(node.review(), [subscribe(ALICE)]);
+        node
+    }
+
+    fn review(&mut self) -> Vec<Change> {
+        let links = &self.bench.links;
+        let outlook = Outlook { links, subscribers: &[], is_lagging: false, rate: 1000.0, unix_ms: START_MS };
+        self.upstream.review(&mut self.bench.context, &outlook)
+    }
+
+    /// Carol brings by repair what the flood should have, and is put on trial. Returns how that ends.
+    fn try_carol(&mut self, best: Option<LinkId>) -> Vec<Change> {
+        (0..1000).for_each(|_| self.upstream.missed(self.bench.now(), CAROL, START_MS));
+        assert_eq!(self.review(), [subscribe(CAROL)]);
+        self.bench.pass(TRIAL);
+        best.into_iter().for_each(|link| self.bench.links.delivered(link, self.bench.context.now, 100, false));
+        self.review()
+    }
+
+    fn report(&mut self, link: LinkId, places_taken: u8) {
+        self.bench.peer(link).report = Some(Report { places_taken, ..Report::default() });
+    }
+}
+
+fn subscribe(link: LinkId) -> Change {
+    Change::Subscribe { link, insists: false }
+}
+
+#[test]
+fn the_choice_is_the_nearest_peer_that_has_a_place_and_has_just_answered() {
+    let mut node = Node::new();
+    node.report(ALICE, PLACES);
+    node.bench.pass_without(2 * ANSWERED_WITHIN, &[BOB]);
+    assert_eq!(node.review(), [subscribe(CAROL)]);
+}
+
+#[test]
+fn if_all_are_full_the_node_insists_on_the_least_full() {
+    let mut node = Node::new();
+    node.report(ALICE, Report::NO_PLACES);
+    node.report(BOB, PLACES + 2);
+    node.report(CAROL, PLACES);
+    assert_eq!(node.review(), [Change::Subscribe { link: CAROL, insists: true }]);
+}
+
+#[test]
+fn one_that_falls_silent_is_replaced_and_not_taken_back_for_being_near() {
+    let mut node = Node::subscribed_to_alice();
+    node.bench.pass_without(Duration::from_secs(5), &[ALICE]);
+    assert_eq!(node.review(), [Change::Unsubscribe(ALICE), subscribe(BOB)]);
+    node.bench.pass(ms(100));
+    assert_eq!(node.review(), []);
+}
+
+#[test]
+fn a_gap_earns_a_trial_but_only_delivering_more_wins_it() {
+    for (best, loser) in [(None, CAROL), (Some(ALICE), CAROL), (Some(CAROL), ALICE)] {
+        let mut node = Node::subscribed_to_alice();
+        assert_eq!(node.try_carol(best), [Change::Unsubscribe(loser)]);
+        assert_eq!(node.review(), [], "the winner is safe from Bob, who is nearer");
+    }
+}
+
+#[test]
+fn what_was_missed_before_the_last_change_is_no_gap() {
+    let mut node = Node::subscribed_to_alice();
+    (0..1000).for_each(|_| node.upstream.missed(node.bench.now(), CAROL, START_MS - 1));
+    assert_eq!(node.review(), []);
+}
+
+#[test]
+fn a_listener_has_several_and_none_that_has_subscribed_to_it() {
+    let mut bench = Bench::new(6);
+    bench.context.config.listens = true;
+    let mut upstream = Upstream::new(&mut bench.context);
+    let outlook = Outlook { links: &bench.links, subscribers: &[ALICE], is_lagging: false, rate: 0.0, unix_ms: 0 };
+    upstream.review(&mut bench.context, &outlook);
+    assert!(upstream.links().count() >= bench.context.config.upstream && !upstream.contains(ALICE));
+}

@@ -1,0 +1,62 @@
+use std::ops::Range;
+
+use super::*;
+use crate::MemoryPool;
+use crate::testing::*;
+
+const SALT: Salt = NAMING.salt;
+
+fn holding(numbers: Range<usize>) -> Holdings<MemoryPool> {
+    let mut holdings = Bench::new(0).holdings;
+    numbers.for_each(|number| _ = holdings.admit(&transaction(slice_before(100), number), START_MS));
+    holdings
+}
+
+fn claim_of(numbers: Range<usize>) -> Claim {
+    Claim::new(holding(numbers).slice_fingerprint(slice_before(100), &SALT, false).unwrap(), at(0), at(0), 0)
+}
+
+fn describe(claim: &mut Claim, ours: &mut Holdings<MemoryPool>, prospect: Prospect) -> Description {
+    claim.describe(ours, slice_before(100), &SALT, prospect).unwrap()
+}
+
+#[test]
+fn the_counts_and_the_sample_tell_what_a_claim_is_worth() {
+    let assess = |theirs| claim_of(theirs).assess(&mut holding(0..200), slice_before(100), &SALT).unwrap();
+    assert_eq!(assess(0..200), Prospect::Nothing);
+    assert_eq!(assess(0..150), Prospect::Nothing);
+    assert_eq!(assess(0..203), Prospect::Surplus(3));
+    assert_eq!(assess(3..201), Prospect::Doubtful { surplus: 2 });
+    assert_eq!(assess(200..250), Prospect::Unlike(50));
+}
+
+#[test]
+fn a_small_gap_is_sketched_and_a_sketch_that_fails_is_followed_by_one_filter() {
+    let (mut claim, mut ours) = (claim_of(0..203), holding(0..200));
+    assert!(matches!(describe(&mut claim, &mut ours, Prospect::Surplus(3)), Description::Sketch(it) if it.len() > 3));
+    assert!(claim.conclude(Outcome::Undecodable, at(0)));
+    assert!(matches!(describe(&mut claim, &mut ours, Prospect::Surplus(3)), Description::Filter(..)));
+    assert!(!claim.conclude(Outcome::Undecodable, at(0)));
+}
+
+#[test]
+fn a_refusal_is_tried_once_more_and_later() {
+    let mut claim = claim_of(0..1);
+    assert!(claim.conclude(Outcome::Refused, at(7)) && claim.was_refused && claim.ripe_at == at(7));
+    assert!(!claim.conclude(Outcome::Refused, at(9)));
+}
+
+#[test]
+fn a_slice_too_large_for_one_filter_is_described_page_by_page() {
+    let count = Description::ELEMENTS_MAX + 1;
+    let (mut claim, mut ours, mut described) = (claim_of(0..1), holding(0..count), 0);
+    loop {
+        let description = describe(&mut claim, &mut ours, Prospect::Unlike(1));
+        let Description::Filter(page, elements) = description else { panic!("{description:?}") };
+        assert!(elements.is_sorted() && elements.iter().all(|&element| page.contains(element)));
+        described += elements.len();
+        if !claim.conclude(Outcome::Done, at(0)) {
+            return assert_eq!(described, count);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+use super::*;
+use crate::testing::*;
+use crate::wire::Fingerprint;
+
+const FLOOR: usize = 50;
+
+/// A node with an empty pool.
+struct Node {
+    bench: Bench,
+    pulls: Pulls,
+    is_throttled: bool,
+}
+
+impl Node {
+    fn new() -> Self {
+        let mut node = Self { bench: Bench::new(3), pulls: Pulls::default(), is_throttled: false };
+        node.pass(Duration::ZERO);
+        node
+    }
+
+    /// A peer claims so many in each of the slices that are so many before the present.
+    fn claim(&mut self, link: LinkId, ages: impl IntoIterator<Item = u64>, count: u64) {
+        let theirs = SliceFingerprint { whole: Fingerprint { count, hash: 1 }, sample: 1, is_in_flight: false };
+        let slices: Vec<_> = ages.into_iter().map(|age| (slice_before(age), theirs)).collect();
+        let Bench { context, links, holdings } = &mut self.bench;
+        self.pulls.claimed(context.now, holdings, (link, links.get(link).unwrap()), &slices);
+    }
+
+    /// Returns the ages of the slices that a peer is now asked for.
+    fn pull(&mut self, link: LinkId) -> Vec<u64> {
+        let live = SliceRange::of_slice(slice_before(0));
+        let terms = Terms { floor: FLOOR, is_throttled: self.is_throttled, live, is_owed_in: |_| false };
+        let Bench { context, links, holdings } = &mut self.bench;
+        self.pulls.advance(context, holdings, (link, links.get_mut(link).unwrap()), &terms);
+        let slices = self.bench.sent().into_iter().flat_map(|(_, message)| match message {
+            Message::Pull(pull) => pull.slices,
+            other => panic!("{other:?}"),
+        });
+        slices.map(|held| slice_before(0).0 - held.slice.0).collect()
+    }
+
+    fn end(&mut self, link: LinkId, bodies: usize, outcomes: &[Outcome]) -> Result<(), Violation> {
+        self.pulls.received((link, self.bench.peer(link)), bodies)?;
+        self.pulls.ended(self.bench.now(), (link, self.bench.peer(link)), outcomes)
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.bench.pass(time);
+        self.pulls.tick(&mut self.bench.context, &self.bench.links, |_| false);
+    }
+}
+
+#[test]
+fn peers_share_a_backlog_oldest_first_and_leave_the_floods_slices_alone() {
+    let mut node = Node::new();
+    [ALICE, BOB, CAROL].into_iter().for_each(|link| node.claim(link, 0..=5, 20));
+    assert_eq!([ALICE, ALICE, BOB, CAROL].map(|link| node.pull(link)), [vec![5, 4], vec![], vec![3, 2], vec![1]]);
+}
+
+#[test]
+fn a_peer_owes_no_more_than_its_window_whatever_it_claims() {
+    let mut node = Node::new();
+    node.claim(ALICE, 1..100, 1 << 48);
+    (0..10).for_each(|_| _ = node.pull(ALICE));
+    assert_eq!(node.bench.peer(ALICE).repair.owed, FLOOR);
+    assert!(node.end(ALICE, FLOOR + 1, &[Outcome::Done]).is_err());
+}
+
+#[test]
+fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_patience_in_all() {
+    let (mut node, step) = (Node::new(), PATIENCE / 10);
+    node.claim(CAROL, [1], 20);
+    for withholder in [ALICE, BOB].into_iter().cycle().take(10) {
+        node.claim(withholder, [1], 20);
+        assert_eq!((node.pull(withholder), node.pull(CAROL)), (vec![1], vec![]));
+        node.pass(step);
+        node.end(withholder, 0, &[Outcome::Done]).unwrap();
+    }
+    node.claim(ALICE, [1], 20);
+    assert_eq!((node.pull(ALICE), node.pull(CAROL)), (vec![1], vec![1]));
+}
+
+#[test]
+fn a_pull_that_is_cut_short_goes_on_only_if_it_brought_something() {
+    let mut node = Node::new();
+    node.claim(ALICE, [1], 1000);
+    for (bodies, is_believed) in [(1, true), (0, false)] {
+        assert_eq!(node.pull(ALICE), [1]);
+        node.end(ALICE, bodies, &[Outcome::Truncated]).unwrap();
+        assert_eq!(node.pulls.has_claim_before(ALICE, slice_before(0)), is_believed);
+    }
+    assert_eq!((node.pull(ALICE), node.bench.peer(ALICE).repair.owed), (vec![], 0));
+}
+
+#[test]
+fn a_lost_link_frees_its_slices_at_once() {
+    let mut node = Node::new();
+    [ALICE, BOB].into_iter().for_each(|link| node.claim(link, [1], 20));
+    node.pull(ALICE);
+    node.pulls.link_down(ALICE);
+    assert_eq!(node.pull(BOB), [1]);
+}
+
+#[test]
+fn while_the_flood_lags_pulls_are_few_but_do_not_stop() {
+    let mut node = Node { is_throttled: true, ..Node::new() };
+    node.claim(ALICE, 1..=2, 40);
+    assert_eq!(node.pull(ALICE), [2]);
+    node.end(ALICE, 40, &[Outcome::Done]).unwrap();
+    assert_eq!(node.pull(ALICE), []);
+    node.pass(THROTTLED_INTERVAL);
+    assert_eq!(node.pull(ALICE), [1]);
+}
+
+#[test]
+fn claims_are_bounded_in_number_and_in_age() {
+    let mut node = Node::new();
+    node.claim(ALICE, 1..2 * CLAIMS_MAX as u64, 1);
+    assert_eq!(node.pulls.claims_of(ALICE), CLAIMS_MAX);
+    node.pass(CLAIM_LIFE);
+    assert_eq!(node.pulls.claims_of(ALICE), 0);
+}
