@@ -28,6 +28,19 @@ fn both_ends_describe_a_link_alike() {
 }
 
 #[test]
+fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
+    let listener = TestNode::start(|_| {});
+    let dialler = listener.start_dialler(None);
+    eventually("it has compared clocks", || status(&dialler).clock_ahead_ms.is_some());
+    let metrics = String::from_utf8(dialler.request("GET", "/metrics", b"").1).unwrap();
+    let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
+    let files = [include_str!("../../../../deploy/dashboard.json"), include_str!("../../../../deploy/alerts.yml")];
+    let words = files.iter().flat_map(|file| file.split(|it: char| !it.is_ascii_lowercase() && it != '_'));
+    let unknown: Vec<_> = words.filter(|word| word.starts_with("tidewire_") && !exported.contains(word)).collect();
+    assert_eq!(unknown, [""; 0]);
+}
+
+#[test]
 fn a_node_knows_that_its_clock_is_ahead_of_its_peers() {
     let listener = TestNode::start(|_| {});
     let dialler = listener.start_dialler(None);
