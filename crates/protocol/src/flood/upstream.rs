@@ -35,9 +35,9 @@ pub(super) struct Upstream {
     /// The places to fill. A trial comes on top.
     wanted: Vec<Role>,
     chosen: Vec<Choice>,
-    /// When the last change was, on both clocks.
     changed_at: Instant,
-    changed_ms: u64,
+    /// A gap in earlier stamps has had its trial. No other change clears a gap, since peers can force those at will.
+    tried_ms: Option<u64>,
     passed_over: BTreeMap<LinkId, Instant>,
     /// What each peer has brought by repair that the present upstream peers should have by flood.
     gaps: BTreeMap<LinkId, Rate>,
@@ -83,7 +83,7 @@ impl Upstream {
         let mut wanted = vec![Role::Near; if listens { near } else { near.min(1) }];
         wanted.extend((listens && near > 0 && context.random.random()).then_some(Role::Random));
         let (chosen, passed_over, gaps) = Default::default();
-        Self { wanted, chosen, changed_at: context.now, changed_ms: 0, passed_over, gaps }
+        Self { wanted, chosen, changed_at: context.now, tried_ms: None, passed_over, gaps }
     }
 
     /// The near ones first.
@@ -100,9 +100,9 @@ impl Upstream {
         self.chosen.iter().any(|choice| choice.link == link)
     }
 
-    /// The repair has brought a transaction with this recent stamp.
+    /// The repair has brought a transaction with this stamp.
     pub fn missed(&mut self, now: Instant, link: LinkId, created_ms: u64) {
-        if created_ms >= self.changed_ms {
+        if self.tried_ms.is_some_and(|tried_ms| created_ms >= tried_ms) {
             self.gaps.entry(link).or_default().add(now, 1);
         }
     }
@@ -126,16 +126,20 @@ impl Upstream {
         let dropped = dropped.or_else(|| self.outgrown(context, outlook));
         self.chosen.retain(|choice| Some(choice.link) != dropped);
         let mut changes: Vec<_> = dropped.map(Change::Unsubscribe).into_iter().collect();
+        let supplier = self.supplier(now, outlook);
         while let Some((role, link)) = self.next_choice(context, outlook) {
             let drawn_among = outlook.links.outbound_count();
             self.chosen.push(Choice { link, role, since: now, has_won: false, drawn_among });
             let insists = outlook.links.get(link).is_some_and(|peer| !has_place(peer, context.config.listens));
             changes.push(Change::Subscribe { link, insists });
             context.count(Event::Trial, usize::from(role == Role::Trial));
+            if self.tried_ms.is_none() || Some(link) == supplier {
+                self.tried_ms = Some(outlook.unix_ms);
+                self.gaps.clear();
+            }
         }
         if !changes.is_empty() {
-            (self.changed_at, self.changed_ms) = (now, outlook.unix_ms);
-            self.gaps.clear();
+            self.changed_at = now;
         }
         changes
     }
@@ -177,12 +181,16 @@ impl Upstream {
         self.chosen.iter().filter(|_| is_calm).find(is_outgrown).map(|choice| choice.link)
     }
 
-    fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
-        let (now, listens) = (context.now, context.config.listens);
-        let supplier = self.gaps.iter().filter(|(link, _)| self.is_eligible(**link, outlook));
-        let supplier = supplier.max_by_key(|(_, gap)| gap.count(now) as u64).map(|(&link, _)| link);
+    /// The peer that has mended most of the gap, if that is worth a trial.
+    fn supplier(&self, now: Instant, outlook: &Outlook) -> Option<LinkId> {
+        let eligible = self.gaps.iter().filter(|(link, _)| self.is_eligible(**link, outlook));
+        let best = eligible.max_by_key(|(_, gap)| gap.count(now) as u64).map(|(&link, _)| link);
         let gap: f64 = self.gaps.values().map(|gap| gap.per_second(now)).sum();
-        let supplier = supplier.filter(|_| gap > 2.0 + GAP_SHARE * outlook.rate);
+        best.filter(|_| gap > 2.0 + GAP_SHARE * outlook.rate)
+    }
+
+    fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
+        let (now, listens, supplier) = (context.now, context.config.listens, self.supplier(context.now, outlook));
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
         let is_in_doubt = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
         let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;

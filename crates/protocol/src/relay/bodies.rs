@@ -66,7 +66,7 @@ impl<P: Pool> Relay<P> {
                 .counters
                 .receive(if is_new { Traffic::Transactions } else { Traffic::Duplicates }, body.size());
             first_copies += usize::from(is_new);
-            if is_new && is_pulled && is_flooded {
+            if is_new && is_pulled && age_ms.is_some() {
                 self.flood.missed(now, link, body.id());
             }
         }

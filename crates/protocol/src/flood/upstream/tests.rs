@@ -79,10 +79,20 @@ fn a_gap_earns_a_trial_but_only_delivering_more_wins_it() {
 }
 
 #[test]
-fn what_was_missed_before_the_last_change_is_no_gap() {
+fn what_was_missed_before_the_first_choice_is_no_gap() {
     let mut node = Node::subscribed_to_alice();
     (0..1000).for_each(|_| node.upstream.missed(node.bench.now(), CAROL, START_MS - 1));
     assert_eq!(node.review(), []);
+}
+
+#[test]
+fn upstream_peers_that_quit_in_turn_cannot_hide_a_gap() {
+    let mut node = Node::subscribed_to_alice();
+    node.upstream.lost(ALICE, node.bench.now());
+    let links = &node.bench.links;
+    let later = Outlook { links, subscribers: &[], is_lagging: false, rate: 1000.0, unix_ms: START_MS + 2000 };
+    assert_eq!(node.upstream.review(&mut node.bench.context, &later), [subscribe(BOB)]);
+    assert_eq!(node.try_carol(Some(CAROL)), [Change::Unsubscribe(BOB)]);
 }
 
 #[test]
