@@ -70,7 +70,8 @@ struct Waiting {
 }
 
 struct Request {
-    announced_at: Instant,
+    /// Since when it has been wanted of this peer. Waiting for what another owed is not this one's lag.
+    wanted_at: Instant,
     asked_at: Instant,
     short_ids: Vec<ShortId>,
     unanswered: usize,
@@ -120,7 +121,7 @@ impl Requests {
         let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
         let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
         let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
-        source.starved_since = None;
+        let was_starved = source.starved_since.take().is_some();
         source.waiting.retain_mut(|waiting| {
             if source.starved_since.is_some() {
                 source.lookups += 1;
@@ -145,7 +146,8 @@ impl Requests {
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();
-                source.open.push_back(waiting.request(context, link, &places, receipt));
+                let wanted_at = if was_starved { waiting.at } else { context.now };
+                source.open.push_back(Request { wanted_at, ..waiting.request(context, link, &places, receipt) });
             }
             source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
             !is_done
@@ -213,10 +215,10 @@ impl Requests {
         self.links.get_mut(&link).map(|source| std::mem::take(&mut source.receipts)).unwrap_or_default()
     }
 
-    /// How long ago a peer announced the oldest transaction that is still to come from it.
+    /// How long the oldest transaction that is still to come from a peer has waited, for that peer or for room in its window.
     pub fn wait(&self, link: LinkId, now: Instant) -> Duration {
         let Some(source) = self.links.get(&link) else { return Duration::ZERO };
-        let since = source.open.front().map(|request| request.announced_at).into_iter().chain(source.starved_since);
+        let since = source.open.front().map(|request| request.wanted_at).into_iter().chain(source.starved_since);
         since.min().map_or(Duration::ZERO, |since| now - since)
     }
 
@@ -291,8 +293,8 @@ impl Waiting {
         context.send(link, Message::Request { announcement: self.number, selection });
         let mut short_ids: Vec<_> = places.iter().map(|&at| self.announcement.short_ids[usize::from(at)]).collect();
         short_ids.dedup();
-        let (announced_at, asked_at, unanswered) = (self.at, context.now, places.len());
-        Request { announced_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
+        let (asked_at, unanswered) = (context.now, places.len());
+        Request { wanted_at: asked_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
     }
 }
 

@@ -70,6 +70,17 @@ fn the_next_announcer_is_asked_once_the_first_falls_silent() {
 }
 
 #[test]
+fn waiting_for_what_a_withholder_owed_is_not_the_next_announcers_lag() {
+    let (mut node, members) = (Node::new(NAMING), transactions(slice_before(0), 1));
+    [ALICE, BOB].into_iter().for_each(|link| node.hear(link, &members, None));
+    assert_eq!([ALICE, BOB].map(|link| node.ask(link).len()), [1, 0]);
+    node.bench.pass(ms(2000));
+    node.answer(ALICE, &[]).unwrap();
+    assert_eq!(node.ask(BOB), [members]);
+    assert_eq!(node.requests.wait(BOB, node.bench.now()), Duration::ZERO);
+}
+
+#[test]
 fn bodies_that_were_not_asked_for_break_the_rules() {
     let members = transactions(slice_before(0), 2);
     for answer in [vec![members[1].clone()], vec![members[0].clone(); 2]] {
