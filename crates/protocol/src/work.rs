@@ -3,17 +3,18 @@
 //! A limit for each peer alone would have to be tiny, or 152 of them would add up to several cores. One for all
 //! together would let attackers shut honest peers out. So each peer has a small token bucket of its own, and all share
 //! one more. Its own starts empty, so reconnecting gains nothing. Every transaction that the work brings or sends pays
-//! some of it back, so a real catch-up is never slowed. All together, peers can waste about 3% of a core.
+//! some of it back, so a real catch-up is never slowed. A peer's own income is enough to compare and mend every
+//! slice, even if each lacks just one transaction. 152 peers together can thus waste a sixth of a core.
 
 use std::collections::BTreeMap;
 
 use crate::measure::TokenBucket;
 use crate::{Instant, LinkId};
 
-const OWN_PER_SECOND: f64 = 128_000.0;
+const OWN_PER_SECOND: f64 = 1_000_000.0;
 const SHARED_PER_SECOND: f64 = 10_000_000.0;
 /// How many seconds of income each bucket holds.
-const OWN_SECONDS: f64 = 32.0;
+const OWN_SECONDS: f64 = 8.0;
 const SHARED_SECONDS: f64 = 4.0;
 /// The rate that the incomes are made for. Comparing costs in proportion to the traffic, so beyond it they grow too.
 const PEAK_RATE: f64 = 7000.0;
@@ -30,8 +31,9 @@ pub(crate) mod price {
     pub const RANGE: u64 = 1500;
     /// Decoding with one more syndrome.
     pub const SYNDROME: u64 = 1500;
-    /// What each transaction that moves pays back.
-    pub const REFUND: u64 = 500;
+    /// What each transaction that moves pays back. It covers finding that one with a sketch, and is about what relaying
+    /// it costs anyway.
+    pub const REFUND: u64 = 4000;
 }
 
 pub(crate) struct Work {
