@@ -30,6 +30,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | The node | |
 |---|---|
 | [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
+| [store-failed-reads](store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
+| [store-time-bomb](store-time-bomb.md) | A minute that an attacker has spread over every segment |
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |

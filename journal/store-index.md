@@ -50,7 +50,7 @@ keep Bloom filters, 3 MB in all. Look-ups and insertion:
 | `--count 2000000 --wrong-clocks 1` | 9.38 | 2.22 |
 | `--count 2000000 --backlog-s 90` | 1.77 | 1.23 |
 
-Filters are not stored, so the first minutes after a restart cost what the left column does. Summarising each changed
+[Locators have since replaced them](store-time-bomb.md). Filters were not stored, so the first minutes after a restart cost what the left column does. Summarising each changed
 slice once a second adds 0.08, 0.99 and 7.7 in the first three rows. That last figure is the price of keeping no slices
 in memory, and the way to lower it is to ask less often.
 
