@@ -35,7 +35,9 @@ def wallet(network, node):
             unanswered = bodies
             continue
         for id, answer in zip(map(id_of, bodies), answers):
-            history.codes[answer["code"]] += 1
+            # Between SIGTERM and its exit a node must refuse. Any other `busy` is held against it.
+            is_stopping = node.is_stopping and answer["code"] == "busy" and "stopping" in answer["detail"]
+            history.codes["stopping" if is_stopping else answer["code"]] += 1
             if answer["code"] == "accepted":
                 is_right = (answer["id"], answer["expires_at_ms"]) == (id, stamp(id) + history.life_s * 1000)
                 check("an OK names the ID and the expiry", is_right, answer)

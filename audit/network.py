@@ -157,7 +157,7 @@ class Network:
             history.judge_stream(node, held)
         p99, slowest = history.judge_delivery(self.nodes)
         codes = history.codes
-        check("busy only when full", codes["busy"] <= busy_share_max * codes.total(), codes)
+        check("busy only when full", codes["busy"] <= busy_share_max * (codes.total() - codes["stopping"]), codes)
         check("the load was real", codes["accepted"] > 1500, codes)
         lost = len(history.accepted) - len(owed)
         log("summary", f"{dict(codes)}; {lost} went with a folder; p99 {p99:.1f} s; {slowest:.1f} s after a fault")

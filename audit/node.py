@@ -59,7 +59,7 @@ class Node:
     # Its life.
 
     def start(self):
-        self.ready_at = math.inf
+        self.ready_at, self.is_stopping = math.inf, False
         shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
         with open(self.folder.with_suffix(".log"), "a") as errors:
@@ -76,6 +76,7 @@ class Node:
         log("killed", self.number)
 
     def stop(self):
+        self.is_stopping = True
         self.process.terminate()
         check("SIGTERM gives status 0", self.process.wait(20) == 0, self.said())
         log("stopped", self.number)
