@@ -312,6 +312,16 @@ impl World {
         }
     }
 
+    /// The positions of the records in injured files that are still served from memory.
+    fn masked_by_memory(&self) -> BTreeSet<u64> {
+        let injured =
+            all_entries(&self.store).into_iter().filter(|entry| self.injured.contains(&(entry.position >> 26)));
+        injured
+            .filter(|&entry| self.store.reader().read_recent(&[entry]).is_some())
+            .map(|entry| entry.position)
+            .collect()
+    }
+
     /// Ends the faults, has the store meet and mend its damage, and lets the peers make up for what it lacks.
     fn recover(&mut self) {
         self.end_faults();
@@ -319,6 +329,7 @@ impl World {
             self.kill();
         }
         self.tick();
+        let masked = self.masked_by_memory();
         self.store.reader().read(&all_entries(&self.store));
         admitted(&self.store, None);
         for _ in 0..2 {
@@ -336,6 +347,11 @@ impl World {
         self.offer_again();
         self.store.tidy().unwrap();
         let mut held = admitted(&self.store, None);
+        if self.reported_by_earlier_runs + self.store.reader().stats().damage_found > reported {
+            // Damage under a record that is served from memory shows only once newer records have pushed it out.
+            assert!(!masked.is_subset(&self.masked_by_memory()), "reading everything did not meet all the damage");
+            return self.recover();
+        }
         assert_holds(&self.store, &held);
         held.sort_unstable_by_key(|transaction| *transaction.id());
         assert!(held.iter().eq(self.known.values().map(|known| &known.transaction)), "it does not hold each once");
