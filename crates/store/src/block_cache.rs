@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use foldhash::HashMap;
 
 use crate::ReadError;
-use crate::shared::POISONED;
+use crate::error::POISONED;
 
 /// 16 MB, which holds a minute of slices that each lie in 300 segments. Beyond it the cache starts over.
 const BLOCKS_MAX: usize = 5000;

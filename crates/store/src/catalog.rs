@@ -11,10 +11,11 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
+use crate::ReadError;
+use crate::index::{Listing, Share};
+use crate::limits::Usage;
 use crate::locator::{Locator, Locators};
 use crate::segment::Segment;
-use crate::table::{Listing, Share};
-use crate::{ReadError, Stats};
 
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
@@ -40,19 +41,9 @@ pub(crate) struct Filed {
     damaged: bool,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Usage {
-    /// The bytes that the segment takes once it is sealed.
-    pub size: u64,
-    /// The part of that for transactions that are not dead.
-    pub alive: u64,
-    pub rows: u64,
-    pub slices: u64,
-}
-
-impl Usage {
+impl Filed {
     pub fn dead(&self) -> u64 {
-        self.size.saturating_sub(self.alive + Share::SEGMENT_OVERHEAD)
+        self.usage.size.saturating_sub(self.usage.alive + Share::SEGMENT_OVERHEAD)
     }
 }
 
@@ -379,6 +370,25 @@ impl Catalog {
     fn filed_mut(&mut self, number: u64) -> &mut Filed {
         self.segments.get_mut(&number).expect("a segment stays while it is written or any slice has a share in it")
     }
+}
+
+/// The size of a store, and what has happened to it since it was opened.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Transactions held.
+    pub transactions: u64,
+    /// The sum of their lengths.
+    pub body_bytes: u64,
+    /// The bytes of all files, with indexes still to be written and expired records still to be cleared away.
+    pub disk_bytes: u64,
+    /// Segments, which is also the number of open files.
+    pub segments: u64,
+    /// Memory taken by transactions that wait for the writer.
+    pub unwritten_bytes: u64,
+    /// Syncs of the log.
+    pub syncs: u64,
+    /// Times that a segment was found damaged.
+    pub damage_found: u64,
 }
 
 impl Stats {

@@ -2,8 +2,9 @@
 
 use std::io;
 
-use crate::Config;
-use crate::folder::VERSION;
+use crate::limits::{Config, FORMAT_VERSION};
+
+pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
 /// Why a store could not be opened.
 #[derive(Debug, thiserror::Error)]
@@ -11,7 +12,7 @@ use crate::folder::VERSION;
 pub enum OpenError {
     #[error("a running node is using the folder")]
     Locked,
-    #[error("the pool is in format {0}, and this build only knows format {VERSION}; run a newer Tidewire")]
+    #[error("the pool is in format {0}, and this build only knows format {FORMAT_VERSION}; run a newer Tidewire")]
     UnknownFormat(u32),
     #[error("the pool's `format` file is damaged or missing; restore it, or empty the folder to fetch the pool anew")]
     DamagedFormat,

@@ -5,15 +5,12 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
-use crate::limits::SEGMENTS_UNWRITTEN_MAX;
-use crate::manifest::{self, Manifest};
+use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
+use crate::manifest::{self, Manifest, Watermark};
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
 use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
-
-/// The version of the format that `docs/store.md` describes.
-pub(crate) const VERSION: u32 = 1;
 
 const FORMAT: &str = "format";
 const FORMAT_HEADING: &str = "tidewire pool, format ";
@@ -29,16 +26,6 @@ pub(crate) struct Identity {
     pub tag: u32,
     /// Keys the checksums. It never leaves the disk.
     pub secret: u32,
-}
-
-/// How much of the newest segment is known to be synced.
-///
-/// It tells damage from a torn tail. It is synced after the records that it covers and before they are
-/// acknowledged, so nothing beyond it was ever promised.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Watermark {
-    pub segment: u64,
-    pub offset: u32,
 }
 
 pub(crate) struct Folder {
@@ -173,7 +160,7 @@ fn segment_number(name: &str) -> Option<u64> {
 
 /// It carries a checksum because, with a wrong secret, every record would look damaged and be thrown away.
 fn format_text(Identity { tag, secret }: Identity) -> String {
-    let text = format!("{FORMAT_HEADING}{VERSION}\n{tag:08x} {secret:08x}");
+    let text = format!("{FORMAT_HEADING}{FORMAT_VERSION}\n{tag:08x} {secret:08x}");
     format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
 }
 
@@ -193,7 +180,7 @@ fn read_format(file: &dyn File) -> Result<Identity, OpenError> {
     let mut words = text.strip_prefix(FORMAT_HEADING).unwrap_or_default().split_whitespace();
     let mut number = |radix| words.next().and_then(|word| u32::from_str_radix(word, radix).ok());
     match (number(10), number(16), number(16)) {
-        (Some(version), ..) if version != VERSION => Err(OpenError::UnknownFormat(version)),
+        (Some(version), ..) if version != FORMAT_VERSION => Err(OpenError::UnknownFormat(version)),
         (_, Some(tag), Some(secret)) if format_text(Identity { tag, secret }) == text => Ok(Identity { tag, secret }),
         _ => Err(OpenError::DamagedFormat),
     }

@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 use tidewire_transaction::Slice;
 
 use crate::catalog::{Catalog, Filed};
+use crate::error::POISONED;
 use crate::folder::Folder;
+use crate::index::Listing;
 use crate::record::Scanner;
 use crate::rows::Rows;
 use crate::segment::Segment;
-use crate::shared::{POISONED, Shared};
-use crate::table::{Listing, Table};
+use crate::shared::Shared;
+use crate::table::Table;
 use crate::unreadable::{Unreadable, read_into};
 use crate::{Config, DiskError, File, ReadError, Room};
 
@@ -227,10 +229,10 @@ fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
 
 /// The segment with the least to copy for the room it frees, if that room is needed.
 fn worth_compacting<'a>(catalog: &'a Catalog, config: &Config) -> Option<&'a Filed> {
-    let candidates = catalog.finished().filter(|filed| filed.usage.dead() >= DEAD_BYTES_MIN);
-    let best = candidates.max_by_key(|filed| filed.usage.dead() * 1024 / filed.usage.size)?;
-    let dead: u64 = catalog.finished().map(|filed| filed.usage.dead()).sum();
+    let candidates = catalog.finished().filter(|filed| filed.dead() >= DEAD_BYTES_MIN);
+    let best = candidates.max_by_key(|filed| filed.dead() * 1024 / filed.usage.size)?;
+    let dead: u64 = catalog.finished().map(|filed| filed.dead()).sum();
     let wasteful = dead > (catalog.size() - dead) / DEAD_FRACTION;
-    let pressed = config.room_on_disk(catalog.size()) != Room::Plenty && best.usage.dead() >= best.usage.alive;
+    let pressed = config.room_on_disk(catalog.size()) != Room::Plenty && best.dead() >= best.usage.alive;
     (wasteful || pressed).then_some(best)
 }

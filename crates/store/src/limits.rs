@@ -2,11 +2,12 @@
 
 use tidewire_transaction::{Lifetime, Slice};
 
-use crate::catalog::Usage;
-use crate::record::Position;
-
 const MIB: u64 = 1 << 20;
 
+/// The version of the format that `docs/store.md` describes.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+/// A position has 26 bits for where a record began in its segment.
+pub(crate) const SEGMENT_SIZE_MAX: u64 = 1 << 26;
 /// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 11 MB until it is sealed.
 const SEGMENT_ROWS_MAX: u64 = 160_000;
 /// A segment that is smaller than this costs too little to copy to be worth ending early.
@@ -25,6 +26,17 @@ pub struct Config {
     pub max_size: u64,
     /// Decides what is hidden when the store is opened, and how much time one segment may cover.
     pub lifetime: Lifetime,
+}
+
+/// What one segment holds.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Usage {
+    /// The bytes that the segment takes once it is sealed.
+    pub size: u64,
+    /// The part of that for transactions that are not dead.
+    pub alive: u64,
+    pub rows: u64,
+    pub slices: u64,
 }
 
 /// Whom a store can take more from.
@@ -76,7 +88,7 @@ impl Config {
     }
 
     fn segment_size(&self) -> u64 {
-        (self.max_size / 32).min(Position::ORIGIN_LIMIT)
+        (self.max_size / 32).min(SEGMENT_SIZE_MAX)
     }
 
     /// The room left by the size of the pool.

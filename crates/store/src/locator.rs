@@ -14,8 +14,8 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
+use crate::index::Share;
 use crate::record::Position;
-use crate::table::Share;
 
 /// Rows in all locators, at 8 B each. It is enough for three minutes of slices that each lie in 300 segments.
 const ROWS_MAX: usize = 1 << 20;

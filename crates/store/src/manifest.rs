@@ -10,11 +10,20 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use crate::folder::Watermark;
 use crate::record::Position;
 use crate::{Disk, Flaw};
 
 const SUFFIX: &str = ".count";
+
+/// How much of the newest segment is known to be synced.
+///
+/// It tells damage from a torn tail. It is synced after the records that it covers and before they are
+/// acknowledged, so nothing beyond it was ever promised.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Watermark {
+    pub segment: u64,
+    pub offset: u32,
+}
 
 /// The segments that a folder has, against those that it should.
 pub(crate) struct Manifest {

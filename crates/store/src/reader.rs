@@ -7,7 +7,7 @@ use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::record::Position;
 use crate::shared::Shared;
-use crate::{Admissions, Cursor, ReadError};
+use crate::{Admissions, Cursor, ReadError, Stats};
 
 /// Bytes between two wanted records that are cheaper to read than a second system call.
 const GAP_MAX: u64 = 4096;
@@ -21,25 +21,6 @@ const SPAN_MAX: u64 = 256 * 1024;
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
-}
-
-/// The size of a store, and what has happened to it since it was opened.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Stats {
-    /// Transactions held.
-    pub transactions: u64,
-    /// The sum of their lengths.
-    pub body_bytes: u64,
-    /// The bytes of all files, with indexes still to be written and expired records still to be cleared away.
-    pub disk_bytes: u64,
-    /// Segments, which is also the number of open files.
-    pub segments: u64,
-    /// Memory taken by transactions that wait for the writer.
-    pub unwritten_bytes: u64,
-    /// Syncs of the log.
-    pub syncs: u64,
-    /// Times that a segment was found damaged.
-    pub damage_found: u64,
 }
 
 impl Reader {

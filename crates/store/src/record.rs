@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use tidewire_transaction::{Entry, Transaction};
 
+use crate::limits::SEGMENT_SIZE_MAX;
 use crate::unreadable::{Unreadable, read_into};
 use crate::{File, ReadError};
 
@@ -21,7 +22,7 @@ const TIME_SIZE: usize = 6;
 pub(crate) struct Position(pub u64);
 
 impl Position {
-    pub const ORIGIN_LIMIT: u64 = 1 << 26;
+    pub const ORIGIN_LIMIT: u64 = SEGMENT_SIZE_MAX;
     pub const SEGMENT_LIMIT: u64 = u64::MAX / Self::ORIGIN_LIMIT;
 
     pub fn new(segment: u64, origin: u32) -> Self {

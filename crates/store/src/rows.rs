@@ -10,8 +10,8 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewire_transaction::{Slice, TransactionId};
 
+use crate::index::{Key, Listing, Place, Share};
 use crate::record::Record;
-use crate::table::{Key, Listing, Place, Share};
 
 #[derive(Default)]
 pub(crate) struct Rows {

@@ -9,10 +9,11 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::block_cache::BlockCache;
+use crate::error::POISONED;
+use crate::index::{Key, Place};
 use crate::record::{Checksum, HEADER_SIZE, Position, Record, Scanner};
 use crate::rows::Rows;
-use crate::shared::POISONED;
-use crate::table::{Key, Place, Table};
+use crate::table::Table;
 use crate::unreadable::read;
 use crate::{File, ReadError};
 

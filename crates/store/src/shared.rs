@@ -9,17 +9,16 @@ use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::block_cache::BlockCache;
 use crate::catalog::Catalog;
+use crate::error::POISONED;
 use crate::folder::Identity;
+use crate::index::Place;
 use crate::locator::Locator;
 use crate::record::{Checksum, Position, Record};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
-use crate::table::Place;
 use crate::tail::{Tail, Waiter};
 use crate::{Config, DiskError, ReadError};
-
-pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
 /// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
 const ORDINARY_HOLDERS_MAX: usize = 16;

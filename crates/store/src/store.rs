@@ -7,11 +7,11 @@ use std::thread::{self, JoinHandle};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::folder::Folder;
+use crate::index::Place;
 use crate::janitor::{BadSectors, Janitor};
 use crate::record::{Position, Record};
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::table::Place;
 use crate::tail::Packer;
 use crate::writer::Writer;
 use crate::{Config, Directory, Disk, DiskError, OpenError, ReadError, Reader, Room, Shortage, recovery};

@@ -3,7 +3,6 @@
 //! The rows lie in blocks, and memory keeps only a *fence* for each: the start of its first key. That is a
 //! quarter of a byte for each transaction however the stamps fall, and one read finds a row or a whole slice.
 
-use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -11,7 +10,8 @@ use bytes::{Buf, BufMut};
 use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::block_cache::BlockCache;
-use crate::record::{Checksum, HEADER_SIZE, Position};
+use crate::index::{Fence, Key, Listing, Place, Share};
+use crate::record::{Checksum, HEADER_SIZE};
 use crate::rows::Rows;
 use crate::unreadable::read;
 use crate::{DiskError, File, ReadError};
@@ -25,76 +25,6 @@ const TRAILER_SIZE: usize = Checksum::SIZE + 13;
 const BLOCKS_PER_WRITE: usize = 64;
 /// Rows that fill more blocks than this are worth a read of their own, and are not cached.
 const CACHED_BLOCKS_MAX: usize = 2;
-
-/// An ID that sorts by slice and then by hash, which is the order that a [`Summary`] needs.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Key(pub TransactionId);
-
-type Fence = (Slice, u64);
-
-impl Key {
-    pub const ALL: RangeInclusive<Self> = Self(TransactionId { created_ms: u64::MIN, hash: [u8::MIN; 32] })
-        ..=Self(TransactionId { created_ms: u64::MAX, hash: [u8::MAX; 32] });
-
-    pub fn all_of(slice: Slice) -> RangeInclusive<Self> {
-        let key = |fill| Self(TransactionId { created_ms: slice.start_ms(), hash: [fill; 32] });
-        key(u8::MIN)..=key(u8::MAX)
-    }
-
-    pub fn hash_start(&self) -> u64 {
-        u64::from_be_bytes(std::array::from_fn(|at| self.0.hash[at]))
-    }
-
-    fn fence(&self) -> Fence {
-        (self.0.slice(), self.hash_start())
-    }
-}
-
-impl Ord for Key {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.fence().cmp(&other.fence()).then_with(|| self.0.hash.cmp(&other.0.hash))
-    }
-}
-
-impl PartialOrd for Key {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Key {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Key {}
-
-/// Where a record lies in its segment.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Place {
-    pub origin: u32,
-    pub offset: u32,
-    /// Of the body alone.
-    pub size: u32,
-}
-
-impl Place {
-    pub fn end(&self) -> u32 {
-        self.offset + HEADER_SIZE + self.size
-    }
-
-    fn is_possible(&self, records_end: u32) -> bool {
-        u64::from(self.origin) < Position::ORIGIN_LIMIT && self.offset <= self.origin && self.end() <= records_end
-    }
-}
-
-/// How much of one slice a segment holds.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Share {
-    pub count: u32,
-    pub body_bytes: u32,
-}
 
 impl Share {
     /// What a sealed segment takes beyond its shares, with the last page of its file rounded up.
@@ -111,15 +41,6 @@ impl Share {
         let per_share = if self.count > 0 { LISTING_SIZE as u64 } else { 0 };
         u64::from(self.body_bytes) + u64::from(self.count) * per_record + per_share
     }
-}
-
-/// A segment's share of a slice, and the summary of the *whole* slice when the segment was sealed. With those, opening
-/// a store does not have to read and hash every row.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Listing {
-    pub slice: Slice,
-    pub share: Share,
-    pub summary: Option<Summary>,
 }
 
 /// What memory keeps of the index.

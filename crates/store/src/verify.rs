@@ -4,19 +4,19 @@
 //! each index against the records that it lists, against the other indexes, and against the manifest.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fmt;
 use std::sync::Arc;
 
 use tidewire_transaction::Slice;
 
 use crate::folder::{self, segment_name};
+use crate::index::Key;
 use crate::manifest::Manifest;
 use crate::record::{Checksum, Position, Scanner};
 use crate::rows::Rows;
 use crate::segment::Segment;
-use crate::table::{Key, Table};
+use crate::table::Table;
 use crate::unreadable::Unreadable;
-use crate::{Disk, File, OpenError};
+use crate::{Disk, File, Flaw, OpenError};
 
 /// What a pool holds, and what is wrong with it.
 #[derive(Debug, Default)]
@@ -29,43 +29,6 @@ pub struct Verification {
     pub transactions: u64,
     /// Each with the name of its file.
     pub flaws: Vec<(String, Flaw)>,
-}
-
-/// Something wrong with a segment.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Flaw {
-    /// So many transactions that its index or the manifest lists are not there.
-    LostTransactions(u64),
-    /// So many bytes that were once synced hold no transaction, and there is no index to say how many they did.
-    LostBytes(u64),
-    /// Its file is gone.
-    Missing,
-    /// So many of its transactions are in an older segment too.
-    Duplicates(u64),
-    /// Its index is damaged or unfinished.
-    Index,
-    /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
-    TornEnd(u64),
-}
-
-impl Flaw {
-    /// Whether it takes more than a crash in the middle of a write to explain it.
-    pub fn is_damage(self) -> bool {
-        !matches!(self, Self::TornEnd(_))
-    }
-}
-
-impl fmt::Display for Flaw {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
-            Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
-            Self::Missing => write!(out, "the file is missing"),
-            Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
-            Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
-            Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
-        }
-    }
 }
 
 /// Reads every segment, and meanwhile tells `progress` how many bytes are done, and of how many.

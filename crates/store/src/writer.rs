@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::DiskError;
-use crate::folder::{Folder, Watermark};
+use crate::error::POISONED;
+use crate::folder::Folder;
+use crate::manifest::Watermark;
 use crate::record::Record;
 use crate::segment::Segment;
-use crate::shared::{POISONED, Shared};
+use crate::shared::Shared;
 use crate::tail::Tail;
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.

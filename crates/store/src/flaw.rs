@@ -1,0 +1,40 @@
+//! What can be wrong with a segment, as recovery and `verify` both tell it.
+
+use std::fmt;
+
+/// Something wrong with a segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Flaw {
+    /// So many transactions that its index or the manifest lists are not there.
+    LostTransactions(u64),
+    /// So many bytes that were once synced hold no transaction, and there is no index to say how many they did.
+    LostBytes(u64),
+    /// Its file is gone.
+    Missing,
+    /// So many of its transactions are in an older segment too.
+    Duplicates(u64),
+    /// Its index is damaged or unfinished.
+    Index,
+    /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
+    TornEnd(u64),
+}
+
+impl Flaw {
+    /// Whether it takes more than a crash in the middle of a write to explain it.
+    pub fn is_damage(self) -> bool {
+        !matches!(self, Self::TornEnd(_))
+    }
+}
+
+impl fmt::Display for Flaw {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
+            Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
+            Self::Missing => write!(out, "the file is missing"),
+            Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
+            Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
+            Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
+        }
+    }
+}
