@@ -23,7 +23,7 @@ const GRACE: Duration = Duration::from_secs(1);
 
 /// What memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
+pub(crate) enum Purpose {
     Submitting,
     Reading,
 }
@@ -82,7 +82,7 @@ struct Debt {
 
 /// One connection, as the handlers of its requests see it.
 #[derive(Clone)]
-pub(super) struct Client {
+pub(crate) struct Client {
     crowd: Crowd,
     seat: u64,
 }
@@ -95,14 +95,14 @@ pub(crate) struct Loan {
 }
 
 /// Keeps a client's seat while it waits for the node, until this is dropped.
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     client: Client,
     purpose: Purpose,
 }
 
 impl Crowd {
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
-    pub(super) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
+    pub(crate) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
         if ledger.seats.len() >= CONNECTIONS_MAX {

@@ -3,7 +3,6 @@
 //! What a pool holds is never checked again. Under another name it would pour into that network, under a shorter `ttl`
 //! it would be deleted, and under another rule peers would hang up on the node that sent it.
 
-use std::fmt;
 use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -13,23 +12,13 @@ use tidewire_store::{Progress, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tracing::warn;
 
+use crate::error::{Change, Changes};
 use crate::{Config, StartError, small_file};
 
 const NAME: &str = "network";
 /// Earlier releases recorded only the rule, if there was one, in a file of this name.
 const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
-
-/// The settings that differ from those that a pool was filled under.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Changes(Vec<Change>);
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-struct Change {
-    setting: &'static str,
-    was: String,
-    is: String,
-}
 
 /// What [`adopt`](crate::adopt) did.
 #[derive(Debug)]
@@ -118,12 +107,5 @@ fn record(config: &Config) -> io::Result<()> {
     match small_file::read(&path(config))? {
         Some(recorded) if recorded == text => Ok(()),
         _ => small_file::replace(&path(config), &text),
-    }
-}
-
-impl fmt::Display for Changes {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let each = self.0.iter().map(|Change { setting, was, is }| format!("{setting} was {was} and is now {is}"));
-        out.write_str(&if self.0.is_empty() { "nothing differs".into() } else { each.collect::<Vec<_>>().join("; ") })
     }
 }

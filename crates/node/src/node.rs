@@ -2,12 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use tidewire_protocol::{Input, MalformedNetworkName};
+use tidewire_protocol::Input;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
-use tidewire_transaction::TransactionId;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,7 +21,7 @@ use crate::link::Network;
 use crate::pace::Pace;
 use crate::time_file::TimeFile;
 use crate::validator::Checker;
-use crate::{Adoption, Changes, Config, RelayConfig, SystemClock, WallClock, network_file, socket};
+use crate::{Adoption, Config, RelayConfig, StartError, SystemClock, WallClock, network_file, socket};
 
 /// The pool's folder, within the node's.
 pub const POOL_FOLDER: &str = "pool";
@@ -55,29 +54,6 @@ struct Threads {
 enum Stop {
     AtOnce,
     AfterHandingOver,
-}
-
-/// Why a node could not start.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message says it")]
-pub enum StartError {
-    #[error("cannot open the pool in {0}")]
-    Pool(PathBuf, #[source] OpenError),
-    #[error(
-        "the pool in {0} was filled under other settings: {1}. Start with those, or in another folder. \
-         To change them on purpose, first run the same command with `adopt` in the place of `node`"
-    )]
-    OtherNetwork(PathBuf, Changes),
-    #[error("cannot use the record of the pool's network in {0}")]
-    Record(PathBuf, #[source] io::Error),
-    #[error("the pool holds {0}, which is invalid under these settings ({1}); let it expire, or start afresh")]
-    Unfit(TransactionId, String),
-    #[error("the network and its validity rule together are called {0:?}")]
-    RuleName(String, #[source] MalformedNetworkName),
-    #[error("cannot listen on {0}")]
-    Listen(SocketAddr, #[source] io::Error),
-    #[error("cannot start the node's threads")]
-    System(#[from] io::Error),
 }
 
 impl Node {

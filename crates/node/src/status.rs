@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewire_protocol::{PeerStatus, Status};
 use utoipa::ToSchema;
 
-pub use crate::driver::CLOCK_TOLERANCE_MS;
+/// Peers' clocks are known only to a second or so, and links may lag by several.
+pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 
 /// The state of a node.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]

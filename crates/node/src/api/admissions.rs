@@ -19,8 +19,8 @@ use tokio::task::JoinError;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Hex, Problem};
-use super::crowd::{Client, Purpose};
 use super::{Api, Query, Shared};
+use crate::crowd::{Client, Purpose};
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);

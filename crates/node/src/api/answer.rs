@@ -198,3 +198,8 @@ pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
     text.push(b'\n');
     text
 }
+
+/// Raw bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(#[expect(dead_code, reason = "it only describes")] Bytes);

@@ -4,7 +4,6 @@ mod admissions;
 mod answer;
 mod batch;
 mod browsers;
-mod crowd;
 mod exposition;
 mod health;
 mod metrics;
@@ -32,6 +31,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::crowd::{Client, Crowd, Purpose};
 use crate::driver::{Request, STOPPING};
 use crate::errands::Errands;
 use crate::link::Meter;
@@ -40,8 +40,6 @@ use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
-pub(crate) use crowd::Loan;
-use crowd::{Client, Crowd, Purpose};
 pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.

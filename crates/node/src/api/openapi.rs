@@ -26,11 +26,6 @@ const TOKEN_SCHEME: &str = "token";
 )]
 struct Document;
 
-/// Raw bytes.
-#[derive(ToSchema)]
-#[schema(value_type = String, format = Binary)]
-pub(super) struct Binary(#[expect(dead_code, reason = "it only describes")] Bytes);
-
 /// Every route, and one more for the document that describes them.
 pub(super) fn routes() -> Router<Arc<Api>> {
     let (routes, mut document) = OpenApiRouter::with_openapi(Document::openapi())

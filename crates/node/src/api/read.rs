@@ -10,10 +10,9 @@ use sha2::{Digest, Sha256};
 use tidewire_transaction::TransactionId;
 use utoipa::{IntoParams, ToSchema};
 
-use super::answer::{Hex, JSON, Problem, respond, to_json};
-use super::crowd::{Client, Purpose};
-use super::openapi::Binary;
+use super::answer::{Binary, Hex, JSON, Problem, respond, to_json};
 use super::{NOT_CAUGHT_UP, Query, Shared};
+use crate::crowd::{Client, Purpose};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;

@@ -16,11 +16,10 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use super::answer::{Accepted, Answer, JSON, Problem, respond, to_json};
+use super::answer::{Accepted, Answer, Binary, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
-use super::crowd::{Client, Loan, Purpose};
-use super::openapi::Binary;
 use super::{Api, NOT_CAUGHT_UP, Shared, stopping};
+use crate::crowd::{Client, Loan, Purpose};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE, Submission, Synced};
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
@@ -244,7 +243,7 @@ async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -
 mod tests {
     use super::*;
     use crate::api::answer::Code;
-    use crate::api::crowd::Crowd;
+    use crate::crowd::Crowd;
     use std::convert::Infallible;
 
     /// A body that does not say beforehand how long it is.

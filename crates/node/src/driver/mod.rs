@@ -30,7 +30,6 @@ pub use go_between::GoBetween;
 pub(crate) use pool::{DiskPool, SYNC_PATIENCE, Synced};
 pub(crate) use snapshot::Snapshot;
 pub(crate) use submission::{Claim, Submission};
-pub use vitals::CLOCK_TOLERANCE_MS;
 pub(crate) use vitals::{STOPPING, Vitals};
 
 /// News from links that may wait for the driver. It is also the most that one turn takes.

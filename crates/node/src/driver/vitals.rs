@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::milestones::Milestones;
-use crate::status::{CatchUp, Recent};
+use crate::status::{CLOCK_TOLERANCE_MS, CatchUp, Recent};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Rates are averaged over this many checks.
@@ -17,8 +17,6 @@ const SAMPLES_MAX: usize = 30;
 /// A node takes a few seconds to find its peers, and may be busy for a moment. Neither needs an operator.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
-/// Peers' clocks are known only to a second or so, and links may lag by several.
-pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 
 pub(crate) const STOPPING: &str = "the node is stopping";
 
