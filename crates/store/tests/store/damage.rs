@@ -1,7 +1,7 @@
 //! Bytes that change on the disk after they were synced.
 
 use rand::Rng;
-use tidewire_store::{OpenError, Store};
+use tidewire_store::{Config, OpenError, Store};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::forgery::Forger;
@@ -160,6 +160,23 @@ fn an_unreadable_sector_costs_only_the_records_in_it() {
     assert_eq!(admitted(&store, None), intact);
     store.tidy().unwrap();
     assert_holds(&store, &intact);
+}
+
+#[test]
+fn a_bad_sector_costs_no_more_when_the_read_that_meets_it_begins_within_a_sector() {
+    let disk = SimulatedDisk::default();
+    let config = Config { max_size: 1 << 30, ..CONFIG };
+    let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    let transactions = fill(&mut store, START_MS, 2_000, SIZE);
+    store.expire_before(floor_at(START_MS + 2_000));
+    store.tidy().unwrap();
+    drop(store);
+
+    let (store, bad) = (open(&disk, START_MS), 700 * 512..701 * 512);
+    disk.set_faults(Faults { unreadable: Some((disk.inode(&disk.segments()[0]), bad.clone())), ..Faults::default() });
+    store.reader().read(&all_entries(&store));
+    store.tidy().unwrap();
+    assert_holds(&store, &without(&transactions, bad.start / RECORD_SIZE..bad.end.div_ceil(RECORD_SIZE)));
 }
 
 #[test]

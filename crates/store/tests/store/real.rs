@@ -1,5 +1,6 @@
 //! Real folders and real threads.
 
+use std::fs;
 use std::num::NonZeroU64;
 
 use tidewire_store::{Config, OpenError, Store};
@@ -34,6 +35,21 @@ fn syncs_reach_the_system_and_its_refusals_come_back() {
     assert!(matches!(sync(&store), Err(DiskError::Failed(_))));
 
     assert!(Directory::lock("/proc/self/task".as_ref()).unwrap().sync().is_err());
+}
+
+#[test]
+fn a_torn_end_is_cut_off_the_real_file_and_expiry_removes_that_file() {
+    let folder = tempfile::tempdir().unwrap();
+    fill(&mut Store::open(folder.path(), CONFIG, START_MS).unwrap(), START_MS, 10, 400);
+    let mut files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    let segment = files.find(|path| path.extension().is_some_and(|end| end == "segment")).unwrap();
+    fs::write(&segment, [fs::read(&segment).unwrap(), vec![0xff; 50_000]].concat()).unwrap();
+
+    let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
+    assert!(fs::metadata(&segment).unwrap().len() < 10_000);
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    store.tidy().unwrap();
+    assert!(!segment.exists());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -55,6 +56,16 @@ pub fn sync(store: &Store) -> Result<(), DiskError> {
     receiver.recv().unwrap()
 }
 
+/// Waits for what one of the store's threads does by itself. The limit only ends a test that would otherwise hang.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 pub fn drain(stream: &mut Admissions) -> Vec<Admission> {
     let mut admissions = Vec::new();
     while stream.read(&mut admissions) == Progress::More {}
@@ -103,6 +114,7 @@ pub fn assert_holds(store: &Store, expected: &[Transaction]) {
     assert_eq!(store.first_slice_from(Slice(0)), slices.keys().next().copied());
     for (slice, hashes) in &mut slices {
         hashes.sort_unstable();
+        assert_eq!(store.count(*slice), hashes.len() as u64);
         assert_eq!(store.summary(*slice).unwrap(), Summary::of_slice(&*hashes));
     }
 

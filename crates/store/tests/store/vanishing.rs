@@ -93,3 +93,24 @@ fn a_file_that_comes_back_after_its_loss_was_made_good_leaves_nothing_stored_twi
     drop(store);
     assert_eq!(findings(&disk), (100, vec![]));
 }
+
+#[test]
+fn a_position_is_not_used_again_even_if_no_trace_of_its_segment_is_left() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let seen = store.insert(&transaction(START_MS, 0, 200), START_MS);
+    let disk = SimulatedDisk::holding(disk.image());
+    disk.remove(&disk.segments()[0]).unwrap();
+    assert!(open(&disk, START_MS).insert(&transaction(START_MS, 1, 200), START_MS).position > seen.position);
+}
+
+#[test]
+fn a_gap_in_a_finished_segment_is_no_torn_write_even_if_all_newer_files_are_gone() {
+    let (disk, name, mut held) = closed_pool(true);
+    disk.segments().iter().filter(|other| **other != name).for_each(|newer| disk.remove(newer).unwrap());
+    disk.remove("synced").unwrap();
+    disk.tamper(&name, |bytes| bytes.truncate(100 * RECORD_SIZE));
+    disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
+    held.remove(10);
+    assert_holds(&open(&disk, START_MS), &held);
+}

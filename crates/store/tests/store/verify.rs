@@ -1,6 +1,6 @@
 //! Checking a pool that is not open.
 
-use tidewire_store::{Flaw, OpenError, verify};
+use tidewire_store::{Disk, Flaw, OpenError, verify};
 
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::SimulatedDisk;
@@ -59,4 +59,12 @@ fn a_newer_format_is_not_judged() {
     let (disk, ..) = closed_pool(true);
     disk.tamper("format", |bytes| *bytes = b"tidewire pool, format 2\n".into());
     assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::UnknownFormat(2))));
+}
+
+#[test]
+fn a_folder_without_its_format_is_not_judged_and_a_torn_end_is_no_damage() {
+    let (disk, ..) = closed_pool(true);
+    disk.remove("format").unwrap();
+    assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::DamagedFormat)));
+    assert!(!Flaw::TornEnd(1).is_damage());
 }

@@ -1,0 +1,121 @@
+//! What a store does to its folder by itself, and what it leaves alone.
+
+use std::time::{Duration, Instant};
+
+use tidewire_store::{Disk, Flaw, Room};
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+use crate::verify::findings;
+
+#[test]
+fn a_segment_ends_when_it_is_old_and_not_at_every_tick() {
+    let mut store = open(&SimulatedDisk::default(), START_MS);
+    fill(&mut store, START_MS, 1, 200);
+    for (later_ms, segments) in [(0, 1), (500, 1), (1_500, 2), (5_000, 2)] {
+        store.expire_before(floor_at(START_MS + later_ms));
+        store.tidy().unwrap();
+        assert_eq!(store.reader().stats().segments, segments, "after {later_ms} ms");
+    }
+}
+
+#[test]
+fn the_size_that_a_store_gives_is_that_of_its_files_with_each_rounded_up_to_a_page() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 3_000, 100);
+    store.expire_before(floor_at(START_MS + 2_000));
+    store.tidy().unwrap();
+    let (stats, size) = (store.reader().stats(), disk.size() as u64);
+    assert!((size..size + stats.segments * 4_200 + 3_000).contains(&stats.disk_bytes), "{size} B, and {stats:?}");
+}
+
+#[test]
+fn a_little_waste_is_copied_away_only_when_the_pool_is_short_of_room() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 10, 10_000);
+    fill(&mut store, START_MS + 5_000, 200, 10_000);
+    store.expire_before(floor_at(START_MS + SPAN_MS + 1_000));
+    store.tidy().unwrap();
+    let first = disk.segments().remove(0);
+    assert!(disk.bytes(&first).len() > 100_000);
+
+    for serial in 0..200 {
+        if store.room() == Room::Plenty {
+            store.insert(&transaction(START_MS + 6_000, serial, 10_000), START_MS);
+        }
+    }
+    store.tidy().unwrap();
+    assert!(disk.bytes(&first).len() < 40_000);
+}
+
+#[test]
+fn a_bad_sector_is_given_up_unasked_but_only_after_five_seconds() {
+    let (disk, name, _) = closed_pool(true);
+    let (mut store, began) = (open(&disk, START_MS), Instant::now());
+    disk.set_faults(Faults { unreadable: Some((disk.inode(&name), 1024..1536)), ..Faults::default() });
+    store.reader().read(&all_entries(&store));
+    eventually("the segment is mended", || !store.take_damaged_slices().is_empty());
+    assert!(began.elapsed() >= Duration::from_secs(5));
+}
+
+#[test]
+fn a_file_that_is_removed_is_written_again_unasked() {
+    let (disk, name, held) = closed_pool(true);
+    let _store = open(&disk, START_MS);
+    disk.remove(&name).unwrap();
+    eventually("the file is back", || disk.segments().contains(&name));
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+}
+
+#[test]
+fn a_file_that_is_removed_and_then_expires_does_not_stall_the_janitor() {
+    let (disk, name, _) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    disk.remove(&name).unwrap();
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    store.tidy().unwrap();
+    assert_eq!(store.reader().stats().segments, 1);
+}
+
+#[test]
+fn a_damaged_index_is_written_anew_once_a_look_up_has_met_it() {
+    let (disk, name, held) = closed_pool(true);
+    disk.tamper(&name, |bytes| bytes[100 * RECORD_SIZE + 20] ^= 1);
+    assert_eq!(findings(&disk), (100, vec![Flaw::Index]));
+    let store = open(&disk, START_MS);
+    assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+    store.tidy().unwrap();
+    assert_eq!((findings(&disk), store.reader().stats().damage_found), ((100, vec![]), 1));
+}
+
+#[test]
+fn a_rewrite_that_runs_out_of_room_gives_that_room_back() {
+    let (disk, name, held) = closed_pool(true);
+    disk.tamper(&name, |bytes| bytes[50] ^= 1);
+    let store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    let size = disk.size();
+    disk.set_faults(Faults { capacity: Some(size + 1_000), ..Faults::default() });
+    assert_eq!(store.reader().get(held[0].id()), Ok(None));
+    assert!(store.tidy().is_err());
+    drop(store);
+    assert_eq!(disk.size(), size);
+}
+
+#[test]
+fn files_whose_names_only_resemble_the_stores_are_ignored_and_kept() {
+    let (disk, _, held) = closed_pool(true);
+    let odd = ["7", "+00000000007", "999999999999"];
+    let strays = odd.map(|number| [".segment", "-5.count", "-000000ff.run"].map(|end| format!("{number}{end}")));
+    strays.as_flattened().iter().for_each(|name| _ = disk.create(name).unwrap());
+
+    let mut store = open(&disk, START_MS);
+    let later = fill(&mut store, START_MS + 500, 1, 200);
+    store.tidy().unwrap();
+    assert_holds(&store, &[held, later].concat());
+    assert_eq!(store.reader().stats().damage_found, 0);
+    assert!(strays.as_flattened().iter().all(|name| disk.open(name).is_ok()));
+}
