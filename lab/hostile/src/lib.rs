@@ -16,7 +16,7 @@ mod stage;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Audience};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Audience, Claim};
 use tidewire_protocol::{Config, Input, Instant, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
@@ -147,6 +147,12 @@ impl Attacker {
         match &mut output {
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
+            }
+            // Or its victim would get the payment from the puppet.
+            Output::Send { link, message: Message::Probe(probe) }
+                if stage.role.way == Way::Twins && stage.is_own(*link) =>
+            {
+                probe.zones.iter_mut().for_each(|(_, claim)| *claim = Claim { count: 0, fingerprint: 0 });
             }
             Output::Send { message: Message::Probe(probe), .. } => probe.audience = boast(stage.role.way),
             &mut Output::Close { link, .. } => stage.forget(link),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewire_protocol::wire::{Hello, Naming};
 use tidewire_protocol::{Address, CloseReason, Connection, Input, Instant, LinkId, Message, NodeKey, Now, Output};
 use tidewire_scenario::Way;
+use tidewire_transaction::Lifetime;
 
 use crate::Role;
 
@@ -81,6 +82,15 @@ impl Stage {
         self.links.iter().filter_map(|(&id, link)| Some((id, link.naming?)))
     }
 
+    pub fn naming(&self, link: LinkId) -> Option<Naming> {
+        self.links.get(&link)?.naming
+    }
+
+    /// The network's, once the puppet has greeted anyone.
+    pub fn lifetime(&self) -> Option<Lifetime> {
+        self.hello.as_ref().map(|hello| hello.lifetime)
+    }
+
     /// Up to so many of the [peers](Self::peers), at random.
     pub fn draw_peers(&mut self, count: usize) -> Vec<(LinkId, Naming)> {
         self.peers().collect::<Vec<_>>().into_iter().choose_multiple(&mut self.random, count)
@@ -139,6 +149,11 @@ impl Stage {
         self.pass_on(link, Message::Hello(hello));
     }
 
+    pub fn hang_up_on(&mut self, link: LinkId) {
+        self.act(Output::Close { link, reason: CloseReason::NoRoom });
+        self.closed(link);
+    }
+
     pub fn closed(&mut self, link: LinkId) {
         self.forget(link);
         self.tell(Input::Closed(link));
@@ -163,10 +178,7 @@ impl Stage {
         }
         let is_due = |link: &Link| link.opener != Opener::Puppet && link.hang_up_at <= self.now.instant;
         let due: Vec<_> = self.links.iter().filter(|(_, link)| is_due(link)).map(|(&id, _)| id).collect();
-        for link in due {
-            self.act(Output::Close { link, reason: CloseReason::NoRoom });
-            self.closed(link);
-        }
+        due.into_iter().for_each(|link| self.hang_up_on(link));
     }
 
     fn dial(&mut self) {

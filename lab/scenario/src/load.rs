@@ -124,6 +124,9 @@ pub(crate) struct Generator {
     surges: Vec<Episode>,
     /// The attackers that make transactions of their own.
     stuffers: Vec<usize>,
+    /// Those that force rehashing, and how many transactions they have made between them.
+    rehashers: Vec<usize>,
+    stuffed: usize,
     /// The time of the next arrival.
     now: Duration,
     /// Everything made and not yet collected, parents first, whether or not it has been sent.
@@ -149,10 +152,26 @@ impl Generator {
             Shaped { shape, share, open: (0..open).map(|_| Family::default()).collect() }
         });
         let surges = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::Surge).cloned().collect();
-        let stuffers = plan.topology.attackers().filter(|&it| plan.topology.way(it).is_some_and(Way::stuffs)).collect();
-        let (now, made, leftovers) = Default::default();
-        let mut generator =
-            Self { plan, epoch_ms, random, submitters, shapes: shapes.into(), surges, stuffers, now, made, leftovers };
+        let attackers = |plays: fn(Way) -> bool| {
+            plan.topology.attackers().filter(|&it| plan.topology.way(it).is_some_and(plays)).collect()
+        };
+        let (stuffers, rehashers) = (attackers(Way::stuffs), attackers(|way| way == Way::Rehashing));
+        let (stuffed, now, made, leftovers) = Default::default();
+        let shapes = shapes.into();
+        let mut generator = Self {
+            plan,
+            epoch_ms,
+            random,
+            submitters,
+            shapes,
+            surges,
+            stuffers,
+            rehashers,
+            stuffed,
+            now,
+            made,
+            leftovers,
+        };
         generator.advance();
         generator
     }
@@ -166,6 +185,15 @@ impl Generator {
     pub(crate) fn next(&mut self) -> Payment {
         if let Some(payment) = self.leftovers.pop() {
             return payment;
+        }
+        if !self.rehashers.is_empty() && self.stuffed < self.plan.scenario.stuffed_by(self.now) {
+            let attacker = self.rehashers[self.stuffed % self.rehashers.len()];
+            self.stuffed += 1;
+            return Payment {
+                transaction: self.make_tiny(self.epoch_ms),
+                nodes: vec![attacker],
+                family_node: attacker,
+            };
         }
         if !self.stuffers.is_empty() && self.random.random_bool(self.plan.scenario.hostile.stuffing) {
             let payment = self.next_stuffing();
@@ -201,11 +229,19 @@ impl Generator {
     /// A transaction of an attacker's own. The load makes it, so that the checker knows it for valid.
     fn next_stuffing(&mut self) -> Payment {
         let attacker = *self.stuffers.choose(&mut self.random).expect("there are some");
-        let created_ms = match self.plan.topology.way(attacker) {
-            Some(Way::StuffingMillisecond) => self.epoch_ms,
-            _ => self.epoch_ms - self.random.random_range(0..self.plan.scenario.node.lifetime().ttl_ms / 2),
+        let transaction = match self.plan.topology.way(attacker) {
+            Some(Way::StuffingMillisecond) => self.make_at(self.epoch_ms, &[]),
+            Some(Way::TimeBomb) => {
+                let end_ms = self.plan.scenario.load_end().as_millis() as u64;
+                let after_ms = self.random.random_range(end_ms * 3 / 4..=end_ms);
+                self.make_tiny(self.epoch_ms + after_ms)
+            }
+            _ => {
+                let age_ms = self.random.random_range(0..self.plan.scenario.node.lifetime().ttl_ms / 2);
+                self.make_at(self.epoch_ms - age_ms, &[])
+            }
         };
-        Payment { transaction: self.make_at(created_ms, &[]), nodes: vec![attacker], family_node: attacker }
+        Payment { transaction, nodes: vec![attacker], family_node: attacker }
     }
 
     fn next_of_shape(&mut self, shaped: usize) -> Payment {
@@ -257,7 +293,15 @@ impl Generator {
         let deviation = self.random.sample::<f64, _>(StandardNormal) * SIZE_SPREAD - SIZE_SPREAD * SIZE_SPREAD / 2.0;
         let size = (self.plan.scenario.load.mean_size as f64 * deviation.exp()).round() as usize;
         let envelope = Transaction::size_of(parents.len(), 0);
-        let mut payload = vec![0; size.clamp(envelope + PAYLOAD_MIN, Transaction::SIZE_MAX) - envelope];
+        self.make_sized(created_ms, parents, size.clamp(envelope + PAYLOAD_MIN, Transaction::SIZE_MAX) - envelope)
+    }
+
+    fn make_tiny(&mut self, created_ms: u64) -> Transaction {
+        self.make_sized(created_ms, &[], PAYLOAD_MIN)
+    }
+
+    fn make_sized(&mut self, created_ms: u64, parents: &[TransactionId], payload_size: usize) -> Transaction {
+        let mut payload = vec![0; payload_size];
         self.random.fill_bytes(&mut payload);
         let transaction = Transaction::new(created_ms, parents, &payload).expect("the load keeps the rules");
         self.made.push(transaction.clone());

@@ -114,6 +114,18 @@ impl Scenario {
         let surges = self.faults.iter().filter(|fault| fault.kind == FaultKind::Surge);
         let surging: f64 = surges.map(|it| (it.degree.unwrap_or(1.0) - 1.0) * it.lasting.as_secs_f64()).sum();
         self.load.rate * (end + surging + self.load.bursts.map_or(0.0, extra_seconds))
+            + self.stuffed_by(self.load_end()) as f64
+    }
+
+    /// How many transactions those who force [rehashing](Way::Rehashing) have made by then, if there are any.
+    pub(crate) fn stuffed_by(&self, time: Duration) -> usize {
+        /// Just few enough that nodes do not take the slice for one that is being caught up on, and go on hashing it.
+        const ADDED_PER_SECOND: f64 = 12.0;
+        if !self.hostile.is_present() || !self.hostile.ways.contains(&Way::Rehashing) {
+            return 0;
+        }
+        let progress = (2.0 * time.div_duration_f64(self.warm_up)).min(1.0);
+        (self.hostile.stuffed as f64 * progress + ADDED_PER_SECOND * time.as_secs_f64()) as usize
     }
 }
 

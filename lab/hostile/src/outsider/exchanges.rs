@@ -3,9 +3,9 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewire_protocol::wire::{
-    Answer, Claim, Description, ExchangeId, Lane, Question, Selection, SyndromeRequest, TALLIES,
+    Answer, Claim, Description, ExchangeId, Lane, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, TALLIES,
 };
-use tidewire_protocol::{LinkId, Message, Salt, ShortId, Stretch};
+use tidewire_protocol::{LinkId, MESSAGE_SIZE_MAX, Message, Salt, ShortId, Stretch};
 use tidewire_scenario::Way;
 use tidewire_transaction::Slice;
 
@@ -49,6 +49,18 @@ pub(super) fn follow_up(stage: &mut Stage, link: LinkId, exchange: ExchangeId, a
         let question = Question::Syndromes(noise(stage, count));
         stage.send(link, Message::Ask { exchange, question });
     }
+}
+
+/// Answers an exchange that was never opened, with what is largest once it is decoded.
+pub(super) fn answer_unasked(stage: &mut Stage, link: LinkId) {
+    let (claim, room) = (Claim { count: 0, fingerprint: 0 }, MESSAGE_SIZE_MAX - 8);
+    let answer = match stage.random.random_range(0..3) {
+        0 => Answer::Parts(vec![claim; room]),
+        1 => Answer::NeedSyndromes(vec![SyndromeRequest { bits: 0, prefix: 0, from: 0, to: 1 }; room / 3]),
+        _ => Answer::Offer { claim, short_ids: vec![ShortId { slice: Slice(0), tag: 0 }; SHORT_IDS_MAX] },
+    };
+    let exchange = ExchangeId(stage.random.random());
+    stage.send(link, Message::Reply { exchange, answer });
 }
 
 pub(super) fn exaggerate(stage: &mut Stage, count: u64) -> Claim {

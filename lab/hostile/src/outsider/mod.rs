@@ -17,6 +17,7 @@ use tidewire_transaction::{Slice, Transaction, TransactionId};
 use crate::later::Later;
 use crate::stage::Stage;
 use wares::Wares;
+pub(crate) use wares::serve;
 
 const LATENESS: Duration = Duration::from_millis(1200);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,7 +49,7 @@ impl Outsider {
             Message::Decline => _ = self.subscribed.remove(&link),
             Message::Announce(_) | Message::Mention(_) => self.request(stage, link),
             Message::Request { skipped, selection } => self.wares.requested(stage, link, skipped, &selection),
-            Message::WantExactly(_) => wares::serve(stage, link, []),
+            Message::WantExactly(_) => serve(stage, link, []),
             Message::Want(_) | Message::Ask { question: Question::Take { .. }, .. } => {}
             Message::Ask { exchange, question } => exchanges::answer(stage, link, exchange, question),
             Message::Reply { exchange, answer } => exchanges::follow_up(stage, link, exchange, answer),
@@ -97,7 +98,11 @@ impl Outsider {
 
     fn strike(&mut self, stage: &mut Stage) {
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
-        let count = if matches!(way, Way::Greedy | Way::Orphans) { 1 } else { PEERS_AT_ONCE };
+        let count = match way {
+            Way::Greedy | Way::Orphans => 1,
+            Way::UnaskedAnswers => stage.links.len(),
+            _ => PEERS_AT_ONCE,
+        };
         for (link, naming) in stage.draw_peers(count) {
             match way {
                 Way::Phantoms => announce_phantoms(stage, link, naming.bits),
@@ -106,7 +111,8 @@ impl Outsider {
                     self.wares.announce(stage, link, naming, orphans);
                 }
                 Way::StuffingMillisecond => self.wares.announce(stage, link, naming, stuffing.clone()),
-                Way::StuffingHistory => self.wares.mention(stage, link, &stuffing),
+                Way::StuffingHistory | Way::TimeBomb | Way::Rehashing => self.wares.mention(stage, link, &stuffing),
+                Way::UnaskedAnswers => exchanges::answer_unasked(stage, link),
                 Way::Sketches => exchanges::open_costly_trade(stage, link),
                 Way::Greedy | Way::Deaf => exchanges::take_everything(stage, link),
                 _ => {}

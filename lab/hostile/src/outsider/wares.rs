@@ -75,7 +75,7 @@ impl Wares {
 }
 
 /// Answers one request.
-pub(super) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
+pub(crate) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
     let bodies = |transactions, ends_request| Message::Bodies { lane: Lane::Live, ends_request, transactions };
     let (mut parcel, mut size) = (Vec::new(), 0);
     for transaction in transactions {

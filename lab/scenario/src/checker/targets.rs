@@ -7,7 +7,7 @@ use crate::{Topology, Way};
 impl Checker {
     pub(super) fn target_verdicts(&self) -> Vec<Verdict> {
         let topology = &self.plan.topology;
-        let is_selective = topology.attackers().any(|node| topology.way(node) == Some(Way::Selective));
+        let is_censored = topology.attackers().any(|node| topology.way(node).is_some_and(Way::censors));
         let is_siege = self.plan.scenario.hostile.siege;
         let verdict = |promise, what: &str, counts: &dyn Fn(&Entry, Acceptance) -> bool| {
             let times = Spread::of(self.delivery_times(counts).0);
@@ -16,7 +16,7 @@ impl Checker {
             Some(Verdict::at_most(promise, &what, Unit::Seconds, times.p99()?, limit))
         };
         let verdicts = [
-            verdict("chosen", "that attackers held back", &|entry, _| is_selective && Way::is_chosen(&entry.id)),
+            verdict("chosen", "that attackers held back", &|entry, _| is_censored && Way::is_chosen(&entry.id)),
             verdict("victim", "that the victim accepted", &|_, it| is_siege && it.node == Topology::VICTIM),
         ];
         verdicts.into_iter().flatten().collect()

@@ -19,11 +19,14 @@ pub struct Hostile {
     pub pace: f64,
     /// The share of the load that those who stuff slices make.
     pub stuffing: f64,
+    /// How many transactions those who force [rehashing](Way::Rehashing) put into one slice, in the first half of the
+    /// warm-up.
+    pub stuffed: usize,
 }
 
 impl Default for Hostile {
     fn default() -> Self {
-        Self { share: 0.0, siege: false, ways: Way::ALL.into(), turn: false, pace: 10.0, stuffing: 0.1 }
+        Self { share: 0.0, siege: false, ways: Way::ALL.into(), turn: false, pace: 10.0, stuffing: 0.1, stuffed: 5000 }
     }
 }
 
@@ -72,11 +75,20 @@ pub enum Way {
     Addresses,
     /// Relays everything, and says that it is overloaded.
     Alarmist,
+    /// Announces [a chosen few](Way::is_chosen) first, sends a twin with the same short ID, and announces them again.
+    Twins,
+    /// Makes tiny valid transactions all through the run, stamped in its last quarter, so that each slice of that is
+    /// scattered over every segment of a store.
+    TimeBomb,
+    /// Stuffs one slice with tiny valid transactions, and then keeps adding a few, so that its digest keeps changing.
+    Rehashing,
+    /// Sends huge answers to exchanges that were never opened.
+    UnaskedAnswers,
 }
 
 impl Way {
     /// Every way.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 21] = [
         Self::Silent,
         Self::Withholding,
         Self::Selective,
@@ -94,12 +106,16 @@ impl Way {
         Self::Slots,
         Self::Addresses,
         Self::Alarmist,
+        Self::Twins,
+        Self::TimeBomb,
+        Self::Rehashing,
+        Self::UnaskedAnswers,
     ];
 
     /// How much of each link a [deaf](Self::Deaf) attacker reads: enough for the handshake and the greeting.
     pub const DEAF_AFTER_BYTES: usize = 2048;
 
-    /// Whether [selective](Self::Selective) attackers hold a transaction back, as they do one in 512.
+    /// Whether attackers that [censor](Self::censors) single a transaction out, as they do one in 512.
     pub fn is_chosen(id: &TransactionId) -> bool {
         id.hash[30] == 0 && id.hash[31] < 128
     }
@@ -107,7 +123,9 @@ impl Way {
     /// Whether an honest node may get its first copy of a transaction from such an attacker. Only then do the
     /// attacker's bytes count as traffic, and then all of them do, so overhead among honest nodes is never understated.
     pub fn delivers(self) -> bool {
-        self.stuffs() || matches!(self, Self::Selective | Self::Lagging | Self::Trickling | Self::Alarmist)
+        self.stuffs()
+            || self.censors()
+            || matches!(self, Self::Lagging | Self::Trickling | Self::Alarmist | Self::Rehashing)
     }
 
     /// Whether such an attacker can pass for a good peer until its moment comes.
@@ -115,7 +133,12 @@ impl Way {
         matches!(self, Self::Withholding | Self::Trickling | Self::Selective | Self::Lagging | Self::Altering)
     }
 
+    pub(crate) fn censors(self) -> bool {
+        matches!(self, Self::Selective | Self::Twins)
+    }
+
+    /// Whether it makes a [share of the load](Hostile::stuffing).
     pub(crate) fn stuffs(self) -> bool {
-        matches!(self, Self::StuffingMillisecond | Self::StuffingHistory)
+        matches!(self, Self::StuffingMillisecond | Self::StuffingHistory | Self::TimeBomb)
     }
 }

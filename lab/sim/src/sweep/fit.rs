@@ -51,6 +51,7 @@ pub(super) fn to_size(scenario: &Scenario, size: Size, links: usize) -> Vec<Over
     }
     if hostile.is_present() {
         changes.set("hostile.pace", hostile.pace, (hostile.pace * rate).max(0.1));
+        changes.set("hostile.stuffed", hostile.stuffed as f64, (hostile.stuffed as f64 * rate).round());
     }
     scenario.faults.iter().enumerate().for_each(|(index, fault)| changes.fit_fault(index, fault, &ratios));
     changes.0

@@ -1,5 +1,7 @@
 //! Attackers that hold the network's real transactions, and tamper with how their puppet passes them on.
 
+mod censor;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_protocol::wire::Question;
@@ -9,6 +11,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
 use crate::stage::{Opener, Stage};
+use censor::Censor;
 
 /// How many peers it announces everything to unasked, to be the first that they request from.
 const PUSHED_TO: usize = 16;
@@ -29,16 +32,18 @@ pub(crate) struct Insider {
     bodies: BTreeMap<TransactionId, Transaction>,
     /// The chosen transactions and their descendants, which would give it away.
     held_back: BTreeSet<TransactionId>,
+    censor: Censor,
 }
 
 impl Insider {
     pub fn plays(way: Way) -> bool {
-        use Way::{Alarmist, Altering, Lagging, Selective, Trickling, Withholding};
-        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist)
+        use Way::{Alarmist, Altering, Lagging, Selective, Trickling, Twins, Withholding};
+        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist | Twins)
     }
 
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, mut message: Message) {
         match (stage.role.way, &mut message) {
+            (Way::Twins, _) if stage.is_own(link) => return self.censor.receive(stage, link, message),
             (_, Message::Unsubscribe) if self.pushed_to.contains(&link) => return,
             // They are made for a greeting that the puppet did not send.
             (_, Message::Probe(_)) if stage.is_own(link) => message = Message::Confirm,
@@ -47,6 +52,9 @@ impl Insider {
             (Way::Selective, Message::Probe(_)) => message = Message::Confirm,
             (Way::Selective, Message::Bodies { transactions, .. }) => transactions.retain(|it| !self.holds_back(it)),
             (Way::Altering, Message::Bodies { transactions, .. }) => transactions.iter().for_each(|it| self.keep(it)),
+            (Way::Twins, Message::Bodies { transactions, .. }) => {
+                transactions.iter().filter(|it| Way::is_chosen(it.id())).for_each(|it| self.censor.chose(stage, it));
+            }
             (Way::Lagging, request) if is_request(request) => {
                 return self.lagging.add(stage.now.instant + LAG, (link, message));
             }
@@ -82,7 +90,8 @@ impl Insider {
         for (&link, (_, parcels)) in &mut self.trickling {
             parcels.take_due(now).into_iter().for_each(|parcel| stage.act(Output::Serve { link, parcel }));
         }
-        if self.push_at <= now && !matches!(stage.role.way, Way::Selective | Way::Alarmist) {
+        self.censor.tick(stage);
+        if self.push_at <= now && !matches!(stage.role.way, Way::Selective | Way::Alarmist | Way::Twins) {
             self.push_at = now + PUSH_INTERVAL;
             self.push(stage);
         }
