@@ -6,9 +6,11 @@
 mod id;
 mod lifetime;
 mod slice;
+mod summary;
 mod transaction;
 
 pub use id::{MalformedId, TransactionId};
 pub use lifetime::Lifetime;
-pub use slice::{Entry, Slice, Summary};
+pub use slice::{Entry, Slice};
+pub use summary::{SetHash, Summary};
 pub use transaction::{Invalid, Transaction};

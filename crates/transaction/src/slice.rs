@@ -1,7 +1,5 @@
 //! Slices of time, and what an index knows about them.
 
-use sha2::{Digest, Sha256};
-
 use crate::TransactionId;
 
 /// The transactions stamped within the same 64 ms, numbered from 1970.
@@ -28,27 +26,6 @@ impl Slice {
     /// The slice after it.
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
-    }
-}
-
-/// The size of a set of transactions, and a digest that no other set can be made to share.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Summary {
-    /// How many there are.
-    pub count: u64,
-    /// A SHA-256 that covers the full ID of each.
-    pub digest: [u8; 32],
-}
-
-impl Summary {
-    /// Summarises one slice, given the [`TransactionId::hash`] of each of its transactions in ascending order.
-    pub fn of_slice<'a>(ascending_hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> Self {
-        let (mut count, mut hasher) = (0, Sha256::new());
-        for hash in ascending_hashes {
-            count += 1;
-            hasher.update(hash);
-        }
-        Self { count, digest: hasher.finalize().into() }
     }
 }
 
