@@ -14,7 +14,7 @@ use tidewire_transaction::{Entry, Transaction};
 use crate::context::{Context, Violation};
 use crate::links::Links;
 use crate::ration::Ration;
-use crate::wire::Lane;
+use crate::wire::{Lane, TRANSACTIONS_MAX};
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Output, Parcel};
 
 /// A parcel is closed once it holds this many bytes.
@@ -171,7 +171,7 @@ impl Upload {
             return false;
         }
         let mut size = 0;
-        let fitting = request.entries.iter().take_while(|entry| {
+        let fitting = request.entries.iter().take(TRANSACTIONS_MAX).take_while(|entry| {
             let has_room = size < PARCEL_SIZE;
             size += entry.size as usize;
             has_room

@@ -3,13 +3,14 @@
 //! It lists all that the files hold, expired or not. What has expired is *hidden*, and comes back if the clock is put
 //! back. It is *dead*, and the janitor's to clear away, only once the owner is sure of the time.
 //!
-//! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into.
+//! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into. A stuffed slice
+//! takes 2 kB more, which is at most half a byte for each of its transactions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidewire_transaction::{Slice, Summary, TransactionId};
+use tidewire_transaction::{SetHash, Slice, Summary, TransactionId};
 
 use crate::ReadError;
 use crate::index::{Listing, Share};
@@ -54,6 +55,8 @@ struct Contents {
     shares: Vec<(u64, Share)>,
     /// Cleared by every change. One from a segment's listing may cover rows that are gone, which its count gives away.
     summary: Option<Summary>,
+    /// For a slice that is too large to hash again. It takes in each new transaction, and is cleared by a loss.
+    set_hash: Option<Box<SetHash>>,
 }
 
 impl Contents {
@@ -106,7 +109,11 @@ impl Catalog {
     }
 
     /// Counts one more transaction in an open segment.
-    pub fn add(&mut self, segment: u64, slice: Slice, size: u32) -> Usage {
+    pub fn add(&mut self, segment: u64, id: &TransactionId, size: u32) -> Usage {
+        let slice = id.slice();
+        if let Some(set_hash) = self.slices.get_mut(&slice).and_then(|contents| contents.set_hash.as_mut()) {
+            set_hash.add(&id.hash);
+        }
         self.unsealed_rows += 1;
         self.account(segment, &Listing { slice, share: Share { count: 1, body_bytes: size }, summary: None })
     }
@@ -257,13 +264,14 @@ impl Catalog {
 
     pub fn summary(&self, slice: Slice) -> Option<Summary> {
         let contents = self.visible(slice)?;
-        contents.summary.filter(|summary| summary.count == contents.count())
+        let summary = contents.summary.or_else(|| Some(contents.set_hash.as_ref()?.summary()));
+        summary.filter(|summary| summary.count == contents.count())
     }
 
     /// Keeps a summary, unless the slice changed while it was being computed.
-    pub fn keep_summary(&mut self, slice: Slice, summary: Summary) {
+    pub fn keep_summary(&mut self, slice: Slice, summary: Summary, set_hash: Option<Box<SetHash>>) {
         if let Some(contents) = self.slices.get_mut(&slice).filter(|contents| contents.count() == summary.count) {
-            contents.summary = Some(summary);
+            (contents.summary, contents.set_hash) = (Some(summary), set_hash);
         }
     }
 
@@ -336,7 +344,7 @@ impl Catalog {
             if new == old {
                 continue;
             }
-            self.slices.entry(slice).and_modify(|contents| contents.summary = None);
+            self.slices.entry(slice).and_modify(|contents| (contents.summary, contents.set_hash) = (None, None));
             if slice >= self.kept_from {
                 self.damaged_slices.insert(slice);
                 losses.push((slice, old.count.saturating_sub(new.count)));

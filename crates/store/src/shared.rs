@@ -5,7 +5,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
-use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::block_cache::BlockCache;
 use crate::catalog::Catalog;
@@ -121,8 +121,11 @@ impl Shared {
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }
-        let summary = Summary::of_slice(self.ids(slice)?.iter().map(|id| &id.hash));
-        self.catalog().keep_summary(slice, summary);
+        let ids = self.ids(slice)?;
+        let hashes = || ids.iter().map(|id| &id.hash);
+        let set_hash = (ids.len() as u64 > Summary::ORDERED_MAX).then(|| Box::new(SetHash::of(hashes())));
+        let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(hashes()), |set_hash| set_hash.summary());
+        self.catalog().keep_summary(slice, summary, set_hash);
         Ok(summary)
     }
 

@@ -78,8 +78,13 @@ impl Store {
         self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
         self.active.add(id, Place { origin, offset: origin, size });
         let mut catalog = self.shared.catalog();
-        let (usage, pool_size) = (catalog.add(self.active.number(), id.slice(), size), catalog.size());
+        let (usage, pool_size) = (catalog.add(self.active.number(), &id, size), catalog.size());
+        let has_just_been_stuffed = catalog.count(id.slice()) == Summary::ORDERED_MAX + 1;
         drop(catalog);
+        if has_just_been_stuffed {
+            // Its set hash is begun while there is little to read. If the disk fails that, the next question begins it.
+            let _ = self.shared.summary(id.slice());
+        }
         if self.shared.config.segment_is_full(usage, pool_size) {
             self.begin_segment();
         }
@@ -102,6 +107,7 @@ impl Store {
     }
 
     /// [`Summary::of_slice`] of everything held in one slice. It is kept, across restarts too, until the slice changes.
+    /// That of a stuffed slice is kept up to date, and has to be worked out anew only after a restart or a loss.
     pub fn summary(&self, slice: Slice) -> Result<Summary, ReadError> {
         self.shared.summary(slice)
     }

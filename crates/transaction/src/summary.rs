@@ -65,11 +65,6 @@ impl SetHash {
         self.count += 1;
     }
 
-    /// How many members it has.
-    pub fn count(&self) -> u64 {
-        self.count
-    }
-
     /// [`Summary::of_slice`] of its members, if they are more than [`Summary::ORDERED_MAX`].
     pub fn summary(&self) -> Summary {
         // The extra byte makes a length that no list of hashes has.

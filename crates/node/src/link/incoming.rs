@@ -35,13 +35,7 @@ impl Network {
         loop {
             let size = poll_fn(|context| self.poll_frames(context, socket, &mut opener, &mut plain)).await?;
             facts.received.fetch_add(size as u64, Relaxed);
-            while let Some(message) = Message::decode(&mut plain)? {
-                if message.is_backlog() || self.checker.is_some() {
-                    self.pace.hurry();
-                }
-                self.validate(link, &message).await?;
-                self.pass_on(link, message).await;
-            }
+            while !plain.is_empty() && self.pass_on_next(link, &mut plain).await? {}
             if plain.is_empty() {
                 plain = BytesMut::new();
             }
@@ -49,6 +43,27 @@ impl Network {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// Returns whether there was a whole message.
+    ///
+    /// A list of short IDs can be a hundred times larger in memory than on the wire. So nothing is decoded until the driver
+    /// has room for it, or every link could be holding one.
+    async fn pass_on_next(&self, link: LinkId, plain: &mut BytesMut) -> Result<bool, LinkError> {
+        let Ok(place) = self.inbox.reserve().await else { return Ok(false) };
+        let Some(message) = Message::decode(plain)? else { return Ok(false) };
+        let must_wait = message.is_backlog() || self.checker.is_some() && matches!(message, Message::Bodies { .. });
+        if message.is_backlog() || self.checker.is_some() {
+            self.pace.hurry();
+        }
+        if must_wait {
+            drop(place);
+            self.validate(link, &message).await?;
+            self.pass_on(link, message).await;
+        } else {
+            place.send(News::OnLink(link, Input::Received { link, message }));
+        }
+        Ok(true)
     }
 
     async fn pass_on(&self, link: LinkId, message: Message) {

@@ -14,7 +14,7 @@
 
 use tidewire_sketch::{Sketch, syndromes};
 
-use crate::wire::{Description, MESSAGE_SIZE_MAX, SyndromeRequest, TALLIES};
+use crate::wire::{Description, SYNDROMES_MAX, SyndromeRequest, TALLIES};
 
 /// The mean number of differences in a part, at the most.
 const PART_DIFFERENCES: u64 = 16;
@@ -22,11 +22,8 @@ const PART_DIFFERENCES: u64 = 16;
 const CAPACITY_MAX: usize = 48;
 /// An overfull sketch can decode to nonsense, but a spare syndrome catches all but one in 2^32 of those.
 const SPARE: usize = 1;
-/// The most syndromes asked for in one trade, and the most rounds of asking.
-const SYNDROMES_MAX: usize = 16_384;
+/// The most rounds of asking for syndromes.
 pub(super) const ROUNDS_MAX: u8 = 4;
-
-const _: () = assert!(4 * SYNDROMES_MAX < MESSAGE_SIZE_MAX, "they must fit a message");
 
 /// A set of elements, in order, so that each prefix names a run of them.
 pub(super) struct Elements(Vec<u32>);

@@ -59,6 +59,8 @@ pub(crate) struct Seeker {
     stragglers: Stragglers,
     /// Until when each peer that has refused an exchange is left alone.
     resting: BTreeMap<LinkId, Instant>,
+    /// How many answers each peer still owes to exchanges that have timed out.
+    late_answers: BTreeMap<LinkId, u64>,
     /// Something has happened that may let another exchange start.
     has_news: bool,
     rested_at: Instant,
@@ -68,7 +70,7 @@ pub(crate) struct Seeker {
 impl Seeker {
     pub fn new(now: Instant) -> Self {
         let budget = Budget::new(now);
-        let (leads, exchanges, searched, stragglers, resting) = Default::default();
+        let (leads, exchanges, searched, stragglers, resting, late_answers) = Default::default();
         Self {
             leads,
             exchanges,
@@ -78,6 +80,7 @@ impl Seeker {
             searched,
             stragglers,
             resting,
+            late_answers,
             has_news: false,
             rested_at: now,
             catching_up_until: now,
@@ -139,8 +142,12 @@ impl Seeker {
         answer: Answer,
         size: usize,
     ) -> Result<(), Violation> {
-        // An exchange that is unknown has timed out.
-        let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else { return Ok(()) };
+        let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.lead.link == link) else {
+            // Answers are not charged for, so each must have been asked for.
+            let owed = self.late_answers.entry(link).or_default();
+            *owed = owed.checked_sub(1).ok_or(Violation("an answer to nothing that was asked"))?;
+            return Ok(());
+        };
         exchange.spent += size;
         if let Some(ending) = exchange.answered(node, answer)? {
             self.end(node, id, ending);
@@ -194,12 +201,14 @@ impl Seeker {
         self.exchanges.retain(|_, exchange| exchange.lead.link != link);
         self.leads.forget_peer(link);
         self.resting.remove(&link);
+        self.late_answers.remove(&link);
     }
 
     pub fn tick(&mut self, node: &mut Node<impl Pool>) {
         let now = node.context.now;
         let overdue = self.exchanges.iter().filter(|(_, exchange)| exchange.is_overdue(now));
-        for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for (id, link) in overdue.map(|(&id, exchange)| (id, exchange.lead.link)).collect::<Vec<_>>() {
+            *self.late_answers.entry(link).or_default() += 1;
             self.end(node, id, Ending::Stalled);
         }
         self.exchanges.values_mut().for_each(|exchange| exchange.rank = node.links.rank(exchange.lead.link, now));

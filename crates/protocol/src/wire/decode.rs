@@ -1,7 +1,8 @@
 //! From a peer's bytes to messages.
 //!
 //! Nothing is allocated for a count that the peer merely states, and every number that later code does arithmetic on is
-//! checked here.
+//! checked here. A byte on the wire can become sixteen in memory, so every list has a limit of its own, and none takes more
+//! than 200 kB once decoded.
 
 use bytes::{Buf, Bytes, BytesMut};
 use std::net::{IpAddr, SocketAddr};
@@ -10,8 +11,10 @@ use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 use super::bits::{BitReader, LENGTH_BITS, gap_bits};
 use super::{
     ADDRESSES_MAX, Answer, Audience, Claim, Description, ExchangeId, FULL_IDS_MAX, Hello, Lane, MESSAGE_SIZE_MAX,
-    Message, Naming, Probe, Question, SHORT_IDS_MAX, Selection, SyndromeRequest, VERSION, WireError, form, tag,
+    Message, Naming, Probe, Question, SHORT_IDS_MAX, SYNDROME_REQUESTS_MAX, SYNDROMES_MAX, Selection, SyndromeRequest,
+    TRANSACTIONS_MAX, VERSION, WireError, form, tag,
 };
+use crate::stretch::PARTS_MAX;
 use crate::{Address, Salt, ShortId, Stretch};
 
 type Result<T> = std::result::Result<T, WireError>;
@@ -123,10 +126,7 @@ impl Reader {
     }
 
     fn addresses(&mut self) -> Result<Vec<Address>> {
-        let next = || (!self.0.is_empty()).then(|| self.address());
-        let addresses = std::iter::from_fn(next).take(ADDRESSES_MAX).collect::<Result<_>>()?;
-        require(self.0.is_empty(), "number of addresses")?;
-        Ok(addresses)
+        self.until_end(ADDRESSES_MAX, "number of addresses", Self::address)
     }
 
     fn address(&mut self) -> Result<Address> {
@@ -178,8 +178,12 @@ impl Reader {
 
     fn answer(&mut self, tag: u8) -> Result<Answer> {
         Ok(match tag {
-            tag::PARTS => Answer::Parts(self.until_end(Self::claim)?),
-            tag::NEED_SYNDROMES => Answer::NeedSyndromes(self.until_end(Self::syndrome_request)?),
+            tag::PARTS => Answer::Parts(self.until_end(PARTS_MAX as usize, "number of parts", Self::claim)?),
+            tag::NEED_SYNDROMES => Answer::NeedSyndromes(self.until_end(
+                SYNDROME_REQUESTS_MAX,
+                "number of requests",
+                Self::syndrome_request,
+            )?),
             tag::OFFER => Answer::Offer { claim: self.claim()?, short_ids: self.short_ids()? },
             _ => Answer::Refusal,
         })
@@ -195,6 +199,7 @@ impl Reader {
 
     fn transactions(&mut self) -> Result<Vec<Transaction>> {
         let count = self.count()?;
+        require(count <= TRANSACTIONS_MAX as u64, "number of transactions")?;
         let mut bits = BitReader::new(&self.0);
         let mut length = || Ok((bits.gamma()? - 1).saturating_mul(1 << LENGTH_BITS) | bits.low_bits(LENGTH_BITS)?);
         let lengths: Vec<u64> = (0..count).map(|_| length()).collect::<Result<_>>()?;
@@ -237,8 +242,7 @@ impl Reader {
     }
 
     fn full_ids(&mut self) -> Result<Vec<TransactionId>> {
-        require(self.0.len() <= FULL_IDS_MAX * TransactionId::SIZE, "number of IDs")?;
-        self.until_end(|reader| Ok(TransactionId::from_bytes(&reader.array()?)))
+        self.until_end(FULL_IDS_MAX, "number of IDs", |reader| Ok(TransactionId::from_bytes(&reader.array()?)))
     }
 
     fn selection(&mut self) -> Result<Selection> {
@@ -282,12 +286,19 @@ impl Reader {
         Ok(ExchangeId(u16::from_le_bytes(self.array()?)))
     }
 
-    fn until_end<T>(&mut self, mut read: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
-        std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(self))).collect()
+    fn until_end<T>(
+        &mut self,
+        most: usize,
+        field: &'static str,
+        mut read: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let list = std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(self))).take(most).collect::<Result<_>>()?;
+        require(self.0.is_empty(), field)?;
+        Ok(list)
     }
 
     fn words(&mut self) -> Result<Vec<u32>> {
-        self.until_end(Self::word)
+        self.until_end(SYNDROMES_MAX, "number of syndromes", Self::word)
     }
 
     fn word(&mut self) -> Result<u32> {

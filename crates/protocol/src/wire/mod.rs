@@ -21,11 +21,18 @@ pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 pub const SHORT_IDS_MAX: usize = 12_288;
 /// The most full IDs in one message.
 pub const FULL_IDS_MAX: usize = 1024;
+/// The most transactions in one message.
+pub const TRANSACTIONS_MAX: usize = 2048;
+/// The most syndromes in one message, and in one trade.
+pub const SYNDROMES_MAX: usize = 16_384;
+/// The most requests for syndromes in one message. An honest one is for four or more.
+pub const SYNDROME_REQUESTS_MAX: usize = SYNDROMES_MAX / 4;
 /// The most addresses in one message.
 pub const ADDRESSES_MAX: usize = 32;
 /// The number of counts in a [`Description`].
 pub const TALLIES: usize = 32;
 
+const _: () = assert!(4 * SYNDROMES_MAX < MESSAGE_SIZE_MAX, "syndromes must fit a message");
 const _: () = assert!(SHORT_IDS_MAX * (5 + 13) < MESSAGE_SIZE_MAX, "short IDs must fit even one to a slice");
 
 /// What one peer says to another.

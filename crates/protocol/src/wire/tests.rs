@@ -110,6 +110,29 @@ fn a_malformed_message_is_refused_with_its_reason() {
     assert_eq!(decode(&framed("0c 01 1500 02 0000000000000002 00")), Err(Invalid::UnknownVersion(2).into()));
 }
 
+#[test]
+fn no_list_is_longer_than_an_honest_peer_could_need() {
+    let decoded = |message: Message| {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        decode(&bytes).map(drop)
+    };
+    let reply = |answer| Message::Reply { exchange: ExchangeId(0), answer };
+    let parts = |count| reply(Answer::Parts(vec![Claim { count: 0, fingerprint: 0 }; count]));
+    let request = SyndromeRequest { bits: 0, prefix: 0, from: 0, to: 1 };
+    let requests = |count| reply(Answer::NeedSyndromes(vec![request; count]));
+    let syndromes = |count| Message::Ask { exchange: ExchangeId(0), question: Question::Syndromes(vec![0; count]) };
+    let tiny = Transaction::new(0, &[], b"").unwrap();
+    let bodies =
+        |count| Message::Bodies { lane: Lane::Live, ends_request: true, transactions: vec![tiny.clone(); count] };
+    let lists: [(&dyn Fn(usize) -> Message, usize); 4] =
+        [(&parts, 32), (&requests, 4096), (&syndromes, 16_384), (&bodies, 2048)];
+    for (list, most) in lists {
+        assert_eq!(decoded(list(most)), Ok(()));
+        assert!(matches!(decoded(list(most + 1)), Err(WireError::OutOfRange(_))), "more than {most}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 

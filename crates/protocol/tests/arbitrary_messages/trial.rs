@@ -197,7 +197,10 @@ impl Trial {
             97 => {
                 Message::Bodies { lane: self.lane(), ends_request: true, transactions: self.several(Self::transaction) }
             }
-            _ => Message::Reply { exchange, answer: Answer::Parts(self.several(Self::claim)) },
+            _ => Message::Reply {
+                exchange,
+                answer: Answer::Parts(self.several(Self::claim).into_iter().take(32).collect()),
+            },
         }
     }
 

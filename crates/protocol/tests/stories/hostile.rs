@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use tidewire_protocol::wire::{
-    Audience, Claim, Description, ExchangeId, Lane, Probe, Question, SHORT_IDS_MAX, TALLIES,
+    Answer, Audience, Claim, Description, ExchangeId, Lane, Probe, Question, SHORT_IDS_MAX, TALLIES,
 };
 use tidewire_protocol::{CloseReason, Config, Event, Message, Salt, ShortId, Stretch, Traffic};
 use tidewire_transaction::{Slice, Transaction};
@@ -149,12 +149,52 @@ fn offers_that_are_never_taken_do_not_use_up_the_cap_on_upload() {
         config.max_upload = CAP.try_into().ok().filter(|_| node == ALICE);
     });
     network.load(&[ALICE], 200, seconds(10));
+    let offered = Rc::new(RefCell::new(0));
+    let tally = offered.clone();
+    network.meddle(ALICE, move |to, message| {
+        if to == MALLORY && message.traffic() == Traffic::Offers {
+            *tally.borrow_mut() += message.encoded_size() as u64;
+        }
+        Some(message)
+    });
     let transactions = network.load_with(&[ALICE], 100, seconds(5), |network| {
         network.forge(MALLORY, ALICE, trade_everything(network));
         network.transaction()
     });
     assert!(transactions[..450].iter().all(|transaction| network.holds(BOB, transaction)));
-    assert!(network.received(MALLORY, Traffic::Offers) <= 5 * CAP);
+    assert!((1..=5 * CAP).contains(&offered.take()));
+}
+
+#[test]
+fn a_peer_that_answers_an_exchange_which_was_never_opened_loses_its_link() {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB]], |_, _| {});
+    network.forge(MALLORY, BOB, Message::Reply { exchange: ExchangeId(1), answer: Answer::Refusal });
+    network.run_for(ONE_WAY);
+    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("an answer to nothing that was asked")]);
+}
+
+#[test]
+fn an_answer_may_come_after_the_asker_has_given_up_but_only_once() {
+    let mut network = Network::line(2);
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let put_off = answers.clone();
+    network.meddle(ALICE, move |to, message| match message {
+        Message::Reply { .. } => {
+            put_off.borrow_mut().push(message);
+            None
+        }
+        other => never_announce(to, other),
+    });
+    network.load(&[ALICE], 10, seconds(1));
+    while network.events(BOB, Event::Letdown) == 0 {
+        network.run_for(milliseconds(10));
+    }
+    let late = answers.borrow()[0].clone();
+    for closed in 0..2 {
+        network.forge(ALICE, BOB, late.clone());
+        network.run_for(ONE_WAY);
+        assert_eq!(network.close_reasons(BOB).len(), closed);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
+use tidewire_protocol::wire::ExchangeId;
 use tidewire_protocol::*;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -29,6 +30,8 @@ pub struct Network {
     stalled: BTreeSet<LinkId>,
     /// Nothing that is sent before this time leaves until then.
     held_until: Instant,
+    /// The exchanges that the story has opened. Their answers are not for the relay in whose name it did that.
+    forged: BTreeSet<(LinkId, ExchangeId)>,
     verdicts: BTreeMap<Ticket, Verdict>,
     /// What the drivers' validity rule refuses from peers.
     pub invalid: Vec<Transaction>,
@@ -57,10 +60,22 @@ impl Network {
     /// Nodes that each dial the nodes listed for them, and no others unless told to discover.
     /// It has run long enough for links and feeds to settle.
     pub fn new(seeds: &[&[usize]], configure: impl Fn(usize, &mut Config)) -> Self {
-        let (nodes, now, in_flight, links, apart, stalled, held_until, verdicts, invalid) = Default::default();
+        let (nodes, now, in_flight, links, apart, stalled, held_until, forged, verdicts, invalid) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(1);
-        let mut network =
-            Self { nodes, now, in_flight, serial: 0, links, apart, stalled, held_until, verdicts, invalid, random };
+        let mut network = Self {
+            nodes,
+            now,
+            in_flight,
+            serial: 0,
+            links,
+            apart,
+            stalled,
+            held_until,
+            forged,
+            verdicts,
+            invalid,
+            random,
+        };
         for (node, seeds) in seeds.iter().enumerate() {
             let mut config = Config { listens: true, discovers: false, ..Config::default() };
             configure(node, &mut config);
@@ -199,6 +214,9 @@ impl Network {
     /// Sends a message of the story's own on the newest link between two nodes. No meddler sees it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
         let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
+        if let Message::Ask { exchange, .. } = message {
+            self.forged.insert((LinkId(link as u64), exchange));
+        }
         self.send_as_it_is(from, LinkId(link as u64), message);
     }
 
@@ -399,8 +417,10 @@ impl Network {
             Some(meddler) => meddler(to, message),
             None => Some(message),
         };
-        if let Some(message) = message {
-            self.send_as_it_is(node, link, message);
+        match message {
+            Some(Message::Reply { exchange, .. }) if self.forged.contains(&(link, exchange)) => {}
+            Some(message) => self.send_as_it_is(node, link, message),
+            None => {}
         }
     }
 

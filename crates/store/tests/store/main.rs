@@ -11,6 +11,7 @@ mod real;
 mod room;
 mod scattered;
 mod simulated;
+mod stuffed;
 mod support;
 mod unreadable;
 mod upkeep;

@@ -1,7 +1,7 @@
 //! Transactions of an attacker's own, which it announces and serves by the rules.
 
 use std::collections::{BTreeMap, VecDeque};
-use tidewire_protocol::wire::{FULL_IDS_MAX, Lane, Naming, Selection};
+use tidewire_protocol::wire::{FULL_IDS_MAX, Lane, Naming, Selection, TRANSACTIONS_MAX};
 use tidewire_protocol::{LinkId, Message};
 use tidewire_scenario::Way;
 use tidewire_transaction::Transaction;
@@ -81,7 +81,7 @@ pub(crate) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIter
     for transaction in transactions {
         size += transaction.size();
         parcel.push(transaction);
-        if size >= PARCEL_SIZE {
+        if size >= PARCEL_SIZE || parcel.len() == TRANSACTIONS_MAX {
             stage.send(link, bodies(std::mem::take(&mut parcel), false));
             size = 0;
         }

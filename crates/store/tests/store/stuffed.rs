@@ -1,0 +1,70 @@
+//! One slice that an attacker has stuffed.
+
+use tidewire_store::Store;
+use tidewire_transaction::{Slice, Summary, Transaction};
+
+use crate::simulated::SimulatedDisk;
+use crate::support::*;
+
+const STUFFED: usize = 3 * Summary::ORDERED_MAX as usize;
+const SLICE: Slice = Slice::containing(START_MS);
+
+fn add(store: &mut Store, held: &mut Vec<Transaction>, count: usize) {
+    for _ in 0..count {
+        held.push(transaction(START_MS, held.len(), 0));
+        store.insert(held.last().unwrap(), START_MS);
+    }
+}
+
+fn reads_for_a_hundred_more(disk: &SimulatedDisk, store: &mut Store, held: &mut Vec<Transaction>) -> usize {
+    // Or the janitor's reads would be counted too.
+    store.tidy().unwrap();
+    let before = disk.reads();
+    for _ in 0..100 {
+        add(store, held, 1);
+        assert_eq!(store.summary(SLICE).unwrap().count, held.len() as u64);
+    }
+    disk.reads() - before
+}
+
+#[test]
+fn adding_to_a_stuffed_slice_reads_it_only_once_after_each_start() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = open(&disk, START_MS);
+    add(&mut store, &mut held, STUFFED);
+    assert_eq!(reads_for_a_hundred_more(&disk, &mut store, &mut held), 0);
+    assert_holds(&store, &held);
+
+    store.close().unwrap();
+    let mut store = open(&disk, START_MS);
+    assert!(reads_for_a_hundred_more(&disk, &mut store, &mut held) <= disk.segments().len());
+    assert_holds(&store, &held);
+}
+
+#[test]
+fn the_summary_is_right_at_every_step_across_the_limit() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = open(&disk, START_MS);
+    add(&mut store, &mut held, Summary::ORDERED_MAX as usize - 2);
+    for _ in 0..4 {
+        add(&mut store, &mut held, 1);
+        assert_holds(&store, &held);
+    }
+}
+
+#[test]
+fn what_damage_takes_from_a_stuffed_slice_leaves_its_summary() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = open(&disk, START_MS);
+    add(&mut store, &mut held, STUFFED);
+    // After a restart no body is still in memory.
+    store.close().unwrap();
+    let mut store = open(&disk, START_MS);
+    reads_for_a_hundred_more(&disk, &mut store, &mut held);
+    disk.tamper(&disk.segments()[0], |bytes| bytes[0] ^= 1);
+    assert_eq!(store.reader().get(held[0].id()), Ok(None));
+    store.tidy().unwrap();
+    // As many as before, but not the same.
+    add(&mut store, &mut held, 1);
+    assert_holds(&store, &held[1..]);
+}
