@@ -64,9 +64,9 @@ impl Pool for MemoryPool {
         entry
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
+    fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
         let held = self.in_slice(slice);
-        entries.extend(held.map(|(&id, (position, held))| Entry { id, position: *position, size: held.size() as u32 }));
+        held.map(|(&id, (position, held))| Entry { id, position: *position, size: held.size() as u32 }).for_each(visit);
         Ok(())
     }
 

@@ -17,8 +17,8 @@ pub trait Pool {
     /// Admits a transaction that is not yet held, without waiting for a disk. Called only while there is some room.
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry;
 
-    /// Appends everything held in one slice to `entries`, in any order.
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable>;
+    /// Goes through everything held in one slice, in any order. It may be millions, so they are never all in memory.
+    fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable>;
 
     /// The first slice, from this one on, that holds anything.
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice>;

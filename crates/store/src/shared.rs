@@ -87,7 +87,12 @@ impl Shared {
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);
-        self.entries_in(&holders, slice, entries)
+        self.visit_entries(&holders, slice, |entry| entries.push(entry))
+    }
+
+    pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        let (holders, _) = self.catalog().holders(slice);
+        self.visit_entries(&holders, slice, visit)
     }
 
     /// The IDs in a slice, each once, in ascending order of hash.
@@ -200,11 +205,16 @@ impl Shared {
         self.closing.load(Ordering::SeqCst)
     }
 
-    fn entries_in(&self, segments: &[Arc<Segment>], slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+    fn visit_entries(
+        &self,
+        segments: &[Arc<Segment>],
+        slice: Slice,
+        mut visit: impl FnMut(Entry),
+    ) -> Result<(), ReadError> {
         let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            entries.extend(self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry));
+            self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry).for_each(&mut visit);
         }
         Ok(())
     }
@@ -212,7 +222,7 @@ impl Shared {
     fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
         let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
         let mut entries = Vec::new();
-        self.entries_in(&segments, slice, &mut entries)?;
+        self.visit_entries(&segments, slice, |entry| entries.push(entry))?;
         let locator = Locator::new(&entries);
         self.catalog().set_locator(slice, locator);
         Ok(true)

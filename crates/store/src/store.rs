@@ -96,6 +96,11 @@ impl Store {
         self.shared.entries(slice, entries)
     }
 
+    /// Goes through the same, with no more in memory than one segment's share.
+    pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        self.shared.for_each_entry(slice, visit)
+    }
+
     /// The first slice, from this one on, that holds anything.
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
         self.shared.catalog().first_slice_from(slice)

@@ -144,13 +144,12 @@ impl Pool for LeanPool {
         entry((transaction, self.admitted))
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
+    fn for_each_entry(&mut self, slice: Slice, mut visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
         if let Some(shelf) = self.catalog.shelf_of(slice) {
             self.scanned += self.counts[shelf] as usize;
-            entries.reserve(self.counts[shelf] as usize);
-            entries.extend(self.on_shelf(shelf).map(entry));
+            self.on_shelf(shelf).map(entry).for_each(&mut visit);
         }
-        entries.extend(self.annex.of(slice).map(entry));
+        self.annex.of(slice).map(entry).for_each(visit);
         Ok(())
     }
 
@@ -167,7 +166,7 @@ impl Pool for LeanPool {
     fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable> {
         if self.annex.of(slice).next().is_some() {
             let mut entries = Vec::new();
-            self.entries(slice, &mut entries)?;
+            self.for_each_entry(slice, |entry| entries.push(entry))?;
             entries.sort_by_key(|entry| entry.id.hash);
             return Ok(Summary::of_slice(entries.iter().map(|entry| &entry.id.hash)));
         }

@@ -94,8 +94,8 @@ impl Pool for DiskPool {
         self.store.insert(transaction, now_ms)
     }
 
-    fn entries(&mut self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), Unreadable> {
-        self.store.entries(slice, entries).or(Err(Unreadable))
+    fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
+        self.store.for_each_entry(slice, visit).or(Err(Unreadable))
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {

@@ -62,8 +62,9 @@ struct Item {
     entry: Entry,
     /// The peer that it came from, which need not be told. None for a submission.
     sender: Option<LinkId>,
-    /// Subscribers may have had it for so long that they have forgotten its short ID, so they get the full one.
-    is_stale: bool,
+    /// Peers may have had it for so long that they have forgotten its short ID, or may have many others by that
+    /// name. So they get the full one.
+    needs_full_id: bool,
 }
 
 /// What has been announced to one peer.
@@ -148,16 +149,24 @@ impl Announcer {
     }
 
     /// Queues a transaction that has just been admitted.
-    pub fn admitted(&mut self, context: &Context, entry: Entry, source: Source, age: Option<Duration>) {
+    pub fn admitted(
+        &mut self,
+        context: &Context,
+        entry: Entry,
+        source: Source,
+        age: Option<Duration>,
+        is_in_stuffed_slice: bool,
+    ) {
         let has_audience = context.config.listens || !self.subscribers.is_empty();
         // Subscribers that lack a backlog find it by their own repair, at their own pace. Announcing it would be a storm.
         if !matches!(source, Source::CatchUp(_)) && has_audience {
-            let is_stale =
-                matches!(source, Source::Mention(_) | Source::Repair(_)) && age.is_none_or(|age| age > REMEMBERED_FOR);
-            self.everything.items.push(Item { entry, sender: source.link(), is_stale });
+            let needs_full_id = is_in_stuffed_slice
+                || matches!(source, Source::Mention(_) | Source::Repair(_))
+                    && age.is_none_or(|age| age > REMEMBERED_FOR);
+            self.everything.items.push(Item { entry, sender: source.link(), needs_full_id });
         }
         if source == Source::Client {
-            self.submissions.items.push(Item { entry, sender: None, is_stale: false });
+            self.submissions.items.push(Item { entry, sender: None, needs_full_id: is_in_stuffed_slice });
             if context.config.first_announcements > 0 {
                 self.custody.accepted(entry, context.now);
             }
@@ -188,7 +197,7 @@ impl Announcer {
     /// Mentions the submissions that seem to have reached nobody.
     pub fn relaunch(&mut self, context: &mut Context, links: &Links, uploads: &Uploads) {
         let Some((link, entries)) = self.custody.review(context.now, links, uploads, &self.subscribers) else { return };
-        let batch = entries.iter().map(|&entry| Item { entry, sender: None, is_stale: true }).collect();
+        let batch = entries.iter().map(|&entry| Item { entry, sender: None, needs_full_id: true }).collect();
         let places = (0..entries.len() as u16).collect();
         let announcement = Announcement { sent_at: context.now, batch, places, is_relaunch: true };
         self.told.entry(link).or_default().remember(announcement);
@@ -291,8 +300,9 @@ impl Told {
         let Some(last) = items.last().filter(|last| last.entry.position >= told_before) else { return };
         self.next_position = last.entry.position + 1;
         let is_news = |item: &Item| item.entry.position >= told_before && item.sender != Some(link);
-        let news = |is_stale: bool| {
-            let news = items.iter().enumerate().filter(move |(_, item)| is_news(item) && item.is_stale == is_stale);
+        let news = |needs_full_id: bool| {
+            let news =
+                items.iter().enumerate().filter(move |(_, item)| is_news(item) && item.needs_full_id == needs_full_id);
             news.map(|(place, item)| (place, &item.entry))
         };
         let stale: Vec<_> = news(true).map(|(place, entry)| (entry.id, place as u16)).collect();

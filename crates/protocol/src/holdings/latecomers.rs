@@ -35,9 +35,9 @@ impl Latecomers {
         *self.counts.entry(entry.id.slice()).or_default() += 1;
     }
 
-    pub fn contains(&self, entry: &Entry) -> bool {
-        self.queue.front().is_some_and(|oldest| oldest.position <= entry.position)
-            && self.queue.binary_search_by_key(&entry.position, |latecomer| latecomer.position).is_ok()
+    pub fn contains(&self, position: u64) -> bool {
+        self.queue.front().is_some_and(|oldest| oldest.position <= position)
+            && self.queue.binary_search_by_key(&position, |latecomer| latecomer.position).is_ok()
     }
 
     pub fn count_in(&self, stretch: Stretch) -> u64 {

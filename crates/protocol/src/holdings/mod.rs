@@ -29,6 +29,10 @@ const LATECOMERS_IN_FLUX: u64 = 48;
 /// So is one that has just gained this many after it had settled, which is more than the mending of misses brings.
 const GAINS_IN_FLUX: u64 = 128;
 
+/// A slice with more than this is *stuffed*. Short IDs no longer tell its transactions apart, and a trade of it takes
+/// milliseconds. The peak comes to a ninth of it, even if every client rounds its stamps to the second.
+pub(crate) const STUFFED_FROM: u64 = 65_536;
+
 /// How a transaction reached this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -151,24 +155,28 @@ impl<P: Pool> Holdings<P> {
         Ok(self.pool.contains(id)? || self.parked.children().contains(id))
     }
 
-    /// All that the node has in a stretch, admitted or parked.
-    pub fn ids(&mut self, stretch: Stretch) -> Result<impl Iterator<Item = TransactionId>, Unreadable> {
-        let admitted = self.entries(stretch)?.into_iter().map(|entry| entry.id);
-        Ok(admitted.chain(self.parked.children().ids_in(stretch)))
+    /// Goes through all that the node has in a stretch, admitted or parked.
+    pub fn for_each_id(&mut self, stretch: Stretch, mut visit: impl FnMut(TransactionId)) -> Result<(), Unreadable> {
+        self.parked.children().ids_in(stretch).for_each(&mut visit);
+        self.for_each_entry(stretch, |entry| visit(entry.id))
     }
 
-    /// All that is admitted in a stretch, slice by slice.
-    pub fn entries(&mut self, stretch: Stretch) -> Result<Vec<Entry>, Unreadable> {
-        let (mut entries, mut from) = (Vec::new(), stretch.start);
+    /// Goes through all that is admitted in a stretch, slice by slice.
+    pub fn for_each_entry(&mut self, stretch: Stretch, mut visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
+        let mut from = stretch.start;
         while let Some(slice) = self.pool.first_slice_from(from).filter(|&slice| slice < stretch.end) {
-            self.pool.entries(slice, &mut entries)?;
+            self.pool.for_each_entry(slice, &mut visit)?;
             from = slice.next();
         }
-        Ok(entries)
+        Ok(())
     }
 
-    pub fn is_held_back(&self, entry: &Entry) -> bool {
-        self.latecomers.contains(entry)
+    pub fn is_stuffed(&mut self, slice: Slice) -> bool {
+        self.pool.count(slice) > STUFFED_FROM
+    }
+
+    pub fn is_held_back(&self, position: u64) -> bool {
+        self.latecomers.contains(position)
     }
 
     /// Sums up a stretch, once for all links.

@@ -20,10 +20,11 @@ impl<P: Pool> Relay<P> {
         for Admission { entry, source } in admitted.drain(..) {
             // What is dated in the future has no age.
             let age_ms = now_ms.checked_sub(entry.id.created_ms);
-            self.announcer.admitted(&self.node.context, entry, source, age_ms.map(Duration::from_millis));
+            let is_in_band = band.contains(entry.id.slice());
+            let is_stuffed = !is_in_band && self.node.holdings.is_stuffed(entry.id.slice());
+            self.announcer.admitted(&self.node.context, entry, source, age_ms.map(Duration::from_millis), is_stuffed);
             self.note_source(&entry, source, age_ms);
             self.hold_feeds_to_account(source, age_ms);
-            let is_in_band = band.contains(entry.id.slice());
             if !is_in_band {
                 self.node.holdings.unsettled(entry.id.slice());
             }

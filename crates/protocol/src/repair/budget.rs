@@ -6,6 +6,9 @@
 //!
 //! Each rank of peer has its own purse for sure leads, so that liars can waste only that of their like. Peers that are
 //! doubted have no sure leads, and theirs is a small one.
+//!
+//! One trade of a stuffed slice would empty any purse, and leave nothing for other slices. So those are paid for in time:
+//! each is followed by a rest, in proportion to what it had to read.
 
 use std::time::Duration;
 
@@ -38,6 +41,13 @@ const TRANSPORT_BYTES: f64 = 40.0;
 /// A trade hashes all of its stretch at both ends. Charging for that too bounds the CPU that noise can cost.
 const HASHES_PER_BYTE: f64 = 16.0;
 
+/// The rest for each transaction in a stuffed slice. A trade takes about 0.3 µs for each, at both ends together, so sure
+/// leads can take a tenth of a core, and doubtful ones a hundredth.
+const REST_BEFORE_SURE: Duration = Duration::from_micros(3);
+const REST_BEFORE_DOUBTFUL: Duration = Duration::from_micros(30);
+/// Each that it brings makes up for reading so many, so that a slice of a million is caught up on without a rest.
+const READS_PER_GAIN: u64 = 100;
+
 /// The purses, in bytes.
 pub(super) struct Budget {
     by_rank: [Allowance; Rank::COUNT],
@@ -45,6 +55,8 @@ pub(super) struct Budget {
     /// What the sure purses have earned since they were last looked at.
     admissions: f64,
     alert_until: Instant,
+    /// When the last trade of a stuffed slice ended, and how much of its reading it did not make up for.
+    stuffed_trade: (Instant, u32),
 }
 
 impl Budget {
@@ -57,13 +69,20 @@ impl Budget {
             admissions: 0.0,
             doubtful: Allowance::new(DOUBTFUL_CAP, DOUBTFUL_PER_SECOND, now),
             alert_until: now,
+            stuffed_trade: (now, 0),
         }
     }
 
     pub fn allows(&mut self, lead: &Lead, now: Instant) -> bool {
         let earned = std::mem::take(&mut self.admissions) * SURE_PER_ADMISSION;
         self.by_rank[Rank::Stranger as usize..].iter_mut().for_each(|purse| purse.earn(earned));
-        self.purse(lead).level(now) > 0.0
+        self.has_rested_for(lead, now) && self.purse(lead).level(now) > 0.0
+    }
+
+    pub fn has_rested_for(&self, lead: &Lead, now: Instant) -> bool {
+        let ((ended_at, reads), rest) =
+            (self.stuffed_trade, if lead.is_sure { REST_BEFORE_SURE } else { REST_BEFORE_DOUBTFUL });
+        !lead.is_stuffed_trade() || now - ended_at >= rest * reads
     }
 
     /// Whether there is anything to spend on the doubtful leads of peers that are doubted, and on those of the rest.
@@ -82,7 +101,15 @@ impl Budget {
         if lead.is_large_trade() && gained > 0 {
             self.alert_until = now + ALERT_FOR;
         }
-        let hashing = if lead.calls_for_trade() { lead.gap.ours as f64 / HASHES_PER_BYTE } else { 0.0 };
+        if lead.is_stuffed_trade() {
+            let reads = lead.gap.ours.saturating_sub(gained * READS_PER_GAIN);
+            self.stuffed_trade = (now, reads.try_into().unwrap_or(u32::MAX));
+        }
+        let hashing = if lead.calls_for_trade() && !lead.is_stuffed_trade() {
+            lead.gap.ours as f64 / HASHES_PER_BYTE
+        } else {
+            0.0
+        };
         let reward = if gained > 0 && !lead.is_sure && !lead.has_stragglers { DOUBTFUL_PER_FIND } else { 0.0 };
         self.purse(lead).earn(gained as f64 * REFUND_PER_GAIN + reward - bytes as f64 - TRANSPORT_BYTES - hashing);
     }

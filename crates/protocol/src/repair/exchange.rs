@@ -59,9 +59,10 @@ impl Exchange {
         let (stage, question) = if lead.calls_for_trade() {
             context.counters.count(Event::Trade, 1);
             let salt = context.new_salt();
+            let mut elements = Vec::new();
             // A node that cannot read is offered more than it lacks, and takes none of it.
-            let ids = node.holdings.ids(stretch).into_iter().flatten();
-            let elements = Elements::new(ids.map(|id| salt.element(&id)).collect());
+            let _ = node.holdings.for_each_id(stretch, |id| elements.push(salt.element(&id)));
+            let elements = Elements::new(elements);
             let description = elements.describe(lead.claim.count);
             (Stage::Comparing { salt, elements, rounds: 0 }, Question::Trade { stretch, salt, description })
         } else {
@@ -162,8 +163,8 @@ impl Exchange {
 fn lacked(holdings: &mut Holdings<impl Pool>, salt: Salt, offered: &[ShortId]) -> Result<Vec<bool>, Unreadable> {
     let (naming, span, mut is_lacked) = (holdings.naming, holdings.span(), Vec::with_capacity(offered.len()));
     for group in offered.chunk_by(|one, next| one.slice == next.slice) {
-        let (slice, ids) = (group[0].slice, holdings.ids(Stretch::of_slice(group[0].slice))?);
-        let mut had: Vec<_> = ids.map(|id| naming.widened(&id, salt.element(&id)).tag).collect();
+        let (slice, mut had) = (group[0].slice, Vec::new());
+        holdings.for_each_id(Stretch::of_slice(slice), |id| had.push(naming.widened(&id, salt.element(&id)).tag))?;
         had.sort_unstable();
         is_lacked.extend(group.iter().map(|name| span.contains(slice) && had.binary_search(&name.tag).is_err()));
     }

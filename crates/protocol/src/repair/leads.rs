@@ -8,7 +8,7 @@ use tidewire_transaction::Slice;
 
 use super::{BACKLOG_MIN, SMALL_REPAIR_MAX};
 use crate::context::Context;
-use crate::holdings::Gap;
+use crate::holdings::{Gap, STUFFED_FROM};
 use crate::standing::Rank;
 use crate::stretch::BEAT;
 use crate::wire::{Claim, SHORT_IDS_MAX, Zone};
@@ -75,6 +75,11 @@ impl Lead {
         let is_worth_it_whole = self.is_sure || self.has_stragglers && !self.place.is_whole;
         let size_max = if is_worth_it_whole { u64::MAX } else { doubtful_max }.min(SHORT_IDS_MAX as u64);
         self.stretch.width() == 1 || self.is_in_span && self.gap.larger() <= size_max
+    }
+
+    /// Whether the next step is to trade a stuffed slice, which has both ends read all of it several times.
+    pub fn is_stuffed_trade(&self) -> bool {
+        self.stretch.width() == 1 && self.gap.ours > STUFFED_FROM
     }
 
     /// How many transactions a trade is sure to bring.

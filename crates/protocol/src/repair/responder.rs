@@ -84,7 +84,7 @@ impl Responder {
                         let mut positions: Vec<_> = selection.apply(offered.into_iter()).collect();
                         positions.sort_unstable();
                         // Not charged for: it happens once in a trade, and honest heals could not afford it.
-                        read_again(node, stretch, &positions).unwrap_or_default()
+                        read_again(node, stretch, &positions, |_| true).unwrap_or_default()
                     }
                     _ => Vec::new(),
                 };
@@ -103,9 +103,7 @@ impl Responder {
                 if node.charge(asker.link, snapshot.offerable.len() + syndromes.len() * price::SYNDROME) =>
             {
                 let progress = decoder.advance(&syndromes).ok_or(Violation("other syndromes than were asked for"))?;
-                proceed(node, asker, snapshot, decoder, progress, |node, snapshot| {
-                    Ok(with_elements(read_again(node, snapshot.stretch, &snapshot.offerable)?, &snapshot.salt))
-                })
+                proceed(node, asker, snapshot, decoder, progress)
             }
             _ => (Answer::Refusal, None),
         };
@@ -131,16 +129,16 @@ impl Responder {
             if !size.is_some_and(|size| node.charge(link, size)) {
                 break;
             }
-            let Ok(entries) = node.holdings.entries(slice) else { break };
             // One body for each name, and the latest if two share it: that is the one which was announced lately.
             let mut matches = vec![None::<Entry>; group.len()];
-            for entry in entries {
+            let read = node.holdings.for_each_entry(slice, |entry| {
                 let key = key(&entry);
-                let Ok(place) = group.binary_search_by(|(_, wanted)| wanted.cmp(&key)) else { continue };
+                let Ok(place) = group.binary_search_by(|(_, wanted)| wanted.cmp(&key)) else { return };
                 if matches[place].is_none_or(|earlier| earlier.position < entry.position) {
                     matches[place] = Some(entry);
                 }
-            }
+            });
+            let Ok(()) = read else { break };
             found.extend(matches.into_iter().flatten());
         }
         node.uploads.serve(&mut node.context, link, Lane::Live, found)
@@ -171,26 +169,29 @@ impl Responder {
         if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
             return (Answer::Refusal, None);
         }
-        let Ok(entries) = node.holdings.entries(stretch) else { return (Answer::Refusal, None) };
-        let mut offerable = with_elements(entries, &salt);
-        let elements = offerable.iter().map(|&(_, element)| element).collect();
-        offerable.retain(|(entry, _)| !node.holdings.is_held_back(entry));
+        let (mut elements, mut offerable) =
+            (Vec::with_capacity(admitted as usize), Vec::with_capacity(admitted as usize));
+        let read = node.holdings.for_each_entry(stretch, |entry| {
+            elements.push(salt.element(&entry.id));
+            offerable.push(entry.position);
+        });
+        let Ok(()) = read else { return (Answer::Refusal, None) };
+        offerable.retain(|&position| !node.holdings.is_held_back(position));
+        offerable.sort_unstable();
         let page_start = match offerable.len() > SHORT_IDS_MAX {
             true => self.paging.turn(asker.link, stretch.start, description.count as usize, node.context.now),
             false => 0,
         };
-        let mut positions: Vec<_> = offerable.iter().map(|(entry, _)| entry.position).collect();
-        positions.sort_unstable();
         let snapshot = Snapshot {
             stretch,
             salt,
             claim: node.holdings.overview(stretch).claim(&asker.fingerprint_salt),
-            offerable: positions,
+            offerable,
             their_count: description.count,
             page_start,
         };
         let (decoder, progress) = Decoder::start(Elements::new(elements), &description);
-        proceed(node, asker, snapshot, Box::new(decoder), progress, |_, _| Ok(offerable))
+        proceed(node, asker, snapshot, Box::new(decoder), progress)
     }
 
     fn find_place(&mut self, node: &mut Node<impl Pool>, asker: Asker) -> bool {
@@ -255,46 +256,65 @@ fn survey(node: &mut Node<impl Pool>, asker: Asker, stretch: Stretch) -> Answer 
     Answer::Parts(stretch.parts().map(|part| node.holdings.overview(part).claim(salt)).collect())
 }
 
-fn with_elements(entries: Vec<Entry>, salt: &Salt) -> Vec<(Entry, u32)> {
-    entries.into_iter().map(|entry| (entry, salt.element(&entry.id))).collect()
-}
-
-/// The entries of a stretch that are at these positions, which are in order.
-fn read_again(node: &mut Node<impl Pool>, stretch: Stretch, positions: &[u64]) -> Result<Vec<Entry>, Unreadable> {
-    let mut entries = if positions.is_empty() { Vec::new() } else { node.holdings.entries(stretch)? };
-    entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
+/// Those entries of a stretch that are at these positions, which are in order, and are wanted.
+fn read_again(
+    node: &mut Node<impl Pool>,
+    stretch: Stretch,
+    positions: &[u64],
+    is_wanted: impl Fn(&Entry) -> bool,
+) -> Result<Vec<Entry>, Unreadable> {
+    let mut entries = Vec::new();
+    if !positions.is_empty() {
+        node.holdings.for_each_entry(stretch, |entry| {
+            entries.extend(Some(entry).filter(|it| is_wanted(it) && positions.binary_search(&it.position).is_ok()));
+        })?;
+    }
     entries.shrink_to_fit();
     Ok(entries)
 }
 
-/// `offerable` gives what may be offered, each with its element, and is asked only when it comes to an offer.
-fn proceed<P: Pool>(
-    node: &mut Node<P>,
+impl Snapshot {
+    /// The positions of as much as one offer can name, in order.
+    fn page(&self) -> Vec<u64> {
+        let start = self.page_start.checked_rem(self.offerable.len()).unwrap_or(0);
+        let (earlier, later) = self.offerable.split_at(start);
+        let mut page: Vec<_> = later.iter().chain(earlier).take(SHORT_IDS_MAX).copied().collect();
+        page.sort_unstable();
+        page
+    }
+}
+
+fn proceed(
+    node: &mut Node<impl Pool>,
     asker: Asker,
     snapshot: Snapshot,
     mut decoder: Box<Decoder>,
     progress: Progress,
-    offerable: impl FnOnce(&mut Node<P>, &Snapshot) -> Result<Vec<(Entry, u32)>, Unreadable>,
 ) -> Step {
     node.context.counters.count(Event::DecodeFailed, std::mem::take(&mut decoder.failures));
-    if let Progress::NeedSyndromes(requests) = progress {
-        return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
-    }
-    let Ok(mut offerable) = offerable(node, &snapshot) else { return (Answer::Refusal, None) };
-    match progress {
-        Progress::Found(difference) => offerable.retain(|(_, element)| difference.binary_search(element).is_ok()),
-        _ => node.context.counters.count(Event::ListFallback, 1),
-    }
+    let (stretch, salt) = (snapshot.stretch, snapshot.salt);
+    let offerable = match progress {
+        Progress::NeedSyndromes(requests) => {
+            return (Answer::NeedSyndromes(requests), Some(Trade::Decoding(snapshot, decoder)));
+        }
+        Progress::Found(difference) if difference.is_empty() => Ok(Vec::new()),
+        Progress::Found(difference) => read_again(node, stretch, &snapshot.offerable, |entry| {
+            difference.binary_search(&salt.element(&entry.id)).is_ok()
+        }),
+        Progress::GiveUp => {
+            node.context.counters.count(Event::ListFallback, 1);
+            read_again(node, stretch, &snapshot.page(), |_| true)
+        }
+    };
+    let Ok(mut offerable) = offerable else { return (Answer::Refusal, None) };
     if offerable.len() > SHORT_IDS_MAX {
-        offerable.sort_unstable_by_key(|(entry, _)| entry.position);
-        let start = snapshot.page_start % offerable.len();
-        offerable.rotate_left(start);
+        offerable.sort_unstable_by_key(|entry| entry.position);
         offerable.truncate(SHORT_IDS_MAX);
     }
-    let naming = asker.naming;
-    let named = offerable.iter().zip(0..).map(|((entry, element), place)| (naming.widened(&entry.id, *element), place));
+    let name = |entry: &Entry| asker.naming.widened(&entry.id, salt.element(&entry.id));
+    let named = offerable.iter().map(name).zip(0..);
     let (short_ids, places) = in_wire_order(named);
-    let offered = places.into_iter().map(|place| offerable[usize::from(place)].0.position).collect();
+    let offered = places.into_iter().map(|place| offerable[usize::from(place)].position).collect();
     let cover = short_ids
         .first()
         .zip(short_ids.last())

@@ -284,6 +284,7 @@ impl Seeker {
             let mut leads = std::mem::take(&mut self.leads);
             let drawn = leads.draw_doubtful(&mut node.context, |lead| {
                 let is_allowed = if lead.rank == Rank::Doubted { allows_doubted } else { allows_others };
+                let is_allowed = is_allowed && self.budget.has_rested_for(lead, now);
                 if !is_allowed || !self.has_room_for(lead, now) || lead.calls_for_trade() && self.is_in_hand(lead, now)
                 {
                     return 0.0;
