@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use tidewire_protocol::{Pool, Room, Unreadable};
-use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::annex::Annex;
 use crate::catalog::{Catalog, Place};
@@ -23,6 +23,8 @@ pub(crate) struct LeanPool {
     stocked: Range<usize>,
     /// The last summary of each shelf that was incomplete. Between crashes, the same count means the same set.
     summaries: BTreeMap<usize, Summary>,
+    /// For those of them that are too large to hash again, and are kept up to date as the real store's are.
+    set_hashes: BTreeMap<usize, SetHash>,
     annex: Annex,
     admitted: u32,
     synced: u32,
@@ -46,6 +48,7 @@ impl LeanPool {
             counts,
             stocked: 0..0,
             summaries: BTreeMap::new(),
+            set_hashes: BTreeMap::new(),
             annex: Annex::default(),
             admitted: 0,
             synced: 0,
@@ -100,6 +103,7 @@ impl LeanPool {
 
     fn remove(&mut self, shelves: Range<usize>, is_lost: impl Fn(u32) -> bool) {
         for shelf in shelves {
+            self.set_hashes.remove(&shelf);
             for number in self.catalog.shelves[shelf].numbers.clone() {
                 if self.positions[number].take_if(|position| is_lost(position.get())).is_some() {
                     self.counts[shelf] -= 1;
@@ -140,6 +144,7 @@ impl Pool for LeanPool {
         assert!(shelf >= self.stocked.start, "{transaction:?} was admitted after its slice had expired");
         self.positions[number] = NonZeroU32::new(self.admitted);
         self.counts[shelf] += 1;
+        self.set_hashes.entry(shelf).and_modify(|set_hash| set_hash.add(&transaction.id().hash));
         self.stocked.end = self.stocked.end.max(shelf + 1);
         entry((transaction, self.admitted))
     }
@@ -174,6 +179,14 @@ impl Pool for LeanPool {
         let mut known = std::iter::once(&self.catalog.shelves[shelf].summary).chain(self.summaries.get(&shelf));
         if let Some(&summary) = known.find(|summary| summary.count == u64::from(self.counts[shelf])) {
             return Ok(summary);
+        }
+        if u64::from(self.counts[shelf]) > Summary::ORDERED_MAX {
+            if !self.set_hashes.contains_key(&shelf) {
+                let set_hash = SetHash::of(self.on_shelf(shelf).map(|(transaction, _)| &transaction.id().hash));
+                self.set_hashes.insert(shelf, set_hash);
+                self.scanned += self.counts[shelf] as usize;
+            }
+            return Ok(self.set_hashes[&shelf].summary());
         }
         let summary = Summary::of_slice(self.on_shelf(shelf).map(|(transaction, _)| &transaction.id().hash));
         self.summaries.insert(shelf, summary);

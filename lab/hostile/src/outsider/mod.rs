@@ -9,7 +9,7 @@ mod wares;
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewire_protocol::wire::{Claim, Probe, Question, Selection};
+use tidewire_protocol::wire::{Claim, FULL_IDS_MAX, Probe, Question, Selection};
 use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, ShortId, Ticket, Verdict};
 use tidewire_scenario::Way;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
@@ -28,6 +28,8 @@ const PHANTOMS: usize = 4096;
 const ORPHANS: usize = 256;
 const ORPHAN_PAYLOAD: usize = 1000;
 const PEERS_AT_ONCE: usize = 4;
+/// Fewer than a node would defer.
+const MENTIONS_UNANSWERED: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Outsider {
@@ -96,7 +98,18 @@ impl Outsider {
         self.requests.add(stage.now.instant + LATENESS, (link, Message::Request { skipped: 0, selection }));
     }
 
+    /// Hands its stuffing to one peer, no faster than that takes it.
+    fn pour(&mut self, stage: &mut Stage) {
+        let Some((link, _)) = stage.peers().next() else { return };
+        let mentions = MENTIONS_UNANSWERED.saturating_sub(self.wares.unanswered(link)).max(1);
+        let batch: Vec<_> = self.stuffing.drain(..self.stuffing.len().min(mentions * FULL_IDS_MAX)).collect();
+        self.wares.mention(stage, link, &batch);
+    }
+
     fn strike(&mut self, stage: &mut Stage) {
+        if stage.role.way == Way::Rehashing {
+            return self.pour(stage);
+        }
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
         let count = match way {
             Way::Greedy | Way::Orphans => 1,
@@ -111,7 +124,7 @@ impl Outsider {
                     self.wares.announce(stage, link, naming, orphans);
                 }
                 Way::StuffingMillisecond => self.wares.announce(stage, link, naming, stuffing.clone()),
-                Way::StuffingHistory | Way::TimeBomb | Way::Rehashing => self.wares.mention(stage, link, &stuffing),
+                Way::StuffingHistory | Way::TimeBomb => self.wares.mention(stage, link, &stuffing),
                 Way::UnaskedAnswers => exchanges::answer_unasked(stage, link),
                 Way::Sketches => exchanges::open_costly_trade(stage, link),
                 Way::Greedy | Way::Deaf => exchanges::take_everything(stage, link),

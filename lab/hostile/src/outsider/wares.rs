@@ -43,6 +43,10 @@ impl Wares {
         }
     }
 
+    pub fn unanswered(&self, link: LinkId) -> usize {
+        self.announced.get(&link).map_or(0, |announced| announced.recent.len())
+    }
+
     fn remember(&mut self, link: LinkId, batch: Vec<Transaction>) {
         let announced = self.announced.entry(link).or_default();
         announced.recent.push_back(batch);
