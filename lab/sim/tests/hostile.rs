@@ -24,16 +24,6 @@ fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack()
     });
 }
 
-#[test]
-fn what_joins_a_stuffed_slice_floods_without_a_miss_and_the_slice_is_seldom_traded() {
-    let text = "warm_up = '16s'\nduration = '12s'\nnetwork = { nodes = 6, listening = 1 }\nnode.outbound = 4
-        load.rate = 300\nhostile = { share = 0.15, ways = ['rehashing'], stuffed = 150_000 }";
-    let report =
-        tidewire_sim::run(Plan::new(Scenario::parse(text, &[]).unwrap(), 1), Machines::default(), None, |_| ());
-    assert_eq!(report.outcome, Outcome::Pass, "{report}");
-    assert!(report.counters["trades"] < 1, "{report}");
-}
-
 /// The reports of four seeds, on a node of a small network whose links are all hostile but one.
 fn small_sieges(way: &str, rate: u32, duration: &str) -> Vec<Report> {
     let text = format!(

@@ -122,3 +122,43 @@ impl Budget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::holdings::Gap;
+    use crate::repair::leads::Place;
+    use crate::wire::{Claim, Zone};
+    use crate::{LinkId, Stretch};
+    use tidewire_transaction::Slice;
+
+    fn lead(ours: u64, is_sure: bool) -> Lead {
+        Lead {
+            link: LinkId(0),
+            rank: Rank::Proven,
+            clean_since: Instant::default(),
+            stretch: Stretch::of_slice(Slice(0)),
+            claim: Claim { count: ours + 1, fingerprint: 0 },
+            gap: Gap { theirs: ours + 1, ours, held_back: 0 },
+            place: Place { zone: Zone::Old, is_whole: false },
+            is_sure,
+            is_in_span: true,
+            has_stragglers: false,
+            found_at: Instant::default(),
+        }
+    }
+
+    /// How many seconds a lead has to wait, after a trade of a million that has brought so many.
+    fn wait(next: Lead, gained: u64) -> Option<u64> {
+        let mut budget = Budget::new(Instant::default());
+        budget.settle(Instant::default(), &lead(1_000_000, next.is_sure), 100, gained);
+        (0..60).find(|&seconds| budget.allows(&next, Instant::from_start(Duration::from_secs(seconds))))
+    }
+
+    #[test]
+    fn a_trade_of_a_stuffed_slice_holds_up_only_its_like_and_not_a_catch_up() {
+        assert_eq!([true, false].map(|is_sure| wait(lead(1_000_000, is_sure), 0)), [Some(3), Some(30)]);
+        assert_eq!([true, false].map(|is_sure| wait(lead(450, is_sure), 0)), [Some(0); 2]);
+        assert_eq!(wait(lead(1_000_000, true), 12_288), Some(0));
+    }
+}

@@ -2,10 +2,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tidewire_protocol::wire::Question;
-use tidewire_protocol::{Event, Message, Salt, Traffic};
+use tidewire_protocol::{Event, Message, Pool, Salt, Traffic};
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::network::{Network, never_announce};
+use crate::network::{Network, never_announce, never_ask};
 use crate::*;
 
 /// Two transactions with the same stamp and the same name. For 32 bits the birthday bound makes that 80,000 tries.
@@ -85,4 +85,20 @@ fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_st
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
     assert!((0..6).map(|node| network.events(node, Event::Repaired)).sum::<u64>() > 6 * 1000);
+}
+
+#[test]
+fn what_joins_a_stuffed_slice_floods_though_every_short_id_in_it_is_taken() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.short_id_bits = 8);
+    let created_ms = network.now_ms() - 60_000;
+    for _ in 0..66_000 {
+        let stuffing = network.stamped(created_ms, &[]);
+        [ALICE, BOB].into_iter().for_each(|node| _ = network.pool(node).insert(&stuffing, 0));
+    }
+    [ALICE, BOB].into_iter().for_each(|node| network.restart(node));
+    network.run_for(seconds(3));
+    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_ask));
+    let added = network.load_with(&[ALICE, BOB], 50, seconds(1), |network| network.stamped(created_ms, &[]));
+    network.run_for(milliseconds(500));
+    network.assert_everywhere(&added);
 }
