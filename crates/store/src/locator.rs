@@ -19,9 +19,10 @@ use crate::record::Position;
 
 /// Rows in all locators, at 8 B each. It is enough for three minutes of slices that each lie in 300 segments.
 const ROWS_MAX: usize = 1 << 20;
-/// Building a locator of this size holds up its caller for some 20 ms. A slice that has more rows gets none, but to stuff
-/// it takes more transactions than the 450 honest ones in it will then cause reads.
-const SLICE_ROWS_MAX: u64 = 1 << 18;
+/// A slice with more rows is stuffed. One of those has a place apart, so that its locator does not push out all the others.
+const ORDINARY_ROWS_MAX: usize = 1 << 18;
+/// A locator of this size takes 32 MB, and building it holds up its caller for some 300 ms. A larger slice gets none.
+const SLICE_ROWS_MAX: u64 = 1 << 22;
 
 /// Which segment has each of a slice's transactions, among the segments that were finished when it was built.
 ///
@@ -38,14 +39,17 @@ pub(crate) struct Locator {
 impl Locator {
     const SEGMENT_MASK: u64 = Position::SEGMENT_LIMIT;
 
-    /// The entries are all of the slice's in some of the oldest segments.
-    pub fn new(entries: &[Entry]) -> Self {
-        let segment = |entry: &Entry| Position(entry.position).segment();
-        let end = entries.iter().map(|entry| segment(entry) + 1).max().unwrap_or(0);
-        let mut locator = Self { end, hasher: RandomState::default(), rows: Vec::new() };
-        locator.rows = entries.iter().map(|entry| locator.fingerprint(&entry.id) | segment(entry)).collect();
+    /// `list` goes through all of the slice's entries in some of the oldest segments.
+    pub fn build<E>(list: impl FnOnce(&mut dyn FnMut(Entry)) -> Result<(), E>) -> Result<Self, E> {
+        let mut locator = Self { end: 0, hasher: RandomState::default(), rows: Vec::new() };
+        list(&mut |entry| {
+            let segment = Position(entry.position).segment();
+            locator.end = locator.end.max(segment + 1);
+            locator.rows.push(locator.fingerprint(&entry.id) | segment);
+        })?;
+        locator.rows.shrink_to_fit();
         locator.rows.sort_unstable();
-        locator
+        Ok(locator)
     }
 
     /// The segments that may hold a transaction: nearly always the one that does, or none.
@@ -67,13 +71,15 @@ const _: () = assert!((Locator::SEGMENT_MASK + 1).is_power_of_two());
 pub(crate) struct Locators {
     built: BTreeMap<Slice, Locator>,
     rows: usize,
+    stuffed: Option<(Slice, Locator)>,
     /// At most one entry for each slice that holds anything.
     wasted_reads: BTreeMap<Slice, u64>,
 }
 
 impl Locators {
     pub fn get(&self, slice: Slice) -> Option<&Locator> {
-        self.built.get(&slice)
+        let stuffed = self.stuffed.as_ref().filter(|(stuffed, _)| *stuffed == slice);
+        stuffed.map(|(_, locator)| locator).or_else(|| self.built.get(&slice))
     }
 
     /// Returns whether the reads wasted on the slice now pay for a locator of these shares, and if so starts over.
@@ -87,6 +93,10 @@ impl Locators {
 
     /// When memory runs out all the others go, and those that are still needed soon pay for themselves again.
     pub fn insert(&mut self, slice: Slice, locator: Locator) {
+        if locator.rows.len() > ORDINARY_ROWS_MAX {
+            self.stuffed = Some((slice, locator));
+            return;
+        }
         if self.rows + locator.rows.len() > ROWS_MAX {
             (self.built, self.rows) = Default::default();
         }
@@ -96,6 +106,7 @@ impl Locators {
 
     pub fn retain(&mut self, mut is_held: impl FnMut(&Slice) -> bool) {
         self.wasted_reads.retain(|slice, _| is_held(slice));
+        self.stuffed.take_if(|(slice, _)| !is_held(slice));
         self.built.retain(|slice, _| is_held(slice));
         self.rows = self.built.values().map(|locator| locator.rows.len()).sum();
     }

@@ -221,9 +221,7 @@ impl Shared {
 
     fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
         let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
-        let mut entries = Vec::new();
-        self.visit_entries(&segments, slice, |entry| entries.push(entry))?;
-        let locator = Locator::new(&entries);
+        let locator = Locator::build(|visit| self.visit_entries(&segments, slice, visit))?;
         self.catalog().set_locator(slice, locator);
         Ok(true)
     }

@@ -1,6 +1,6 @@
 //! One slice that an attacker has stuffed.
 
-use tidewire_store::Store;
+use tidewire_store::{Config, Store};
 use tidewire_transaction::{Slice, Summary, Transaction};
 
 use crate::simulated::SimulatedDisk;
@@ -39,6 +39,21 @@ fn adding_to_a_stuffed_slice_reads_it_only_once_after_each_start() {
     let mut store = open(&disk, START_MS);
     assert!(reads_for_a_hundred_more(&disk, &mut store, &mut held) <= disk.segments().len());
     assert_holds(&store, &held);
+}
+
+#[test]
+fn looking_for_something_new_in_a_stuffed_slice_seldom_reads_an_index() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let config = Config { max_size: 64 << 20, ..CONFIG };
+    let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    for _ in 0..6 {
+        add(&mut store, &mut held, 50_000);
+        store.tidy().unwrap();
+    }
+    let (before, new) = (disk.reads(), held.len()..held.len() + 20_000);
+    assert!(new.clone().all(|serial| store.contains(transaction(START_MS, serial, 0).id()) == Ok(false)));
+    assert!(disk.reads() - before < new.len() / 2, "{} reads", disk.reads() - before);
+    assert!(held.iter().step_by(100).all(|transaction| store.contains(transaction.id()) == Ok(true)));
 }
 
 #[test]
