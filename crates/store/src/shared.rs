@@ -5,21 +5,20 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
-use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
+use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::block_cache::BlockCache;
 use crate::catalog::Catalog;
+use crate::error::POISONED;
 use crate::folder::Identity;
+use crate::index::Place;
 use crate::locator::Locator;
 use crate::record::{Checksum, Position, Record};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
-use crate::table::Place;
 use crate::tail::{Tail, Waiter};
 use crate::{Config, DiskError, ReadError};
-
-pub(crate) const POISONED: &str = "another of the store's threads has panicked";
 
 /// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
 const ORDINARY_HOLDERS_MAX: usize = 16;
@@ -88,7 +87,12 @@ impl Shared {
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);
-        self.entries_in(&holders, slice, entries)
+        self.visit_entries(&holders, slice, |entry| entries.push(entry))
+    }
+
+    pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        let (holders, _) = self.catalog().holders(slice);
+        self.visit_entries(&holders, slice, visit)
     }
 
     /// The IDs in a slice, each once, in ascending order of hash.
@@ -122,8 +126,11 @@ impl Shared {
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }
-        let summary = Summary::of_slice(self.ids(slice)?.iter().map(|id| &id.hash));
-        self.catalog().keep_summary(slice, summary);
+        let ids = self.ids(slice)?;
+        let hashes = || ids.iter().map(|id| &id.hash);
+        let set_hash = (ids.len() as u64 > Summary::ORDERED_MAX).then(|| Box::new(SetHash::of(hashes())));
+        let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(hashes()), |set_hash| set_hash.summary());
+        self.catalog().keep_summary(slice, summary, set_hash);
         Ok(summary)
     }
 
@@ -198,20 +205,23 @@ impl Shared {
         self.closing.load(Ordering::SeqCst)
     }
 
-    fn entries_in(&self, segments: &[Arc<Segment>], slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+    fn visit_entries(
+        &self,
+        segments: &[Arc<Segment>],
+        slice: Slice,
+        mut visit: impl FnMut(Entry),
+    ) -> Result<(), ReadError> {
         let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            entries.extend(self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry));
+            self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry).for_each(&mut visit);
         }
         Ok(())
     }
 
     fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
         let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
-        let mut entries = Vec::new();
-        self.entries_in(&segments, slice, &mut entries)?;
-        let locator = Locator::new(&entries);
+        let locator = Locator::build(|visit| self.visit_entries(&segments, slice, visit))?;
         self.catalog().set_locator(slice, locator);
         Ok(true)
     }

@@ -13,6 +13,7 @@ mod insider;
 mod later;
 mod outsider;
 mod stage;
+mod wares;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewire_protocol::wire::{Hello, Naming, Reason};
 use tidewire_protocol::{Address, CloseReason, Connection, Input, Instant, LinkId, Message, NodeKey, Now, Output};
 use tidewire_scenario::Way;
+use tidewire_transaction::Lifetime;
 
 use crate::Role;
 use crate::insider::Insider;
@@ -27,8 +28,8 @@ pub(crate) struct Stage {
     /// For the driver.
     pub outputs: VecDeque<Output>,
     pub links: BTreeMap<LinkId, Link>,
-    /// It opens no links of its own before the network has found it, or it the network.
-    has_greeted: bool,
+    /// The network's, once the puppet has greeted anyone. It opens no links of its own before.
+    pub lifetime: Option<Lifetime>,
     /// Its own dials, as opposed to the puppet's.
     dialling: Vec<Address>,
     dial_at: Instant,
@@ -59,7 +60,7 @@ impl Stage {
     pub fn new(role: Role, seed: [u8; 32]) -> Self {
         let (inputs, outputs, links, dialling, instant) = Default::default();
         let (now, random) = (Now { instant, unix_ms: 0 }, ChaCha8Rng::from_seed(seed));
-        Self { role, now, random, inputs, outputs, links, has_greeted: false, dialling, dial_at: instant }
+        Self { role, now, random, inputs, outputs, links, lifetime: None, dialling, dial_at: instant }
     }
 
     /// Whether it has begun to misbehave.
@@ -108,6 +109,10 @@ impl Stage {
         self.links.iter().filter_map(|(&id, link)| Some((id, link.naming?)))
     }
 
+    pub fn naming(&self, link: LinkId) -> Option<Naming> {
+        self.links.get(&link)?.naming
+    }
+
     /// Up to so many of the [peers](Self::peers), at random.
     pub fn draw_peers(&mut self, count: usize) -> Vec<(LinkId, Naming)> {
         self.peers().collect::<Vec<_>>().into_iter().choose_multiple(&mut self.random, count)
@@ -141,7 +146,7 @@ impl Stage {
     }
 
     pub fn greet(&mut self, link: LinkId, mut hello: Hello) {
-        self.has_greeted = true;
+        self.lifetime = Some(hello.lifetime);
         // A subscriber that does not listen takes two places, and can be pushed to.
         hello.listens &= !self.is_own(link) || Insider::plays(self.role.way);
         if self.role.way == Way::Addresses {
@@ -168,6 +173,11 @@ impl Stage {
         self.pass_on(link, Message::Hello(hello));
     }
 
+    pub fn hang_up_on(&mut self, link: LinkId) {
+        self.act(Output::Close { link, reason: CloseReason::NoRoom });
+        self.closed(link);
+    }
+
     pub fn closed(&mut self, link: LinkId) {
         self.forget(link);
         self.tell(Input::Closed(link));
@@ -179,7 +189,7 @@ impl Stage {
 
     pub fn tick(&mut self) {
         self.tell(Input::Tick);
-        if self.dial_at <= self.now.instant && self.has_greeted {
+        if self.dial_at <= self.now.instant && self.lifetime.is_some() {
             self.dial_at = self.now.instant + DIAL_INTERVAL;
             self.hang_up();
             self.dial();
@@ -192,10 +202,7 @@ impl Stage {
         }
         let is_due = |link: &Link| link.opener != Opener::Puppet && link.hang_up_at <= self.now.instant;
         let due: Vec<_> = self.links.iter().filter(|(_, link)| is_due(link)).map(|(&id, _)| id).collect();
-        for link in due {
-            self.act(Output::Close { link, reason: CloseReason::NoRoom });
-            self.closed(link);
-        }
+        due.into_iter().for_each(|link| self.hang_up_on(link));
     }
 
     fn dial(&mut self) {

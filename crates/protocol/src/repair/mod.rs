@@ -192,7 +192,7 @@ impl Repair {
         queries: impl Iterator<Item = (Query, Option<u32>)>,
     ) -> Vec<Parts> {
         let Parties { context, links, holdings } = parties;
-        let (mut parts_left, now) = (Query::MAX as u64 * BUCKET * 2, context.now);
+        let (mut parts_left, now) = (Parts::ALL_MAX as u64, context.now);
         let mut describe = |(query, hash): (Query, Option<u32>)| {
             let peer = links.get(link).filter(|_| self.work.allows(link, now))?;
             parts_left = parts_left.checked_sub(query.range.width().min(if query.is_narrow() {

@@ -118,6 +118,11 @@ pub enum Parts {
     Slices(Vec<SliceFingerprint>),
 }
 
+impl Parts {
+    /// The most fingerprints in one message, since each byte of them can take 24 once it is decoded.
+    pub const ALL_MAX: usize = 16_384;
+}
+
 /// A request for what the sender lacks in some slices.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Pull {

@@ -3,9 +3,7 @@
 //! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
 //! it is told of, late; and it takes a subscriber's places at every peer.
 
-mod duplicates;
 mod repair;
-mod wares;
 
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -16,9 +14,8 @@ use tidewire_scenario::Way;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
-use crate::stage::{Opener, Stage};
-use duplicates::Duplicates;
-use wares::Wares;
+use crate::stage::{Opener, Stage, is_even};
+use crate::wares::{self, Wares};
 
 const LATENESS: Duration = Duration::from_millis(1200);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +30,8 @@ const PEERS_AT_ONCE: usize = 4;
 #[derive(Default)]
 pub(crate) struct Outsider {
     wares: Wares,
-    duplicates: Duplicates,
+    /// The last transaction that each peer has sent, to be pushed back to it.
+    newest: BTreeMap<LinkId, Transaction>,
     /// What the load has given it to spread.
     stuffing: Vec<Transaction>,
     /// The number of the next announcement from each peer that has made one.
@@ -59,12 +57,21 @@ impl Outsider {
             Message::Pull(pull) => repair::put_off(stage, link, &pull),
             // The puppet will keep the subscription alive.
             Message::Subscribe { .. } | Message::Unsubscribe => stage.pass_on(link, message),
-            Message::Bodies { transactions, .. } if stage.role.way == Way::Duplicating => {
-                self.duplicates.received(link, transactions);
+            Message::Bodies { mut transactions, .. } if stage.role.way == Way::Duplicating => {
+                self.newest.extend(transactions.pop().map(|transaction| (link, transaction)));
             }
-            Message::Ack { credit, .. } => self.duplicates.spend(stage, link, credit),
+            Message::Ack { credit, .. } => {
+                self.wares.granted(link, credit);
+                if let Some(body) = self.newest.get(&link) {
+                    self.wares.push(stage, link, vec![body.clone(); self.wares.room(link)]);
+                }
+            }
             Message::Announce(_) => self.request(stage, link),
-            Message::Request { announcement, selection } => self.wares.requested(stage, link, announcement, &selection),
+            // On half of its links it stalls, and on the others it answers at once, with nothing.
+            Message::Request { .. } if stage.role.way == Way::Phantoms && is_even(link) => {}
+            Message::Request { announcement, selection } => {
+                wares::serve(stage, link, self.wares.selected(link, announcement, &selection));
+            }
             _ => {}
         }
     }
@@ -94,7 +101,7 @@ impl Outsider {
     fn make_round(&mut self, stage: &mut Stage) {
         self.announcers.retain(|link, _| stage.links.contains_key(link));
         self.wares.tidy(stage);
-        self.duplicates.tidy(stage);
+        self.newest.retain(|link, _| stage.links.contains_key(link));
         for (link, _) in stage.draw_peers(usize::from(u16::MAX)) {
             stage.pass_on(link, Message::KeepAlive);
             stage.send(link, Message::Subscribe { insists: true });
@@ -117,9 +124,25 @@ impl Outsider {
         self.requests.add(stage.now.instant + LATENESS, (link, Message::Request { announcement, selection }));
     }
 
+    /// Pushes its stuffing to one peer, as fast as that takes it. Announced, much of it would be lost to collisions.
+    fn pour(&mut self, stage: &mut Stage) {
+        let Some((link, naming)) = stage.peers().next() else { return };
+        match self.wares.room(link).min(self.stuffing.len()) {
+            0 => self.wares.announce(stage, link, naming, self.stuffing.pop().as_slice()),
+            count => self.wares.push(stage, link, self.stuffing.drain(..count).collect()),
+        }
+    }
+
     fn strike(&mut self, stage: &mut Stage) {
+        if stage.role.way == Way::Rehashing {
+            return self.pour(stage);
+        }
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
-        let count = if matches!(way, Way::Greedy | Way::Orphans) { 1 } else { PEERS_AT_ONCE };
+        let count = match way {
+            Way::Greedy | Way::Orphans => 1,
+            Way::UnaskedAnswers => stage.links.len(),
+            _ => PEERS_AT_ONCE,
+        };
         for (link, naming) in stage.draw_peers(count) {
             match way {
                 Way::Phantoms => (0..PHANTOM_BATCHES).for_each(|_| wares::announce_phantoms(stage, link, naming)),
@@ -127,8 +150,14 @@ impl Outsider {
                     let orphans: Vec<_> = (0..ORPHANS).map(|_| forge_orphan(stage)).collect();
                     self.wares.announce(stage, link, naming, &orphans);
                 }
-                Way::StuffingMillisecond | Way::StuffingHistory => self.wares.announce(stage, link, naming, &stuffing),
-                Way::Duplicating => self.wares.announce(stage, link, naming, self.duplicates.newest(link)),
+                Way::StuffingMillisecond | Way::StuffingHistory | Way::TimeBomb => {
+                    self.wares.announce(stage, link, naming, &stuffing)
+                }
+                // A receipt comes with credit, and is given for anything that the peer has just seen.
+                Way::Duplicating => {
+                    self.wares.announce(stage, link, naming, self.newest.get(&link).cloned().as_slice())
+                }
+                Way::UnaskedAnswers => repair::answer_unasked(stage, link),
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),
                 Way::Greedy | Way::Deaf => repair::take_everything(stage, link),

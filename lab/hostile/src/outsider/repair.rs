@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewire_protocol::wire::{
-    Description, Fingerprint, Held, Method, Outcome, Page, Parts, Pull, Query, SliceFingerprint,
+    Description, Fingerprint, Held, Method, OFFERED_MAX, Outcome, Page, Parts, Pull, Query, SliceFingerprint,
 };
 use tidewire_protocol::{LinkId, Message, Salt, SliceRange};
 use tidewire_scenario::Way;
@@ -69,6 +69,17 @@ pub(super) fn ask_for_work(stage: &mut Stage, link: LinkId) {
     let end = Slice::containing(stage.now.unix_ms);
     let range = SliceRange { start: Slice(end.0 - Query::SUM_WIDTH_MAX), end };
     stage.send(link, Message::Split(vec![Query { range, method: Method::Sum }]));
+}
+
+/// Answers what was never asked, with what is largest once it is decoded. An offer needs no question, so it keeps the link.
+pub(super) fn answer_unasked(stage: &mut Stage, link: LinkId) {
+    let parts = |count| Parts::Slices(vec![SliceFingerprint::default(); count]);
+    let message = match stage.random.random_range(0..3) {
+        0 => Message::Parts(vec![parts(Query::PARTS_MAX as usize); Query::MAX]),
+        1 => Message::Parts(vec![parts(Parts::ALL_MAX / Query::MAX); Query::MAX]),
+        _ => Message::Offer((0..OFFERED_MAX as u64).map(|slice| (Slice(slice), SliceFingerprint::default())).collect()),
+    };
+    stage.send(link, message);
 }
 
 /// Claims to have nothing, and pulls it all.

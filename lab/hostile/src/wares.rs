@@ -1,12 +1,12 @@
-//! What an attacker announces of its own: transactions that it serves by the rules, and phantoms.
+//! What an attacker sends without its puppet: transactions that it announces or pushes by the rules, and phantoms.
 
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
-use tidewire_protocol::wire::{Announcement, Naming, Reason, Receipt, SHORT_IDS_MAX, Selection};
+use tidewire_protocol::wire::{Announcement, Naming, Reason, Receipt, SHORT_IDS_MAX, Selection, TRANSACTIONS_MAX};
 use tidewire_protocol::{LinkId, Message, ShortId};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::stage::{Stage, is_even};
+use crate::stage::Stage;
 
 /// How many announcements on a link can still be asked for.
 const ANNOUNCEMENTS_KEPT: usize = 16;
@@ -15,7 +15,9 @@ const PARCEL_SIZE: usize = 60 * 1024;
 const HAUNTED_SLICES: u64 = 128;
 
 #[derive(Default)]
-pub(super) struct Wares {
+pub(crate) struct Wares {
+    /// For each peer, how many it may be pushed in all, and how many it has been.
+    credit: BTreeMap<LinkId, (u64, u64)>,
     announced: BTreeMap<LinkId, Announced>,
 }
 
@@ -41,25 +43,39 @@ impl Wares {
         }
     }
 
-    pub fn requested(&mut self, stage: &mut Stage, link: LinkId, number: u16, selection: &Selection) {
-        match self.announced.get(&link) {
-            Some(announced) => {
-                let batch = announced.recent.get(number.wrapping_sub(announced.first).into());
-                serve(stage, link, selection.apply(batch.into_iter().flatten()).cloned());
-            }
-            // These were phantoms. On half of its links it stalls, and on the others it answers at once.
-            None if is_even(link) => {}
-            None => serve(stage, link, []),
+    /// What a request asks for.
+    pub fn selected(&self, link: LinkId, number: u16, selection: &Selection) -> Vec<Transaction> {
+        let batch = self.announced.get(&link).and_then(|it| it.recent.get(number.wrapping_sub(it.first).into()));
+        selection.apply(batch.into_iter().flatten()).cloned().collect()
+    }
+
+    /// A listener grants credit with each receipt. What it takes back may still be spent, as it could be in flight.
+    pub fn granted(&mut self, link: LinkId, credit: u64) {
+        let (granted, _) = self.credit.entry(link).or_default();
+        *granted = credit.max(*granted);
+    }
+
+    /// How many a peer may be pushed now.
+    pub fn room(&self, link: LinkId) -> usize {
+        self.credit.get(&link).map_or(0, |(granted, pushed)| (granted - pushed) as usize)
+    }
+
+    /// No more than there is [room](Self::room) for.
+    pub fn push(&mut self, stage: &mut Stage, link: LinkId, transactions: Vec<Transaction>) {
+        if !transactions.is_empty() {
+            self.credit.entry(link).or_default().1 += transactions.len() as u64;
+            send_bodies(stage, link, transactions, |_| Reason::Pushed { receipt: Some(Receipt(0)) });
         }
     }
 
     pub fn tidy(&mut self, stage: &Stage) {
         self.announced.retain(|link, _| stage.links.contains_key(link));
+        self.credit.retain(|link, _| stage.links.contains_key(link));
     }
 }
 
 /// Either all in the newest slice, to collide with real ones, or one in each recent slice, to keep the repair out.
-pub(super) fn announce_phantoms(stage: &mut Stage, link: LinkId, naming: Naming) {
+pub(crate) fn announce_phantoms(stage: &mut Stage, link: LinkId, naming: Naming) {
     let newest = Slice::containing(stage.now.unix_ms).0;
     let (count, slices) =
         if stage.random.random() { (SHORT_IDS_MAX as u64, 1) } else { (HAUNTED_SLICES, HAUNTED_SLICES) };
@@ -76,12 +92,12 @@ fn announce(stage: &mut Stage, link: LinkId, short_ids: Vec<ShortId>, checksum: 
 }
 
 /// Answers one request.
-fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
+pub(crate) fn serve(stage: &mut Stage, link: LinkId, transactions: impl IntoIterator<Item = Transaction>) {
     send_bodies(stage, link, transactions, |is_last| Reason::Requested { is_last });
 }
 
 /// `reason` is told whether a message is the last.
-pub(super) fn send_bodies(
+fn send_bodies(
     stage: &mut Stage,
     link: LinkId,
     transactions: impl IntoIterator<Item = Transaction>,
@@ -92,7 +108,7 @@ pub(super) fn send_bodies(
     for transaction in transactions {
         size += transaction.size();
         parcel.push(transaction);
-        if size >= PARCEL_SIZE {
+        if size >= PARCEL_SIZE || parcel.len() == TRANSACTIONS_MAX {
             stage.send(link, bodies(std::mem::take(&mut parcel), false));
             size = 0;
         }
