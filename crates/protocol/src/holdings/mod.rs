@@ -21,7 +21,7 @@ pub(crate) use waiting::Waiting;
 
 /// A slice with more than this has been stuffed. Its digest stands in for its keys, so that it costs no more than any
 /// other to compare.
-const STUFFED_FROM: u64 = 1 << 15;
+pub(crate) const STUFFED_FROM: u64 = 1 << 15;
 /// Twice as long as a heal may take. An orphan gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const ORPHAN_AGE_MAX: Duration = Duration::from_secs(60);

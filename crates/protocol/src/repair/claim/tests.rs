@@ -60,3 +60,13 @@ fn a_slice_too_large_for_one_filter_is_described_page_by_page() {
         }
     }
 }
+
+#[test]
+fn a_stuffed_slice_is_judged_without_reading_it() {
+    let mut ours = holding(0..holdings::STUFFED_FROM as usize + 1);
+    let mut claim = Claim::new(ours.slice_fingerprint(slice_before(100), &SALT, false).unwrap(), at(0), at(0), 0);
+    assert_eq!(claim.assess(&mut ours, slice_before(100), &SALT), Ok(Prospect::Nothing));
+    claim.theirs.whole.count += 2;
+    assert_eq!(claim.assess(&mut ours, slice_before(100), &SALT), Ok(Prospect::Surplus(2)));
+    assert!(ours.take_work() < holdings::STUFFED_FROM);
+}

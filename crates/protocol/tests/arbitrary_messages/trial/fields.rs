@@ -97,7 +97,7 @@ impl Trial {
             it.created_ms <= created_ms && (is_rude || created_ms - it.created_ms <= self.lifetime.ttl_ms)
         });
         let mut payload = self.made.len().to_le_bytes().to_vec();
-        payload.resize(if self.random.random_ratio(1, 50) { 4000 } else { 8 }, 0);
+        payload.resize(if self.happens(self.mood.bulk) { 4000 } else { 8 }, 0);
         self.made.push(Transaction::new(created_ms, &parents, &payload).unwrap());
         self.made[self.made.len() - 1].clone()
     }

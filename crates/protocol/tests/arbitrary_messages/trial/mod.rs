@@ -68,6 +68,8 @@ struct Mood {
     misfortune: u32,
     /// A stamp is far from the present.
     lateness: u32,
+    /// A transaction is large.
+    bulk: u32,
 }
 
 impl Trial {
@@ -84,6 +86,7 @@ impl Trial {
             sloth: trial.pick([0, 0, 500, 900]),
             misfortune: trial.pick([0, 1, 10]),
             lateness: trial.pick([0, 50, 500]),
+            bulk: trial.pick([20, 20, 20, 500]),
         };
         (0..6).for_each(|seed| trial.handle(Input::Seed(format!("10.0.0.{seed}:1").parse().unwrap())));
         trial
@@ -168,8 +171,12 @@ impl Trial {
         self.receive(link, message);
     }
 
-    /// A peer asks for more work than the relay will do.
+    /// A peer asks for more than it reads, or for more work than the relay will do.
     fn pester(&mut self, link: LinkId) {
+        if self.random.random_ratio(1, 4) {
+            let request = Message::Request { announcement: 0, selection: self.selection() };
+            return (0..5000).for_each(|_| self.receive(link, request.clone()));
+        }
         let range = |at: u64| SliceRange { start: Slice(at << 9), end: Slice((at + 1) << 9) };
         let queries: Vec<_> =
             (0..Query::MAX as u64).map(|at| Query { range: range(at), method: Method::Tree }).collect();

@@ -151,6 +151,7 @@ impl Trial {
     fn parts(&mut self, link: LinkId, query: &Query) -> Parts {
         match self.random.random_range(0..20) {
             0 => Parts::Refused,
+            1 if self.happens(10 * self.mood.rudeness) => self.pick([Parts::Ranges(vec![]), Parts::Slices(vec![])]),
             1..8 => Parts::Same,
             _ if query.is_narrow() => Parts::Slices(query.range.slices().map(|it| self.claim(link, it)).collect()),
             _ => Parts::Ranges(query.parts().map(|range| self.fingerprint(range)).collect()),
