@@ -5,6 +5,8 @@
 //! one more. Its own starts empty, so reconnecting gains nothing. Every transaction that the work brings or sends pays
 //! some of it back, so a real catch-up is never slowed. A peer's own income is enough to compare and mend every
 //! slice, even if each lacks just one transaction. 152 peers together can thus waste a sixth of a core.
+//!
+//! Reading the pool is priced beforehand, slice by slice, so one wide question cannot overdraw a bucket by much.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +36,8 @@ pub(crate) mod price {
     /// What each transaction that moves pays back. It covers finding that one with a sketch, and is about what relaying
     /// it costs anyway.
     pub const REFUND: u64 = 4000;
+    /// The most that a peer must have in hand for one read. Otherwise it could never afford a stuffed slice.
+    pub const DEPOSIT_MAX: u64 = (super::OWN_SECONDS * super::OWN_PER_SECOND / 2.0) as u64;
 }
 
 pub(crate) struct Work {
@@ -64,6 +68,12 @@ impl Work {
     /// Whether a peer may have the node do more.
     pub fn allows(&mut self, link: LinkId, now: Instant) -> bool {
         self.shared.level(now) > 0.0 || self.own.get_mut(&link).is_some_and(|own| own.level(now) > 0.0)
+    }
+
+    /// How much the next question may cost. There is no limit while the shared bucket lasts.
+    pub fn budget(&mut self, link: LinkId, now: Instant) -> Option<u64> {
+        let own = self.own.get_mut(&link).map_or(0.0, |own| own.level(now)) * OWN_SECONDS * OWN_PER_SECOND;
+        (self.shared.level(now) <= 0.0).then_some((own * self.discount) as u64)
     }
 
     /// Pays for work that has been done. A peer's own bucket is kept for when the shared one is empty.

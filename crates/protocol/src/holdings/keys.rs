@@ -27,9 +27,13 @@ struct Cached {
 }
 
 impl Keys {
+    pub fn has(&self, slice: Slice) -> bool {
+        self.slices.contains_key(&slice)
+    }
+
     /// Also says whether they had to be read from the pool.
     pub fn of(&mut self, pool: &mut impl Pool, slice: Slice, now: Instant) -> Result<(&[Key], bool), Unreadable> {
-        let is_read = !self.slices.contains_key(&slice);
+        let is_read = !self.has(slice);
         while is_read && self.count > KEYS_MAX {
             self.count -= self.slices.pop_first().map_or(0, |(_, oldest)| oldest.keys.len());
         }

@@ -47,12 +47,23 @@ pub(crate) struct Holdings<P> {
     now: Instant,
     swept_at: Instant,
     work: u64,
+    budget: Option<u64>,
 }
 
 impl<P: Pool> Holdings<P> {
     pub fn new(pool: P) -> Self {
         let (orphans, tree, keys, now) = Default::default();
-        Self { pool, orphans, tree, keys, span: SliceRange::of_slice(Slice(0)), now, swept_at: now, work: 0 }
+        Self {
+            pool,
+            orphans,
+            tree,
+            keys,
+            span: SliceRange::of_slice(Slice(0)),
+            now,
+            swept_at: now,
+            work: 0,
+            budget: None,
+        }
     }
 
     /// The slices that may hold a transaction now.
@@ -119,8 +130,14 @@ impl<P: Pool> Holdings<P> {
         }
     }
 
+    /// Until the work is [taken](Self::take_work), a slice that would cost more than is left counts as unreadable.
+    pub fn limit_work(&mut self, budget: Option<u64>) {
+        self.budget = budget;
+    }
+
     /// What the questions since the last call have cost, for the caller to charge to whoever asked them.
     pub fn take_work(&mut self) -> u64 {
+        self.budget = None;
         std::mem::take(&mut self.work)
     }
 
@@ -134,6 +151,7 @@ impl<P: Pool> Holdings<P> {
 
     /// What is admitted in a slice, parents first.
     pub fn entries(&mut self, slice: Slice) -> Result<Vec<Entry>, Unreadable> {
+        self.afford(slice)?;
         let entries = entries(&mut self.pool, slice)?;
         self.work += price::RANGE + price::ENTRY * entries.len() as u64;
         Ok(entries)
@@ -200,7 +218,15 @@ impl<P: Pool> Holdings<P> {
         })
     }
 
+    fn afford(&mut self, slice: Slice) -> Result<(), Unreadable> {
+        let price = (price::ENTRY * self.pool.count(slice)).min(price::DEPOSIT_MAX);
+        self.budget.is_none_or(|budget| self.work + price <= budget).then_some(()).ok_or(Unreadable)
+    }
+
     fn keys(&mut self, slice: Slice) -> Result<&[Key], Unreadable> {
+        if !self.keys.has(slice) {
+            self.afford(slice)?;
+        }
         let (keys, is_read) = self.keys.of(&mut self.pool, slice, self.now)?;
         self.work += price::SLICE + keys.len() as u64 * if is_read { price::ENTRY } else { price::KEY };
         Ok(keys)

@@ -56,3 +56,18 @@ fn describing_an_empty_slice_is_not_free() {
     holdings.slice_fingerprint(slice_before(0), &NAMING.salt, false).unwrap();
     assert!(holdings.take_work() > 0);
 }
+
+#[test]
+fn a_wide_sum_stops_at_its_budget_and_goes_on_from_there_the_next_time() {
+    let mut holdings = Bench::new(0).holdings;
+    (1..=100).flat_map(|age| transactions(slice_before(age), 100)).for_each(|it| _ = holdings.admit(&it, START_MS));
+    let query = Query { range: SliceRange { start: slice_before(100), end: slice_before(0) }, method: Method::Sum };
+    let budget = 60 * 100 * price::ENTRY;
+    let answers = [(); 2].map(|()| {
+        holdings.limit_work(Some(budget));
+        let count = holdings.fingerprint(query, &NAMING.salt).map(|it| it.count);
+        assert!(holdings.take_work() <= budget + price::SLICE);
+        count
+    });
+    assert_eq!(answers, [Err(Unreadable), Ok(10_000)]);
+}

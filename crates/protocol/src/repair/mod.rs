@@ -163,9 +163,11 @@ impl Repair {
                 .filter(|(at, it)| is_costly(*at) && **it != Parts::Same)
                 .for_each(|(_, it)| *it = Parts::Refused);
         }
-        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts)?;
-        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
+        holdings.limit_work(self.work.budget(link, now).filter(|_| !is_echo));
+        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts);
         self.work.charge(link, now, holdings.take_work());
+        let findings = findings?;
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
         }
@@ -200,6 +202,7 @@ impl Repair {
             } else {
                 query.parts().len() as u64
             }))?;
+            holdings.limit_work(self.work.budget(link, now));
             let parts = responder::describe(holdings, &self.zones, &peer.salt, query, hash);
             self.work.charge(link, now, holdings.take_work());
             parts.ok()
@@ -238,6 +241,7 @@ impl Repair {
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
         let terms =
             Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
+        holdings.limit_work(self.work.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());
     }
@@ -280,6 +284,7 @@ impl Repair {
                 return Outcome::Refused;
             }
             let before = entries.len();
+            holdings.limit_work(self.work.budget(link, context.now));
             let outcome = self.responder.serve(context, holdings, (link, pull, held), (&mut entries, limit));
             self.work.charge(link, context.now, holdings.take_work());
             self.work.refund(link, entries.len() - before);
