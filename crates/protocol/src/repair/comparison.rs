@@ -42,6 +42,8 @@ pub(super) struct Comparison {
     pub queries: Vec<Query>,
     /// Some part that differs has not been followed.
     pub is_partial: bool,
+    /// Some part could not be compared at all, for want of time or of a readable disk.
+    pub was_refused: bool,
     /// This node has something that the peer may lack.
     pub has_offered: bool,
 }
@@ -81,12 +83,12 @@ impl Comparison {
         for (query, parts) in std::mem::take(&mut self.queries).into_iter().zip(answers) {
             match parts {
                 Parts::Same => {}
-                Parts::Refused => self.is_partial = true,
+                Parts::Refused => self.was_refused = true,
                 Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                     let mut each = query.range.slices().zip(slices);
                     let read =
                         each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
-                    self.is_partial |= read.is_err();
+                    self.was_refused |= read.is_err();
                 }
                 Parts::Ranges(ranges) if !query.is_narrow() && ranges.len() == query.parts().len() => {
                     let each = query.parts().map(|range| Query { range, ..query }).zip(ranges);
@@ -124,7 +126,7 @@ impl Comparison {
         };
         self.queries.extend(few.iter().enumerate().filter(is_wanted).take(FOLLOWED_MAX).map(|(_, it)| it.query));
         self.queries.sort_unstable_by_key(|query| query.range);
-        self.is_partial |= self.queries.len() < found;
+        self.is_partial |= self.was_refused || self.queries.len() < found;
     }
 }
 

@@ -45,6 +45,8 @@ use zones::Zones;
 
 /// A backlog of so many transactions, beyond a second's traffic, means that the node has not caught up.
 const BACKLOG_TOLERATED: f64 = 500.0;
+/// Long enough for a backlog to show that comes over a thin line.
+const PULLS_REMEMBERED: Duration = Duration::from_secs(5);
 
 pub(crate) struct Repair {
     zones: Zones,
@@ -54,8 +56,9 @@ pub(crate) struct Repair {
     responder: Responder,
     readiness: Readiness,
     work: Work,
-    /// The first copies that pulls have brought: lately, and in all.
+    /// The first copies that pulls have brought: just now, in the last few seconds, and in all.
     pulled: Rate,
+    pulled_lately: Rate,
     pulled_total: u64,
     /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
     targets: BTreeMap<LinkId, u64>,
@@ -93,6 +96,7 @@ impl Repair {
             readiness,
             work,
             pulled,
+            pulled_lately: Rate::new(PULLS_REMEMBERED),
             pulled_total: 0,
             targets,
             absent_until,
@@ -180,8 +184,8 @@ impl Repair {
             self.comparisons.insert(link, Comparison { is_probing: false, ..comparison });
             return Ok(false);
         }
-        if comparison.is_deep {
-            self.readiness.compared(link, comparison.began_at, comparison.is_partial, comparison.is_exact);
+        if comparison.is_deep && !comparison.was_refused {
+            self.readiness.compared(link, comparison.began_at, comparison.is_exact);
         }
         Ok(comparison.is_deep && !comparison.is_partial && !comparison.has_offered)
     }
@@ -253,6 +257,7 @@ impl Repair {
     /// So many of those were first copies.
     pub fn gained(&mut self, now: Instant, link: LinkId, count: usize, oldest: Slice) {
         self.pulled.add(now, count);
+        self.pulled_lately.add(now, count);
         self.pulled_total += count as u64;
         self.work.refund(link, count);
         if count > 0 && oldest < self.absent_until {
@@ -309,16 +314,12 @@ impl Repair {
         self.zones.tick(now, unix_ms);
         self.work.scale_to(rate);
         self.responder.tick(now, is_congested);
-        let lacking = self.lacking().unwrap_or(0) as f64;
-        if links.iter().next().is_none() || self.is_caught_up() && lacking > BACKLOG_TOLERATED + rate {
+        let is_far_behind = self.is_far_behind(now, links, rate);
+        if links.iter().next().is_none() || self.is_caught_up() && is_far_behind {
             self.lapse(now, unix_ms, links);
         }
         let has_claims = |link| self.pulls.has_claim_before(link, self.absent_until);
-        let is_delivering =
-            |(link, peer): (LinkId, &crate::links::Peer)| peer.repair.earned(now) > 0 && has_claims(link);
-        let has_backlog =
-            !self.is_caught_up() && (links.iter().any(is_delivering) || lacking > BACKLOG_TOLERATED + rate);
-        self.readiness.tick(now, has_claims, has_backlog);
+        self.readiness.tick(now, has_claims, is_far_behind);
         self.pulls.tick(parties.context, links, is_owed_in)
     }
 
@@ -357,6 +358,14 @@ impl Repair {
         self.lacking().max(best.map(|(_, link)| self.pulls.claimed_by(link)))
     }
 
+    /// The word of most outbound peers shows that. So does the word of any peer, once much has really come.
+    fn is_far_behind(&self, now: Instant, links: &Links, rate: f64) -> bool {
+        let is_much = |count: Option<u64>| count.unwrap_or(0) as f64 > BACKLOG_TOLERATED + rate;
+        let flood_rate = (rate - self.pulled.per_second(now)).max(0.0);
+        is_much(self.lacking())
+            || self.pulled_lately.count(now) > BACKLOG_TOLERATED + flood_rate && is_much(self.backlog(now, links))
+    }
+
     fn lacking(&self) -> Option<u64> {
         let mut targets: Vec<_> = self.targets.values().copied().collect();
         let middle = targets.len().checked_sub(1)? / 2;
@@ -378,7 +387,7 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let (appetite, live) = (self.pulled.per_second(now) as u64, queries.iter().position(|&it| Some(it) == live));
-        let (is_exact, is_partial, has_offered) = Default::default();
+        let (is_exact, is_partial, was_refused, has_offered) = Default::default();
         let comparison = Comparison {
             began_at: now,
             is_probing: true,
@@ -388,6 +397,7 @@ impl Repair {
             appetite,
             queries,
             is_partial,
+            was_refused,
             has_offered,
         };
         self.comparisons.insert(link, comparison);

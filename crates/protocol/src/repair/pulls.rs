@@ -179,7 +179,6 @@ impl Pulls {
             for open in source.open.iter_mut().filter(|open| open.is_holding) {
                 if links.get(link).is_none_or(|peer| peer.has_stalled(open.asked_at, now)) {
                     context.count(Event::RequestStalled, 1);
-                    source.has_failed |= open.is_promising;
                     release(&mut self.busy, open);
                 }
             }

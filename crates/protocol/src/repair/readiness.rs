@@ -4,9 +4,14 @@
 //! anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each of them counts:
 //! nodes that lack the same agree with each other, so a majority would prove nothing.
 //!
-//! A witness is done when a comparison of everything has ended, and all that it claimed there has come. The comparison
-//! must have begun once the stamps from the time of the node's absence had left the flood's slices, unless those agreed
-//! too. A witness that fails to deliver what it claims is not believed, and one that never ends a comparison is given up.
+//! 1. A witness is done when a comparison of everything has ended, and all that it claimed there has come. The comparison
+//!    must have begun once the stamps from the time of the node's absence had left the flood's slices, unless those
+//!    agreed too.
+//! 2. What the node missed may be new to the witnesses too. So whenever some of it comes, all must be compared again, once
+//!    the rest has had time to spread.
+//! 3. A witness that answers a pull with nothing is not believed. One that is merely slow is, since it may be the only
+//!    holder and have many to serve. So liars can keep the node waiting, but only for [`PATIENCE`]. That time is the
+//!    node's and not theirs, so coming back under a new key renews nothing. Only a backlog that really comes does.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,20 +20,22 @@ use super::zones::{FLOOD_TIME, LEAD_TIME};
 use crate::{Instant, LinkId};
 
 const INBOUND_WITNESSES_MAX: usize = 8;
-/// How long a witness may keep the node waiting while nothing is being pulled.
-const WITNESS_PATIENCE: Duration = Duration::from_secs(8);
+/// As long as a heal may take.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Readiness {
     /// When the node came back, unless it has caught up since.
     returned_at: Option<Instant>,
     witnesses: BTreeMap<LinkId, Witness>,
-    /// When a pull last brought something.
-    gained_at: Instant,
+    /// No comparison counts that began earlier.
+    counts_from: Instant,
+    patient_until: Instant,
+    /// Whether any peer has been compared with since the return.
+    has_heard: bool,
 }
 
 struct Witness {
     is_outbound: bool,
-    since: Instant,
     state: State,
 }
 
@@ -36,17 +43,14 @@ struct Witness {
 enum State {
     /// It is to be probed from this time on.
     Due(Instant),
-    /// A comparison that began at this time has ended, and left out some parts or none.
-    Compared {
-        began_at: Instant,
-        is_partial: bool,
-    },
+    Compared,
     Done,
 }
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        Self { returned_at: Some(now), witnesses: BTreeMap::new(), gained_at: now }
+        let (witnesses, has_heard) = Default::default();
+        Self { returned_at: Some(now), witnesses, counts_from: now, patient_until: now + PATIENCE, has_heard }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -55,19 +59,15 @@ impl Readiness {
 
     /// The node may have missed something until now. `peers` are its links, with whether each is outbound.
     pub fn lapse(&mut self, now: Instant, peers: impl Iterator<Item = (LinkId, bool)>) {
-        self.returned_at = Some(now);
-        self.witnesses.clear();
+        *self = Self::new(now);
         peers.for_each(|(link, is_outbound)| self.link_up(now, link, is_outbound));
-        self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(now + FLOOD_TIME + LEAD_TIME));
+        self.postpone(now + FLOOD_TIME + LEAD_TIME);
     }
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
-        let Some(returned_at) = self.returned_at else { return };
         let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
-        // Strangers that keep coming must not keep the node waiting.
-        let is_early = self.witnesses.is_empty() || now - returned_at < WITNESS_PATIENCE;
-        if is_outbound || inbound < INBOUND_WITNESSES_MAX && is_early {
-            self.witnesses.insert(link, Witness { is_outbound, since: now, state: State::Due(now) });
+        if !self.is_caught_up() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
+            self.witnesses.insert(link, Witness { is_outbound, state: State::Due(now) });
         }
     }
 
@@ -81,38 +81,42 @@ impl Readiness {
         self.witnesses.iter().filter(move |(_, witness)| is_due(witness)).map(|(&link, _)| link)
     }
 
+    /// A pull has brought something from before the node's return.
     pub fn gained(&mut self, now: Instant) {
-        self.gained_at = now;
+        self.counts_from = now + FLOOD_TIME;
+        self.postpone(self.counts_from);
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
-    pub fn compared(&mut self, link: LinkId, began_at: Instant, is_partial: bool, is_exact: bool) {
+    pub fn compared(&mut self, link: LinkId, began_at: Instant, is_exact: bool) {
         let (Some(returned_at), Some(witness)) = (self.returned_at, self.witnesses.get_mut(&link)) else { return };
-        let counts_from = returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME };
-        match witness.state {
-            State::Due(_) if began_at < counts_from => witness.state = State::Due(counts_from),
-            State::Due(_) => witness.state = State::Compared { began_at, is_partial },
-            _ => {}
+        let counts_from =
+            self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
+        self.has_heard |= began_at >= returned_at;
+        if let State::Due(_) = witness.state {
+            witness.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
         }
     }
 
-    /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `has_backlog` whether one
-    /// that is delivering has any.
-    pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, has_backlog: bool) {
+    /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
+    /// is proof of a large backlog.
+    pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
+        if is_far_behind {
+            self.patient_until = now + PATIENCE;
+        }
         for (&link, witness) in &mut self.witnesses {
-            witness.state = match witness.state {
-                _ if now - witness.since.max(self.gained_at) > WITNESS_PATIENCE => State::Done,
-                State::Compared { .. } if has_claims(link) => witness.state,
-                // If what was followed brought nothing, what was left out is noise too.
-                State::Compared { began_at, is_partial: true } if self.gained_at >= began_at => State::Due(now),
-                State::Compared { .. } => State::Done,
-                other => other,
-            };
+            if witness.state == State::Compared && !has_claims(link) {
+                witness.state = State::Done;
+            }
         }
         let are_done = !self.witnesses.is_empty() && self.witnesses.values().all(|it| it.state == State::Done);
-        if are_done && !has_backlog {
+        if self.has_heard && !is_far_behind && (are_done || now >= self.patient_until) {
             self.returned_at = None;
             self.witnesses.clear();
         }
+    }
+
+    fn postpone(&mut self, until: Instant) {
+        self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(until));
     }
 }
