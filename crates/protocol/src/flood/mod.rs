@@ -163,7 +163,8 @@ impl Flood {
         if self.stream.has_subscriber(link) {
             return;
         }
-        if is_available && self.stream.subscribe(link, peer.listens, insists, config.max_downstream) {
+        if is_available && self.stream.subscribe(sender.context.now, link, peer.listens, insists, config.max_downstream)
+        {
             self.welcome(sender, link);
         } else {
             sender.context.send(link, Message::Unsubscribe);

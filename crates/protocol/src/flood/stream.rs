@@ -3,7 +3,8 @@
 //! 1. All that the flood brings goes, in batches, to each subscriber and each upstream peer that is not known to have
 //!    it. Links between listeners thus work both ways, which is what lets the flood reach the old nodes of a network
 //!    from its young ones.
-//! 2. A new neighbour is first told of the last two seconds, so changing neighbours loses nothing.
+//! 2. A new neighbour is first told of the last two seconds, so changing neighbours loses nothing. That is much for one
+//!    small message to bring, so a peer may subscribe only once a second.
 //! 3. A node has ten places. A subscriber that does not listen takes two, since it needs every body and a listener only
 //!    some. Beyond that only those get in who have found no place elsewhere.
 
@@ -21,6 +22,7 @@ pub(super) const QUIET_INTERVAL: Duration = Duration::from_millis(200);
 const BATCH_WORTH_SENDING: usize = 24;
 /// Longer than it takes to notice that an upstream peer has fallen silent, and to subscribe to another.
 const REWIND: Duration = Duration::from_secs(2);
+const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -29,6 +31,8 @@ pub(super) struct Stream {
     recent: VecDeque<(Instant, Batch)>,
     /// With the places that each takes.
     subscribers: BTreeMap<LinkId, u8>,
+    /// Those that have just subscribed, whether or not they still are.
+    subscribed_at: BTreeMap<LinkId, Instant>,
 }
 
 /// How many places a node takes at its upstream peer.
@@ -52,6 +56,7 @@ impl Stream {
         self.pending.clear();
         self.recent.extend(batches.iter().map(|batch| (now, batch.clone())));
         while self.recent.pop_front_if(|(at, _)| now - *at > REWIND).is_some() {}
+        self.subscribed_at.retain(|_, at| now - *at < SUBSCRIPTION_INTERVAL);
         self.flushed_at = now;
         batches
     }
@@ -62,9 +67,17 @@ impl Stream {
     }
 
     /// Returns whether there was room.
-    pub fn subscribe(&mut self, link: LinkId, listens: bool, insists: bool, subscribers_max: usize) -> bool {
+    pub fn subscribe(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        listens: bool,
+        insists: bool,
+        subscribers_max: usize,
+    ) -> bool {
         let fits = insists || self.places_taken() + places_for(listens) <= PLACES;
-        let is_taken = fits && self.subscribers.len() < subscribers_max;
+        let is_taken = fits && self.subscribers.len() < subscribers_max && !self.subscribed_at.contains_key(&link);
+        self.subscribed_at.extend(is_taken.then_some((link, now)));
         self.subscribers.extend(is_taken.then_some((link, places_for(listens))));
         is_taken
     }
