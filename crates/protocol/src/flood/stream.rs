@@ -47,7 +47,10 @@ impl Stream {
 
     pub fn deadline(&self, batch_interval: Duration) -> Instant {
         let is_worth_sending = self.pending.len() >= BATCH_WORTH_SENDING;
-        self.flushed_at + if is_worth_sending { batch_interval } else { QUIET_INTERVAL.max(batch_interval) }
+        // After a lull there is no reason to expect more, so nothing is gained by waiting.
+        let sent_at = self.recent.back().map_or(Instant::default(), |(at, _)| *at);
+        let since = if self.pending.is_empty() { self.flushed_at } else { sent_at };
+        since + if is_worth_sending { batch_interval } else { QUIET_INTERVAL.max(batch_interval) }
     }
 
     /// Closes the batches that have been collected.
