@@ -11,8 +11,8 @@ use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message};
 
-/// How long an announcement can be asked for. Its receiver gives up on it sooner.
-const ANNOUNCED_FOR: Duration = Duration::from_secs(5);
+/// How long an announcement can be asked for. Its receiver gives up on it sooner, but this node may read the request late.
+const ANNOUNCED_FOR: Duration = crate::links::SILENCE_MAX;
 /// Far fewer than the 16 bits of a request can tell apart.
 const ANNOUNCEMENTS_MAX: usize = 4096;
 
