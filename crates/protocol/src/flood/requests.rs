@@ -7,7 +7,8 @@
 //! 3. **The flood and the repair keep out of each other's slices,** so no body comes by both.
 //! 4. **A collision is solved where it happens.** Once every short ID of an announcement has been matched, the XOR of
 //!    the long IDs must equal its checksum. If one match was false, the difference turns the long ID that was assumed
-//!    into another with the same short ID. That shows which it was, and it is asked for after all.
+//!    into another with the same short ID. That shows which it was, and it is asked for after all. If several were
+//!    false, those are asked for that the peer seems to have named twice.
 //!
 //! So a peer that announces and withholds can delay one window's floor of transactions, until the repair brings them.
 //! One that answers with a twin of its own making delays nothing.
@@ -67,6 +68,8 @@ struct Waiting {
     long_ids: Vec<u64>,
     /// The places that have no long ID yet, and whether this peer has been asked for each.
     unmatched: Vec<(u16, bool)>,
+    /// Those that were matched, unasked, with something that the peer had named or sent before.
+    repeated: Vec<u16>,
 }
 
 struct Request {
@@ -106,6 +109,7 @@ impl Requests {
             announcement,
             long_ids: vec![0; count],
             unmatched,
+            repeated: Vec::new(),
         });
         source.waiting_count += count;
     }
@@ -133,6 +137,15 @@ impl Requests {
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {
+                    Check::Repeats if !waiting.repeated.iter().all(|&at| self.owed.is_free(waiting.short_id(at))) => {
+                        false
+                    }
+                    Check::Repeats => {
+                        places = std::mem::take(&mut waiting.repeated);
+                        places.sort_unstable();
+                        places.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(at)));
+                        (context.count(Event::Collision, places.len()), true).1
+                    }
                     Check::Sound => (source.receipts.extend(waiting.announcement.receipt), true).1,
                     Check::Collision(at) if room == 0 || !self.owed.take(waiting.announcement.short_ids[at]) => false,
                     Check::Collision(at) => {
@@ -232,7 +245,9 @@ enum Check {
     Sound,
     /// The one at this place is false.
     Collision(usize),
-    /// Several are false, or the checksum is.
+    /// Several seem to be, since the peer has named them before.
+    Repeats,
+    /// Several others are, or the checksum is.
     Unsolved,
 }
 
@@ -249,7 +264,8 @@ impl Waiting {
         let (mut places, mut is_starved, mut verdict) = (Vec::new(), false, None);
         self.unmatched.retain_mut(|(at, is_asked)| {
             let short_id = self.announcement.short_ids[usize::from(*at)];
-            if let Some(long_id) = seen.resolve(short_id, holder) {
+            if let Some((long_id, was_held)) = seen.resolve(short_id, holder) {
+                self.repeated.extend((was_held && !*is_asked).then_some(*at));
                 self.long_ids[usize::from(*at)] = long_id;
                 return false;
             }
@@ -275,11 +291,18 @@ impl Waiting {
         if difference == 0 {
             return Check::Sound;
         }
+        if self.repeated.len() > 1 {
+            return Check::Repeats;
+        }
         match (0..short_ids.len()).find(|&at| seen.naming.tag(self.long_ids[at] ^ difference) == short_ids[at].tag) {
             Some(at) if seen.contains(short_ids[at], self.long_ids[at] ^ difference) => Check::Sound,
             Some(at) => Check::Collision(at),
             None => Check::Unsolved,
         }
+    }
+
+    fn short_id(&self, at: u16) -> ShortId {
+        self.announcement.short_ids[usize::from(at)]
     }
 
     /// The places with the same short ID as this one, which is the first of them.
@@ -291,7 +314,7 @@ impl Waiting {
     fn request(&self, context: &mut Context, link: LinkId, places: &[u16], receipt: Option<Receipt>) -> Request {
         let selection = Selection::of_places(places, self.long_ids.len());
         context.send(link, Message::Request { announcement: self.number, selection });
-        let mut short_ids: Vec<_> = places.iter().map(|&at| self.announcement.short_ids[usize::from(at)]).collect();
+        let mut short_ids: Vec<_> = places.iter().map(|&at| self.short_id(at)).collect();
         short_ids.dedup();
         let (asked_at, unanswered) = (context.now, places.len());
         Request { wanted_at: asked_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
@@ -299,6 +322,10 @@ impl Waiting {
 }
 
 impl Owed {
+    fn is_free(&self, short_id: ShortId) -> bool {
+        !self.short_ids.contains(&short_id)
+    }
+
     /// Returns whether it was free.
     fn take(&mut self, short_id: ShortId) -> bool {
         let is_free = self.short_ids.insert(short_id);

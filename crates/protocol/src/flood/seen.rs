@@ -74,12 +74,14 @@ impl Seen {
         Sighting(number)
     }
 
-    /// The long ID of what a peer most likely means by a short ID. The peer counts as having that from now on.
-    pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<u64> {
+    /// The long ID of what a peer most likely means by a short ID, and whether the peer was known to have that already.
+    /// It counts as having it from now on.
+    pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<(u64, bool)> {
         // A peer names each transaction once, so of two twins it means the one that it has not named.
         let at = self.twins(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
+        let was_held = self.records[at].holders & holder.0 != 0;
         self.records[at].holders |= holder.0;
-        Some(self.records[at].long_id)
+        Some((self.records[at].long_id, was_held))
     }
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
