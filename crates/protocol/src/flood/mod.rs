@@ -120,8 +120,9 @@ impl Flood {
     }
 
     /// A transaction has come, from a peer or a client.
-    pub fn sight(&mut self, id: &TransactionId, from: Option<LinkId>) -> Sighting {
-        self.seen.add(id, from.map(|link| self.seen.holder(link)).unwrap_or_default())
+    pub fn sight(&mut self, id: &TransactionId, from: Option<LinkId>, is_pulled: bool) -> Sighting {
+        let holder = from.map(|link| self.seen.holder(link)).unwrap_or_default();
+        self.seen.add(id, if is_pulled { holder.unnamed() } else { holder })
     }
 
     /// The repair has brought something that the flood should have.
@@ -325,7 +326,7 @@ impl Flood {
 
     fn dispatch(&mut self, sender: &mut Sender, &Dispatch { link, ref batch, receipt, is_repeat }: &Dispatch) {
         let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
-        batch.iter().for_each(|item| self.seen.mark(item.sighting, holder));
+        batch.iter().for_each(|item| self.seen.mark(item.sighting, holder.unnamed()));
         let (naming, places) = (peer.naming, (0..batch.len() as u16).collect());
         self.offer(sender, Offering { link, naming, batch, places, may_push: !is_repeat, receipt: Some(receipt) });
     }

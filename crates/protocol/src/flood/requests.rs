@@ -68,7 +68,7 @@ struct Waiting {
     long_ids: Vec<u64>,
     /// The places that have no long ID yet, and whether this peer has been asked for each.
     unmatched: Vec<(u16, bool)>,
-    /// Those that were matched, unasked, with something that the peer had named or sent before.
+    /// Those that were matched, unasked, with something that the peer had named or pushed before.
     repeated: Vec<u16>,
 }
 
@@ -264,8 +264,8 @@ impl Waiting {
         let (mut places, mut is_starved, mut verdict) = (Vec::new(), false, None);
         self.unmatched.retain_mut(|(at, is_asked)| {
             let short_id = self.announcement.short_ids[usize::from(*at)];
-            if let Some((long_id, was_held)) = seen.resolve(short_id, holder) {
-                self.repeated.extend((was_held && !*is_asked).then_some(*at));
+            if let Some((long_id, is_repeat)) = seen.resolve(short_id, holder) {
+                self.repeated.extend((is_repeat && !*is_asked).then_some(*at));
                 self.long_ids[usize::from(*at)] = long_id;
                 return false;
             }

@@ -27,6 +27,16 @@ pub(crate) struct Sighting(u32);
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Holder(u64);
 
+/// Set beside the peers' bits where one of them may have the transaction and yet not have named it: it was pulled from
+/// that peer, or sent to it.
+const UNNAMED: u64 = 1 << 63;
+
+impl Holder {
+    pub fn unnamed(self) -> Self {
+        Self(self.0 | UNNAMED)
+    }
+}
+
 pub(super) struct Seen {
     pub naming: Naming,
     records: VecDeque<Record>,
@@ -74,14 +84,14 @@ impl Seen {
         Sighting(number)
     }
 
-    /// The long ID of what a peer most likely means by a short ID, and whether the peer was known to have that already.
+    /// The long ID of what a peer most likely means by a short ID, and whether the peer has named or pushed that before.
     /// It counts as having it from now on.
     pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<(u64, bool)> {
         // A peer names each transaction once, so of two twins it means the one that it has not named.
         let at = self.twins(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
-        let was_held = self.records[at].holders & holder.0 != 0;
+        let is_repeat = holder.0 != 0 && self.records[at].holders & holder.unnamed().0 == holder.0;
         self.records[at].holders |= holder.0;
-        Some((self.records[at].long_id, was_held))
+        Some((self.records[at].long_id, is_repeat))
     }
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
@@ -109,7 +119,7 @@ impl Seen {
                 self.holders[bit] = Some(link);
                 self.records.iter_mut().for_each(|record| record.holders &= !(1 << bit));
             }
-            None if self.holders.len() < u64::BITS as usize => self.holders.push(Some(link)),
+            None if self.holders.len() < UNNAMED.ilog2() as usize => self.holders.push(Some(link)),
             None => {}
         }
     }

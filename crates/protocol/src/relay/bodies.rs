@@ -45,7 +45,7 @@ impl<P: Pool> Relay<P> {
             }
             Reason::Pulled => {
                 let oldest = bodies.iter().map(|body| body.id().slice()).min().unwrap_or(Slice(0));
-                self.repair.gained(now, link, first_copies, oldest);
+                self.repair.gained(now, &self.links, link, first_copies, oldest);
             }
         }
         Ok(())
@@ -60,7 +60,8 @@ impl<P: Pool> Relay<P> {
             let age_ms = unix_ms.checked_sub(body.id().created_ms);
             let is_flooded = !is_pulled || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
             let is_sighted = !is_history || age_ms.is_none_or(|age_ms| age_ms < 2 * FLOODED_AGE_MAX_MS);
-            let sighting = (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link)));
+            let sighting =
+                (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link), is_pulled));
             let is_new = self.intake.receive(gate, body, Source { link, is_pulled, is_flooded, sighting })?;
             gate.context
                 .counters
@@ -83,7 +84,7 @@ impl<P: Pool> Relay<P> {
             }
             match source {
                 None => {
-                    let sighting = self.flood.sight(&entry.id, None);
+                    let sighting = self.flood.sight(&entry.id, None, false);
                     self.flood.submitted(Item { entry, sighting, may_push: true });
                     self.admission.accepted(now);
                 }

@@ -255,13 +255,13 @@ impl Repair {
     }
 
     /// So many of those were first copies.
-    pub fn gained(&mut self, now: Instant, link: LinkId, count: usize, oldest: Slice) {
+    pub fn gained(&mut self, now: Instant, links: &Links, link: LinkId, count: usize, oldest: Slice) {
         self.pulled.add(now, count);
         self.pulled_lately.add(now, count);
         self.pulled_total += count as u64;
         self.work.refund(link, count);
-        if count > 0 && oldest < self.absent_until {
-            self.readiness.gained(now);
+        if count > 0 && oldest < absence_end(self.absent_until, links, link) {
+            self.readiness.gained(now, self.pulled_lately.count(now) > BACKLOG_TOLERATED);
         }
     }
 
@@ -318,7 +318,7 @@ impl Repair {
         if links.iter().next().is_none() || self.is_caught_up() && is_far_behind {
             self.lapse(now, unix_ms, links);
         }
-        let has_claims = |link| self.pulls.has_claim_before(link, self.absent_until);
+        let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
         self.readiness.tick(now, has_claims, is_far_behind);
         self.pulls.tick(parties.context, links, is_owed_in)
     }
@@ -402,4 +402,10 @@ impl Repair {
         };
         self.comparisons.insert(link, comparison);
     }
+}
+
+/// Where the stamps of the node's absence end by a peer's clock, if that is ahead of its own.
+fn absence_end(absent_until: Slice, links: &Links, link: LinkId) -> Slice {
+    let lead_ms = links.get(link).map_or(0, |peer| peer.clock_lead.as_millis() as u64);
+    Slice(absent_until.0.saturating_add(lead_ms / Slice::MS))
 }

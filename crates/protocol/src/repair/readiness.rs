@@ -81,8 +81,11 @@ impl Readiness {
         self.witnesses.iter().filter(move |(_, witness)| is_due(witness)).map(|(&link, _)| link)
     }
 
-    /// A pull has brought something from before the node's return.
-    pub fn gained(&mut self, now: Instant) {
+    /// A pull has brought something from before the node's return, which may be part of a large backlog.
+    pub fn gained(&mut self, now: Instant, is_backlog: bool) {
+        if is_backlog {
+            self.patient_until = now + PATIENCE;
+        }
         self.counts_from = now + FLOOD_TIME;
         self.postpone(self.counts_from);
     }
@@ -101,9 +104,6 @@ impl Readiness {
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
     /// is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
-        if is_far_behind {
-            self.patient_until = now + PATIENCE;
-        }
         for (&link, witness) in &mut self.witnesses {
             if witness.state == State::Compared && !has_claims(link) {
                 witness.state = State::Done;
