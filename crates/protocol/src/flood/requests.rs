@@ -1,7 +1,7 @@
 //! Which announced transactions are asked for, and of whom.
 //!
 //! 1. **A short ID is asked of one peer at a time:** the first that announced it and has room in its [window]. Another
-//!    that announced it is asked only if the first answers without it, falls silent, or has owed it for 3 s.
+//!    that announced it is asked only if the first answers without it, falls silent, or stops delivering.
 //! 2. **An announcement is given up after [`ANNOUNCEMENT_LIFE`].** Whatever the flood misses is the repair's, so nothing
 //!    here has to be thorough, and a slow node sheds here what it cannot carry.
 //! 3. **The flood and the repair keep out of each other's slices,** so no body comes by both.
@@ -201,7 +201,9 @@ impl Requests {
             }
             source.starved_since.take_if(|_| source.waiting.is_empty());
             for request in source.open.iter_mut().filter(|request| request.is_holding) {
-                if links.get(link).is_none_or(|peer| peer.has_stalled(request.asked_at, now)) {
+                if links.get(link).is_none_or(|peer| {
+                    peer.has_stalled(request.asked_at, now) || peer.is_withholding(request.asked_at, now)
+                }) {
                     context.count(Event::RequestStalled, 1);
                     self.owed.release(request);
                 }

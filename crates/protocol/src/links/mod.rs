@@ -120,6 +120,11 @@ impl Peer {
         now - asked_at > HOLD || self.is_silent(asked_at, now)
     }
 
+    /// Whether it has brought nothing at all for twice as long as an answer may take, counting from this time on.
+    pub fn is_withholding(&self, since: Instant, now: Instant) -> bool {
+        now - since.max(self.link.supplied_at.unwrap_or(since)) > 2 * self.round_trip().timeout()
+    }
+
     /// The first copies a second that it is delivering.
     pub fn worth(&self, now: Instant) -> f64 {
         self.flood.worth(now) + self.repair.worth(now)
