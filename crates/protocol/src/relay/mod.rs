@@ -200,7 +200,9 @@ impl<P: Pool> Relay<P> {
             holdings: &mut self.holdings,
         });
         self.spread_admissions();
-        let silent = self.links.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Silent));
+        let absent = self.repair.absentees(now, &self.links);
+        let silent =
+            self.links.tick(&mut self.context).into_iter().chain(absent).map(|link| (link, CloseReason::Silent));
         let deaf = self.uploads.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Deaf));
         silent.chain(deaf).for_each(|(link, reason)| self.close(link, Some(reason)));
 

@@ -142,6 +142,11 @@ impl Repair {
         }
     }
 
+    /// The outbound peers that a partition seems to have taken, if that is nearly all.
+    pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
+        self.prober.absentees(now, links, |link| self.comparisons.get(&link).map(|it| it.began_at))
+    }
+
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.
     pub fn answered(
         &mut self,

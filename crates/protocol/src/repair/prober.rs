@@ -2,6 +2,9 @@
 //!
 //! The node probes its outbound peers in rotation, at one pace however many it has, so that nothing here grows with the
 //! number of links. The probe is also the only heartbeat, and the measure of the round trip.
+//!
+//! A partition may leave a node with so few peers that they are an island, and it dials no others while its slots are
+//! full. So if three in four leave their probes unanswered while another goes on answering, they are given up at once.
 
 use std::time::Duration;
 
@@ -20,8 +23,11 @@ const QUIET_AFTER: Duration = Duration::from_secs(15);
 const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
 /// The pause between two deep probes while late stamps are in flight.
 const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// After a stall of the node's own line, the answers that were held up come within this time of each other.
+const STRANDED_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Prober {
+    stranded_since: Option<Instant>,
     due_at: Instant,
     busy_at: Instant,
     deep_due_at: Instant,
@@ -31,7 +37,7 @@ pub(super) struct Prober {
 
 impl Prober {
     pub fn new(now: Instant) -> Self {
-        Self { due_at: now, busy_at: now, deep_due_at: now, last: [LinkId(0); 2] }
+        Self { stranded_since: None, due_at: now, busy_at: now, deep_due_at: now, last: [LinkId(0); 2] }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -53,6 +59,21 @@ impl Prober {
         let link = rotate(&mut self.last[1], links, |link| now >= self.deep_due_at && is_idle(link))?;
         self.deep_due_at = now + NOISY_DEEP_INTERVAL;
         Some(link)
+    }
+
+    /// The outbound peers to give up, if the node is stranded. `probed_at` says when a peer's open comparison began.
+    pub fn absentees(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        probed_at: impl Fn(LinkId) -> Option<Instant>,
+    ) -> Vec<LinkId> {
+        let absent = links.outbound().filter(|&(link, peer)| probed_at(link).is_some_and(|at| peer.is_silent(at, now)));
+        let absent: Vec<_> = absent.map(|(link, _)| link).collect();
+        let is_any_left = links.outbound().any(|(_, peer)| now - peer.answered_at < STRANDED_AFTER);
+        let is_stranded = is_any_left && 4 * absent.len() >= 3 * links.outbound_count();
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+        if self.stranded_since.is_some_and(|since| now - since > STRANDED_AFTER) { absent } else { Vec::new() }
     }
 }
 
