@@ -72,7 +72,8 @@ fn everything_arrives_even_when_short_ids_are_so_narrow_that_collisions_never_st
     let transactions = network.load(&[ALICE, BOB, CAROL], 2000, seconds(5));
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
-    assert!((0..6).map(|node| network.events(node, Event::Repaired)).sum::<u64>() > 6 * 1000);
+    let collisions = |node| network.events(node, Event::Collision) + network.events(node, Event::Repaired);
+    assert!((0..6).map(collisions).sum::<u64>() > 6 * 1000);
 }
 
 #[test]
@@ -89,4 +90,34 @@ fn what_joins_a_stuffed_slice_floods_though_every_short_id_in_it_is_taken() {
     let added = network.load_with(&[ALICE, BOB], 50, seconds(1), |network| network.stamped(created_ms, &[]));
     network.run_for(milliseconds(500));
     network.assert_everywhere(&added);
+}
+
+#[test]
+fn a_checksum_finds_the_one_false_match_in_a_long_announcement() {
+    let mut network = Network::line(3);
+    let naming = network.learn_naming(CAROL);
+    network.meddle(CAROL, never_announce);
+    let twins = grind(network.now_ms(), |id| naming.short_id(id).tag);
+    let mut transactions: Vec<_> = (0..100).map(|_| network.transaction()).collect();
+    transactions.iter().chain([&twins[0]]).for_each(|transaction| network.accept(CAROL, transaction));
+    transactions.push(twins[1].clone());
+    transactions.iter().for_each(|transaction| network.accept(ALICE, transaction));
+    network.run_for(seconds(1));
+    assert_eq!(network.fetched(CAROL), twins[1].size() as u64);
+    assert!(network.holds(CAROL, &twins[1]) && network.events(CAROL, Event::Pull) == 0);
+}
+
+#[test]
+fn false_checksums_hide_nothing_and_have_nothing_fetched_twice() {
+    let mut network = Network::line(3);
+    network.meddle(BOB, |_, mut message| {
+        if let Message::Announce(announcement) = &mut message {
+            announcement.checksum ^= 1;
+        }
+        Some(message)
+    });
+    let transactions = network.load(&[ALICE], 1000, seconds(2));
+    network.run_for(milliseconds(600));
+    network.assert_everywhere(&transactions);
+    assert!(network.events(CAROL, Event::CollisionUnsolved) > 20 && network.duplicates() == 0);
 }

@@ -114,16 +114,6 @@ fn both_ends_learn_why_they_do_not_fit() {
 }
 
 #[test]
-fn a_dialler_of_another_version_is_told_this_one() {
-    let mut network = Network::new(&[&[], &[]], |_, _| {});
-    network.meddle(BOB, |_, message| matches!(message, Message::Hello(_)).then_some(Message::OldHello(2)));
-    network.introduce(BOB, ALICE);
-    network.run_for(seconds(1));
-    assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Versions(2, 2)));
-    assert!(network.received(BOB, Traffic::Control) > 0);
-}
-
-#[test]
 fn a_public_peer_cannot_send_a_node_into_private_networks() {
     let mut network = from_one_seed(1, |_, _| {});
     let named = ["127.0.0.1:22", "10.0.0.1:1", "[fd00::1]:1", "localhost:1", "0.0.0.0:1", "224.0.0.1:1", "8.8.8.8:1"];

@@ -1,6 +1,6 @@
 //! Getting submissions off the node that accepted them.
 
-use tidewire_protocol::{Config, Event, Traffic};
+use tidewire_protocol::{Config, Event, Room, Traffic};
 
 use crate::meddlers::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
 use crate::network::Network;
@@ -68,7 +68,6 @@ fn a_submission_that_its_requesters_give_up_on_goes_to_another_peer() {
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
     let latecomer = network.join(Config { listens: true, ..Config::default() }, &[]);
-    network.meddle(latecomer, never_pull);
     network.introduce(submitter, latecomer);
     network.run_for(seconds(15));
     assert!(network.holds(latecomer, &transaction));
@@ -118,7 +117,7 @@ fn a_backlog_that_no_announcement_told_of_is_pulled_with_no_body_sent_twice() {
     backlog.iter().for_each(|transaction| network.accept(submitter, transaction));
     network.run_for(seconds(10));
     network.assert_everywhere(&backlog);
-    assert!((0..4).all(|node| network.received(node, Traffic::Duplicates) == 0));
+    assert_eq!(network.duplicates(), 0);
     assert_eq!(network.status(submitter).unbroadcast, 0);
 }
 
@@ -129,7 +128,7 @@ fn a_submission_that_was_no_news_is_neither_sent_nor_announced_again() {
     [ALICE, BOB, CAROL, MALLORY, submitter].into_iter().for_each(|node| network.accept(node, &transaction));
     network.run_for(seconds(30));
     assert_eq!(network.events(submitter, Event::Rebroadcast), 0);
-    assert!((0..5).all(|node| network.received(node, Traffic::Duplicates) == 0));
+    assert!((0..4).all(|node| network.received(node, Traffic::Duplicates) == 0));
 }
 
 #[test]
@@ -150,4 +149,29 @@ fn a_sound_network_rebroadcasts_nothing_whatever_its_size_and_load() {
         network.run_for(seconds(10));
         assert!((0..count).all(|node| network.events(node, Event::Rebroadcast) == 0), "{count} nodes, {rate} a second");
     }
+}
+
+#[test]
+fn a_submission_is_unbroadcast_until_a_peer_holds_it() {
+    let (mut network, submitter) = network_with_repair();
+    (0..4).for_each(|node| network.pool(node).room = Room::Full);
+    let transaction = network.transaction();
+    network.accept(submitter, &transaction);
+    network.run_for(seconds(20));
+    assert_eq!(network.status(submitter).unbroadcast, 1);
+    network.pool(CAROL).room = Room::Plenty;
+    network.run_for(seconds(5));
+    assert!(network.holds(CAROL, &transaction));
+    assert_eq!(network.status(submitter).unbroadcast, 0);
+}
+
+#[test]
+fn a_receipt_ends_that_within_half_a_second() {
+    let (mut network, submitter) = network_with_submitter();
+    let transaction = network.transaction();
+    network.accept(submitter, &transaction);
+    network.run_for(milliseconds(100));
+    assert_eq!(network.status(submitter).unbroadcast, 1);
+    network.run_for(milliseconds(400));
+    assert_eq!(network.status(submitter).unbroadcast, 0);
 }

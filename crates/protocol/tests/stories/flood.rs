@@ -1,6 +1,6 @@
-use tidewire_protocol::{CloseReason, Config, Event, Message, Room, Traffic};
+use tidewire_protocol::{CloseReason, Config, Event, Message, Traffic};
 
-use crate::meddlers::{never_announce, never_pull, withhold_bodies};
+use crate::meddlers::{never_pull, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -23,7 +23,7 @@ fn four_times_the_links_cost_almost_nothing_more() {
         let transactions = network.load(&[0, 5, 10, 15, 20], 4000, seconds(4));
         network.run_for(seconds(2));
         network.assert_everywhere(&transactions);
-        assert!((0..24).all(|node| network.received(node, Traffic::Duplicates) == 0));
+        network.assert_no_duplicates_but_twins();
         (network.overhead() - before) as f64 / (24 * transactions.len()) as f64
     };
     let (few, many) = (overhead(5), overhead(20));
@@ -47,45 +47,6 @@ fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
 }
 
 #[test]
-fn an_upstream_peer_that_stops_announcing_is_replaced_within_seconds() {
-    let mut network = Network::mesh(8, |_, _| {});
-    let follower = network.join(Config::default(), &[0, 1, 2, 3, 4, 5, 6, 7]);
-    network.run_for(seconds(5));
-    let silent = *network.upstream(follower).first().unwrap();
-    network.meddle(silent, never_announce);
-    let others: Vec<_> = (0..8).filter(|&node| node != silent).collect();
-    let transactions = network.load(&others, 200, seconds(4));
-
-    let upstream = network.upstream(follower);
-    assert!(upstream.len() == 1 && !upstream.contains(&silent), "{silent} is still among {upstream:?}");
-    network.run_for(seconds(8));
-    network.assert_everywhere(&transactions);
-}
-
-#[test]
-fn a_new_upstream_peer_announces_what_was_missed_while_the_old_one_was_silent() {
-    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
-    let follower = network.join(Config::default(), &[1, 2, 3]);
-    let mut transactions = network.load(&[ALICE], 200, seconds(5));
-    network.cut_off(network.upstream(follower));
-    // So that no pull can bring any of them.
-    network.meddle(follower, never_pull);
-    transactions.extend(network.load(&[ALICE], 200, seconds(2)));
-    network.run_for(milliseconds(600));
-    assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));
-}
-
-#[test]
-fn a_node_with_a_full_pool_sends_its_subscribers_elsewhere_at_once() {
-    let mut network = Network::mesh(8, |_, _| {});
-    let (full, count) = (*network.upstream(ALICE).first().unwrap(), network.upstream(ALICE).len());
-    network.pool(full).room = Room::Full;
-    network.run_for(milliseconds(300));
-    let upstream = network.upstream(ALICE);
-    assert!(upstream.len() == count && !upstream.contains(&full), "{full} is still among {upstream:?}");
-}
-
-#[test]
 fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
     let founders: [&[usize]; 5] = [&[1, 2], &[2, 3], &[3, 4], &[4, 0], &[0, 1]];
     let mut network = Network::new(&founders, |_, _| {});
@@ -99,22 +60,6 @@ fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
     network.accept(last, &transaction);
     network.run_for(milliseconds(1500));
     network.assert_everywhere(&[transaction]);
-}
-
-#[test]
-fn a_listener_declines_subscribers_beyond_its_budget_and_they_go_elsewhere() {
-    let network = Network::mesh(10, |_, config| config.max_downstream = 3);
-    for node in 0..10 {
-        assert!((2..=3).contains(&network.upstream(node).len()));
-        assert!(network.downstream(node).len() <= 3);
-    }
-}
-
-#[test]
-fn inbound_peers_are_not_subscribed_to_while_there_are_outbound_ones() {
-    let hub: &[usize] = &[ALICE];
-    let network = Network::new(&[&[BOB, CAROL], &[], &[], hub, hub, hub, hub, hub], |_, _| {});
-    assert_eq!(network.upstream(ALICE), [BOB, CAROL].into());
 }
 
 #[test]
@@ -134,8 +79,25 @@ fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
 }
 
 #[test]
-fn a_lone_listener_serves_more_than_its_fair_share_when_they_have_nowhere_else_to_go() {
-    let seeds: Vec<&[usize]> = (0..20).map(|node| if node == ALICE { &[][..] } else { &[ALICE][..] }).collect();
-    let network = Network::new(&seeds, |_, _| {});
-    assert_eq!(network.downstream(ALICE).len(), 19);
+fn a_link_between_listeners_carries_the_flood_up_as_well_as_down_and_nothing_back() {
+    for (origin, far_end) in [(ALICE, MALLORY), (MALLORY, ALICE)] {
+        let mut network = Network::line(4);
+        (0..4).for_each(|node| network.meddle(node, never_pull));
+        let transactions = network.load(&[origin], 500, seconds(2));
+        network.run_for(seconds(1));
+        assert!(network.holds_all(far_end, &transactions));
+        assert_eq!(network.received(origin, Traffic::Announcements), 0);
+    }
+}
+
+#[test]
+fn a_rewind_covers_what_came_in_the_last_two_seconds_whatever_its_stamp() {
+    let mut network = Network::line(2);
+    let late = |network: &mut Network| network.stamped(network.now_ms() - 60_000, &[]);
+    let transactions = network.load_with(&[ALICE], 100, seconds(4), late);
+    let newcomer = network.join(Config::default(), &[BOB]);
+    network.meddle(newcomer, never_pull);
+    network.run_for(seconds(1));
+    assert!(network.holds_all(newcomer, &transactions[260..]));
+    assert!(!transactions[..180].iter().any(|transaction| network.holds(newcomer, transaction)));
 }

@@ -3,6 +3,7 @@
 mod censorship;
 mod clocks;
 mod collisions;
+mod credit;
 mod discovery;
 mod first_hop;
 mod flood;
@@ -10,11 +11,14 @@ mod hostile;
 mod links;
 mod meddlers;
 mod network;
+mod overload;
 mod parents;
 mod readiness;
 mod repair;
 mod siege;
 mod submissions;
+mod upstream;
+mod versions;
 
 use std::time::Duration;
 

@@ -94,7 +94,8 @@ fn peers_that_dial_in_do_not_decide() {
 }
 
 /// Bob joins Alice, who goes on finding old transactions at Carol.
-/// Returns for how many seconds of that, up to a minute, he is not ready.
+/// Returns for how many seconds of that, up to a minute, he is not ready. By then he must hold all that Alice did, from
+/// before he joined, a second earlier.
 fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE]], |_, _| {});
     network.meddle(CAROL, never_announce);
@@ -103,7 +104,10 @@ fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
         if *second == 10 {
             network.introduce(BOB, ALICE);
         }
+        let held = network.pool(ALICE).admitted().into_iter();
+        let due: Vec<_> = held.filter(|it| it.id().created_ms < joins_at_ms).cloned().collect();
         network.load_with(&[CAROL], 50, seconds(1), |it| it.stamped(stamp(joins_at_ms, it.now_ms()), &[]));
+        assert!(!network.status(BOB).caught_up || network.holds_all(BOB, &due), "he is ready too soon");
         network.status(BOB).caught_up
     };
     (0..70).find(is_ready_after).unwrap_or(70) - 10

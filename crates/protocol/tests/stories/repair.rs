@@ -1,5 +1,6 @@
 use rand::{Rng, SeedableRng};
-use tidewire_protocol::{Config, Event, Room, Traffic};
+use tidewire_protocol::wire::Description;
+use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
 
 use crate::meddlers::{never_announce, withhold_bodies};
 use crate::network::Network;
@@ -25,7 +26,7 @@ fn with_no_upstream_peers_at_all_reconciliation_delivers_everything() {
     let transactions = network.load(&[0, 1, 2, 3, 4, 5], 4000, seconds(3));
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);
-    assert!((0..24).all(|node| network.received(node, Traffic::Duplicates) == 0));
+    assert_eq!(network.duplicates(), 0);
 }
 
 #[test]
@@ -43,7 +44,7 @@ fn an_even_split_heals_with_each_body_sent_once() {
     network.assert_everywhere(&transactions);
     let per_gain = (network.overhead() - before) / (12 * transactions.len() as u64 / 2);
     assert!(per_gain < 24, "{per_gain} B for each transaction gained");
-    assert!((0..12).all(|node| network.received(node, Traffic::Duplicates) == 0));
+    network.assert_no_duplicates_but_twins();
 }
 
 #[test]
@@ -211,4 +212,29 @@ fn a_backlog_does_not_queue_ahead_of_the_flood() {
     assert!(!network.holds_all(newcomer, &backlog), "the line was not full");
     network.run_for(seconds(6));
     network.assert_everywhere(&backlog);
+}
+
+#[test]
+fn a_slice_too_large_for_one_filter_is_pulled_page_by_page_with_no_body_sent_twice() {
+    let mut network = Network::line(2);
+    let stuffing: Vec<_> = (0..40_000).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
+    for (number, transaction) in stuffing.iter().enumerate() {
+        // Each lacks 500 that the other has.
+        for node in [ALICE, BOB].into_iter().filter(|&node| number % 80 != node) {
+            network.pool(node).insert(transaction, 0);
+        }
+    }
+    let pulls = network.overhear(BOB, |_, message| matches!(message, Message::Pull(_)));
+    [ALICE, BOB].into_iter().for_each(|node| network.restart(node));
+    network.run_for(seconds(10));
+    network.assert_everywhere(&stuffing);
+    assert_eq!(network.duplicates(), 0);
+    let is_paged = |(_, message): &(usize, Message)| matches!(message, Message::Pull(it) if matches!(it.slices[0].description, Description::Filter(page, _) if page.number > 0));
+    assert!(pulls.borrow().iter().any(is_paged));
+    // One filter of it all takes 160 kB.
+    assert!(
+        network.received(ALICE, Traffic::Sketches) < 2 * 160_000,
+        "{} B",
+        network.received(ALICE, Traffic::Sketches)
+    );
 }

@@ -3,7 +3,7 @@
 use tidewire_protocol::Config;
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{Kept, behave, is_delivery, pull_everything, stay_mute};
+use crate::meddlers::{Kept, behave, is_delivery, never_announce, pull_everything, stay_mute, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -106,6 +106,32 @@ fn upstream_peers_that_fall_behind_cannot_hold_a_node_up() {
         dawdlers.iter_mut().for_each(|dawdler| dawdler.send_for_10_ms(&mut network));
         if let Some(due) = number.checked_sub(1000) {
             assert!(network.holds(victim, &transactions[due]), "number {due} took over 10 s");
+        }
+    }
+}
+
+#[test]
+fn a_claim_waits_for_thirty_one_withholders_no_longer_than_for_one() {
+    for honest_meddler in [behave, never_announce] {
+        let mut network = Network::mesh(32, |_, config| config.outbound = 4);
+        let peers = Vec::from_iter(0..32);
+        let victim = network.join(Config { discovers: false, ..Config::default() }, &peers);
+        network.load(&peers, 500, seconds(5));
+        let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
+        for &peer in &peers {
+            let meddler = if peer == honest { honest_meddler } else { withhold_bodies };
+            network.meddle(peer, move |to, message| if to == victim { meddler(to, message) } else { Some(message) });
+        }
+        // The bound is 7 s and eight round trips.
+        let mut tenths = Vec::new();
+        for tenth in 0..200_usize {
+            tenths.push(network.load(&peers, 500, milliseconds(100)));
+            if let Some(due) = (tenth + 1).checked_sub(78) {
+                assert!(
+                    network.holds_all(victim, &tenths[due]),
+                    "what was made {due} tenths after they turned is late"
+                );
+            }
         }
     }
 }

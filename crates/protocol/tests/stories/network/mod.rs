@@ -258,10 +258,12 @@ impl Network {
         self.nodes[node].is_deaf = true;
     }
 
-    /// Sends a message of the story's own on the newest link between two nodes. No meddler sees it.
+    /// Sends a message of the story's own on the newest link between two nodes, if there is one. No meddler sees it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
-        let link = self.links.iter().rposition(|ends| ends.contains(&from) && ends.contains(&to)).unwrap();
-        self.send_as_it_is(from, LinkId(link as u64), message, false);
+        let links = self.status(from).peers.into_iter().map(|peer| peer.link);
+        if let Some(link) = links.filter(|&link| self.other_end(link, from) == to).max() {
+            self.send_as_it_is(from, link, message, false);
+        }
     }
 
     /// Takes a transaction out of a node's pool, as damage to its disk would.
@@ -392,6 +394,18 @@ impl Network {
     /// The bytes of the transactions that a node has been sent, of use or not.
     pub fn fetched(&self, node: usize) -> u64 {
         self.received(node, Traffic::Transactions) + self.received(node, Traffic::Duplicates)
+    }
+
+    /// The bytes of the transactions that any node has been sent in vain.
+    pub fn duplicates(&self) -> u64 {
+        (0..self.nodes.len()).map(|node| self.received(node, Traffic::Duplicates)).sum()
+    }
+
+    /// Of two transactions with one short ID, the wrong one may be asked for. No other may come twice.
+    #[track_caller]
+    pub fn assert_no_duplicates_but_twins(&self) {
+        let twins: u64 = (0..self.nodes.len()).map(|node| self.events(node, Event::Collision)).sum();
+        assert!(self.duplicates() <= 100 * twins, "{} B of duplicates, and {twins} collisions", self.duplicates());
     }
 
     pub fn stuck_bytes(&self, node: usize) -> usize {

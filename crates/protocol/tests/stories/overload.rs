@@ -1,0 +1,138 @@
+//! Lines that are too thin for the load, at one node or at all.
+
+use std::time::Duration;
+use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
+use tidewire_transaction::Transaction;
+
+use crate::network::Network;
+use crate::*;
+
+const LISTENERS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+/// Eight listeners, and a node that dials them all.
+fn network_with_follower() -> (Network, usize) {
+    let mut network = Network::mesh(8, |_, _| {});
+    let follower = network.join(Config { discovers: false, ..Config::default() }, &LISTENERS);
+    network.run_for(seconds(5));
+    (network, follower)
+}
+
+/// Has a second's worth made, so many times. What each brings must be at these nodes within a limit of its start.
+#[track_caller]
+fn assert_in_time(
+    network: &mut Network,
+    (count, limit): (usize, Duration),
+    nodes: &[usize],
+    mut second: impl FnMut(&mut Network) -> Vec<Transaction>,
+) -> Vec<Transaction> {
+    let (mut rounds, limit) = (Vec::new(), limit.as_secs() as usize);
+    for round in 0..count + limit - 1 {
+        if round < count {
+            rounds.push(second(network))
+        } else {
+            network.run_for(seconds(1))
+        }
+        if let Some(due) = (round + 1).checked_sub(limit) {
+            assert!(
+                nodes.iter().all(|&node| network.holds_all(node, &rounds[due])),
+                "second {due} took over {limit} s"
+            );
+        }
+    }
+    rounds.concat()
+}
+
+#[test]
+fn a_node_that_is_offered_more_than_its_uplink_carries_accepts_only_what_leaves_in_time() {
+    let (mut network, thin) = network_with_follower();
+    network.limit_uplink(thin, 50_000);
+    let mut was_busy = false;
+    let accepted = assert_in_time(&mut network, (90, seconds(30)), &LISTENERS, |network| {
+        was_busy |= network.status(thin).busy == Some(Busy::Uplink);
+        network.offer(thin, 1500, seconds(1))
+    });
+    assert!(was_busy && accepted.len() > 90 * 500 * 7 / 10, "{} were accepted", accepted.len());
+    network.load(&[thin], 100, seconds(5));
+}
+
+#[test]
+fn and_it_keeps_up_with_the_traffic_of_others_meanwhile() {
+    let (mut network, thin) = network_with_follower();
+    network.limit_uplink(thin, 50_000);
+    assert_in_time(&mut network, (30, seconds(10)), &[thin], |network| {
+        let others: Vec<_> = (0..500).map(|_| network.transaction()).collect();
+        others.iter().for_each(|transaction| network.accept(ALICE, transaction));
+        network.offer(thin, 1500, seconds(1));
+        others
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_some_or_all_of_its_peers_is_never_busy() {
+    for kept in [0, 1, 4] {
+        let (mut network, follower) = network_with_follower();
+        let mut transactions = network.load(&[follower], 2000, seconds(2));
+        let upstream = network.upstream(follower);
+        network.cut_off(LISTENERS.into_iter().filter(|peer| !upstream.contains(peer)).take(kept).chain([follower]));
+        transactions.extend(network.load(&[follower], 2000, seconds(12)));
+        network.heal();
+        transactions.extend(network.load(&[follower], 2000, seconds(5)));
+        network.run_for(seconds(10));
+        network.assert_everywhere(&transactions);
+    }
+}
+
+#[test]
+fn a_node_that_cannot_read_the_whole_load_falls_behind_alone_and_fetches_nothing_twice() {
+    let (mut network, slow) = (Network::mesh(8, |_, _| {}), 7);
+    network.limit_downlink(slow, 160_000);
+    let rest = &LISTENERS[..slow];
+    let transactions = assert_in_time(&mut network, (30, seconds(3)), rest, |it| it.load(rest, 2000, seconds(1)));
+    let held = network.pool(slow).admitted().len();
+    assert!(network.events(slow, Event::FellBehind) > 0 && !network.status(slow).caught_up);
+    assert!(held > transactions.len() * 2 / 3, "it holds {held} of {}", transactions.len());
+    network.run_for(seconds(20));
+    network.assert_everywhere(&transactions);
+    let duplicates = network.received(slow, Traffic::Duplicates);
+    assert!(duplicates < 2 * transactions.len() as u64, "{duplicates} B");
+    assert!(network.status(slow).caught_up);
+}
+
+#[test]
+fn a_network_that_is_offered_twice_what_it_carries_turns_clients_away_and_delivers_the_rest_in_time() {
+    let mut network = Network::mesh(8, |_, _| {});
+    LISTENERS.into_iter().for_each(|node| network.limit_downlink(node, 100_000));
+    let accepted = assert_in_time(&mut network, (60, seconds(30)), &LISTENERS, |network| {
+        (0..200).flat_map(|turn| network.offer(turn % 8, 2000, milliseconds(5))).collect()
+    });
+    assert!(accepted.len() > 60 * 1000 * 7 / 10, "{} were accepted", accepted.len());
+    network.load(&LISTENERS, 500, seconds(5));
+}
+
+#[test]
+fn peers_that_all_claim_to_be_behind_do_not_make_a_node_busy_whose_flood_works() {
+    let (mut network, follower) = network_with_follower();
+    for liar in LISTENERS {
+        network.meddle(liar, move |to, mut message| {
+            if let Message::Echo(echo) = &mut message {
+                echo.report.is_behind = to == follower;
+            }
+            Some(message)
+        });
+    }
+    network.load(&[ALICE, follower], 1000, seconds(10));
+}
+
+#[test]
+fn the_only_holder_of_a_backlog_sends_it_about_once() {
+    let mut network = Network::mesh(9, |_, _| {});
+    network.cut_off([ALICE]);
+    let backlog = network.load(&[ALICE], 1000, seconds(30));
+    network.limit_uplink(ALICE, 300_000);
+    let parcels = network.overhear(ALICE, |_, message| matches!(message, Message::Bodies { .. }));
+    network.heal();
+    network.run_for(seconds(30));
+    network.assert_everywhere(&backlog);
+    let sent: usize = parcels.take().iter().map(|(_, parcel)| parcel.encoded_size()).sum();
+    assert!(sent <= 150 * backlog.len(), "{sent} B for a backlog of {} B", 100 * backlog.len());
+}
