@@ -140,7 +140,9 @@ impl Requests {
                     Check::Repeats if !waiting.repeated.iter().all(|&at| self.owed.is_free(waiting.short_id(at))) => {
                         false
                     }
+                    Check::Repeats if room < waiting.repeated.len() => false,
                     Check::Repeats => {
+                        room -= waiting.repeated.len();
                         places = std::mem::take(&mut waiting.repeated);
                         places.sort_unstable();
                         places.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(at)));
