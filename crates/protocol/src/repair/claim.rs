@@ -27,6 +27,9 @@ pub(super) struct Claim {
     pub gain: u64,
     pub was_refused: bool,
     needs_filter: bool,
+    was_doubtful: bool,
+    /// A doubtful pull has been cut short, so the sets differ by more than their counts show.
+    is_proven: bool,
     /// If the slice is too large for one filter, the next page, and the salt that cuts them.
     pub paging: Option<(Page, Salt)>,
 }
@@ -58,8 +61,19 @@ impl Prospect {
 
 impl Claim {
     pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
-        let (waited, was_refused, needs_filter, paging) = Default::default();
-        Self { theirs, renewed_at: now, ripe_at, waited, gain, was_refused, needs_filter, paging }
+        let (waited, was_refused, needs_filter, was_doubtful, is_proven, paging) = Default::default();
+        Self {
+            theirs,
+            renewed_at: now,
+            ripe_at,
+            waited,
+            gain,
+            was_refused,
+            needs_filter,
+            was_doubtful,
+            is_proven,
+            paging,
+        }
     }
 
     /// `salt` is the link's.
@@ -84,7 +98,7 @@ impl Claim {
             (hashes.len() as u64, hashes.iter().any(|&hash| hash as u16 == sample))
         };
         Ok(match whole.count.checked_sub(held) {
-            _ if !has_sample => Prospect::Unlike(whole.count),
+            _ if !has_sample || self.is_proven => Prospect::Unlike(whole.count),
             Some(surplus @ 1..) => Prospect::Surplus(surplus),
             _ => Prospect::Doubtful { surplus: held - whole.count },
         })
@@ -98,6 +112,7 @@ impl Claim {
         salt: &Salt,
         prospect: Prospect,
     ) -> Result<Description, Unreadable> {
+        self.was_doubtful = matches!(prospect, Prospect::Doubtful { .. });
         let mut elements: Vec<_> = holdings.hashes(slice, salt)?.into_iter().map(Salt::element_of).collect();
         if let Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } = prospect
             && let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize
@@ -122,7 +137,7 @@ impl Claim {
         match (outcome, &mut self.paging) {
             (Outcome::Done, Some((page, _))) if u32::from(page.number) + 1 < 1 << page.bits => page.number += 1,
             (Outcome::Done, _) => return false,
-            (Outcome::Truncated, _) => {}
+            (Outcome::Truncated, _) => self.is_proven |= self.was_doubtful,
             (Outcome::Undecodable, _) => return !std::mem::replace(&mut self.needs_filter, true),
             (Outcome::Refused, _) => {
                 self.ripe_at = retry_at;

@@ -15,7 +15,7 @@ fn a_peer_that_names_a_short_id_twice_means_two_transactions() {
     let (mut seen, twins) = (empty(), twins(NARROW).take(2).map(|twin| *twin.id()).collect::<Vec<_>>());
     seen.track(ALICE);
     twins.iter().for_each(|id| _ = seen.add(id, Holder::default()));
-    let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&twins[0]), seen.holder(ALICE)).unwrap());
+    let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&twins[0]), seen.holder(ALICE)).unwrap().0);
     assert_eq!(BTreeSet::from(meant), twins.iter().map(|id| NARROW.long_id(id)).collect());
 }
 
@@ -67,7 +67,7 @@ proptest! {
                     list[known].holders.extend(holder);
                 }
                 (4..7, _) => {
-                    let long_id = seen.resolve(NAMING.short_id(&id), seen.holder(link));
+                    let long_id = seen.resolve(NAMING.short_id(&id), seen.holder(link)).map(|(long_id, _)| long_id);
                     prop_assert_eq!(long_id, known.map(|_| NAMING.long_id(&id)));
                     known.into_iter().for_each(|known| list[known].holders.extend(holder));
                 }
