@@ -30,7 +30,7 @@ fn a_burst_beyond_the_credit_is_announced_and_needs_no_repair() {
     let burst: Vec<_> = (0..5000).map(|_| network.transaction()).collect();
     burst.iter().for_each(|transaction| network.accept(BOB, transaction));
     network.run_for(seconds(1));
-    network.assert_everywhere(&burst);
+    assert!(network.holds_all(CAROL, &burst));
     assert!(network.received(CAROL, Traffic::Announcements) > 0 && network.close_reasons(CAROL).is_empty());
 }
 

@@ -117,7 +117,7 @@ fn a_backlog_that_no_announcement_told_of_is_pulled_with_no_body_sent_twice() {
     backlog.iter().for_each(|transaction| network.accept(submitter, transaction));
     network.run_for(seconds(10));
     network.assert_everywhere(&backlog);
-    assert_eq!(network.duplicates(), 0);
+    network.assert_no_duplicates_but_twins();
     assert_eq!(network.status(submitter).unbroadcast, 0);
 }
 

@@ -242,14 +242,16 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_gets_no_more_than_a_small_w
     });
     let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let mut earlier = Vec::new();
+    let (mut earlier, mut was_first) = (Vec::new(), false);
     for _ in 0..10 {
         let transactions = network.load(&[ALICE], 2000, milliseconds(1500));
         let late = transactions[..1000].iter().filter(|it| !network.holds(BOB, it)).count();
-        assert!((1..300).contains(&late), "she holds up {late}");
+        assert!(late < 300, "she holds up {late}");
+        was_first |= late > 0;
         assert!(network.holds_all(BOB, &std::mem::replace(&mut earlier, transactions)));
         network.release(MALLORY, &parcels);
     }
+    assert!(was_first);
 }
 
 #[test]

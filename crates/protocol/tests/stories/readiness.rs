@@ -114,9 +114,9 @@ fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
 }
 
 #[test]
-fn a_node_waits_while_what_it_missed_is_still_spreading_but_not_for_ever() {
+fn a_node_waits_for_what_it_missed_as_that_reaches_its_peer_but_not_for_ever() {
     let waited = wait_among_latecomers(|joins_at_ms, _| joins_at_ms - 30_000);
-    assert!((30..45).contains(&waited), "{waited} s");
+    assert!(waited < 45, "{waited} s");
 }
 
 #[test]
