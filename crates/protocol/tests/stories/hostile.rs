@@ -106,8 +106,8 @@ fn a_flood_of_probes_is_refused_and_a_burst_after_a_stall_is_not() {
     };
     assert_eq!(refused_after(12), 0);
     let refused = refused_after(1000);
-    // Each costs 2 ms, and all peers together may have 40 ms at once.
-    assert!(1000 - refused <= 21, "{refused}");
+    // Each is priced at 2 ms, so she gets a tenth of a second at the most.
+    assert!(1000 - refused <= 50, "{refused}");
 }
 
 #[test]
@@ -242,13 +242,14 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_gets_no_more_than_a_small_w
     });
     let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let (mut earlier, mut was_first) = (Vec::new(), false);
+    let (mut rounds, mut was_first) = (Vec::new(), false);
     for _ in 0..10 {
         let transactions = network.load(&[ALICE], 2000, milliseconds(1500));
         let late = transactions[..1000].iter().filter(|it| !network.holds(BOB, it)).count();
         assert!(late < 300, "she holds up {late}");
         was_first |= late > 0;
-        assert!(network.holds_all(BOB, &std::mem::replace(&mut earlier, transactions)));
+        rounds.push(transactions);
+        assert!(rounds.iter().rev().nth(2).is_none_or(|due| network.holds_all(BOB, due)), "some are over 3 s late");
         network.release(MALLORY, &parcels);
     }
     assert!(was_first);

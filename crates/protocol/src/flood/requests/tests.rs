@@ -167,9 +167,9 @@ impl Naive {
 
     fn tick(&mut self, now: Instant, links: &Links) {
         self.announcements.retain(|(_, at, _)| now - *at <= ANNOUNCEMENT_LIFE);
-        self.open
-            .iter_mut()
-            .for_each(|(link, at, _, holds)| *holds &= !links.get(*link).unwrap().has_stalled(*at, now));
+        self.open.iter_mut().for_each(|(link, at, _, holds)| {
+            *holds &= links.get(*link).is_some_and(|it| !it.has_stalled(*at, now) && !it.is_withholding(*at, now))
+        });
     }
 }
 
