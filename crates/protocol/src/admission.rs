@@ -1,26 +1,41 @@
 //! Admission control: how much the node takes from clients while the whole network is overloaded.
 //!
-//! What is accepted must reach everyone, so load can be shed only here. The network is overloaded while three in four
-//! outbound peers say that they are [behind](crate::pace::Pace::Behind), and the flood is failing this node too. Liars
-//! therefore need nearly all of a node's links, and paths that merely grow longer put nobody behind.
+//! What is accepted must reach everyone, so load can be shed only here. The nodes that fall behind first are those that
+//! only dial, and nobody has them as outbound peers. So their word travels two hops, each at once:
 //!
-//! The node then takes nothing until the backlog is gone. It reopens at the rate that it has averaged, the closed time
-//! included, which is its share of what the network has been carrying. That limit rises ever faster, as CUBIC's window
-//! does, until it no longer turns anybody away.
+//! 1. A node that cannot keep up with the flood tells its peers that it **is behind**.
+//! 2. A listener tells its peers that it **sees overload** if it is behind itself, or if a third of the netgroups that
+//!    have dialled it are. Those are strangers, so traffic must bear them out: the flood has surged, or they are pulling.
+//! 3. A node takes nothing from clients while three in four of its outbound peers see overload, and it does too, or the
+//!    flood is failing it. Liars therefore need nearly all of its links, and longer paths alone put nobody behind.
+//!
+//! It reopens at the rate that it has averaged, the closed time included, which is its share of what the network has been
+//! carrying. That limit rises ever faster, as CUBIC's window does, until it no longer turns anybody away.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Instant;
+use crate::links::Links;
 use crate::measure::Rate;
+use crate::wire::Strain;
 
 const AVERAGED_OVER: Duration = Duration::from_secs(8);
 /// The limit doubles in this time, and is nine times as high after twice that.
-const DOUBLES_AFTER: Duration = Duration::from_secs(8);
+const DOUBLES_AFTER: Duration = Duration::from_secs(10);
 /// The limit, in transactions a second, for a node that has had no clients.
 const LIMIT_MIN: f64 = 2.0;
+/// The flood has surged if it is this much above its average.
+const SURGE: f64 = 1.2;
+/// Peers are pulling, or the flood is failing this node, if pulls are this share of what it admits.
+const SERVED_SHARE: f64 = 0.05;
+const PULLED_SHARE: f64 = 0.25;
 
 pub(crate) struct Admission {
+    /// What the node last told its peers.
+    pub strain: Strain,
     accepted: Rate,
+    admitted: Rate,
     state: State,
 }
 
@@ -30,15 +45,61 @@ enum State {
     Limited { since: Instant, first_limit: f64, tokens: f64, filled_at: Instant },
 }
 
+/// The node's own traffic, in transactions a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub admitted: f64,
+    /// The part of that which pulls have brought.
+    pub pulled: f64,
+    /// What peers are pulling from it.
+    pub served: f64,
+}
+
+impl Load {
+    pub fn is_catching_up(&self) -> bool {
+        self.pulled > PULLED_SHARE * self.admitted
+    }
+}
+
 impl Admission {
     pub fn new() -> Self {
-        Self { accepted: Rate::new(AVERAGED_OVER), state: State::Open }
+        let (accepted, admitted) = (Rate::new(AVERAGED_OVER), Rate::new(AVERAGED_OVER));
+        Self { strain: Strain::default(), accepted, admitted, state: State::Open }
     }
 
-    /// `votes` says of each outbound peer whether it is behind.
-    pub fn tick(&mut self, now: Instant, is_flood_failing: bool, votes: impl Iterator<Item = bool>) {
-        let (behind, all) = votes.fold((0, 0), |(behind, all), vote| (behind + usize::from(vote), all + 1));
-        let is_overloaded = is_flood_failing && all > 0 && 4 * behind >= 3 * all;
+    /// Returns what to tell the peers, if that has changed.
+    pub fn tick(&mut self, now: Instant, links: &Links, is_behind: bool, load: Load) -> Option<Strain> {
+        let is_borne_out =
+            load.admitted > SURGE * self.admitted.per_second(now) || load.served > SERVED_SHARE * load.admitted;
+        let strain = Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links) };
+        let votes = links.outbound().filter(|(_, peer)| peer.strain.sees_overload).count();
+        let concurs = strain.sees_overload || load.is_catching_up();
+        self.limit(now, concurs && votes > 0 && 4 * votes >= 3 * links.outbound_count());
+        (std::mem::replace(&mut self.strain, strain) != strain).then_some(strain)
+    }
+
+    pub fn is_open(&self) -> bool {
+        match &self.state {
+            State::Open => true,
+            State::Closed => false,
+            State::Limited { tokens, .. } => *tokens >= 1.0,
+        }
+    }
+
+    /// So many have entered the pool, from any source.
+    pub fn admitted(&mut self, now: Instant, count: usize) {
+        self.admitted.add(now, count);
+    }
+
+    /// One of them was a client's.
+    pub fn accepted(&mut self, now: Instant) {
+        self.accepted.add(now, 1);
+        if let State::Limited { tokens, .. } = &mut self.state {
+            *tokens -= 1.0;
+        }
+    }
+
+    fn limit(&mut self, now: Instant, is_overloaded: bool) {
         match &mut self.state {
             _ if is_overloaded => self.state = State::Closed,
             State::Open => {}
@@ -53,31 +114,33 @@ impl Admission {
             }
         }
     }
+}
 
-    pub fn is_open(&self) -> bool {
-        match &self.state {
-            State::Open => true,
-            State::Closed => false,
-            State::Limited { tokens, .. } => *tokens >= 1.0,
-        }
+/// By netgroup, since links cost an attacker nothing.
+fn are_diallers_behind(links: &Links) -> bool {
+    if !links.iter().any(|(_, peer)| peer.strain.is_behind) {
+        return false;
     }
-
-    pub fn accepted(&mut self, now: Instant) {
-        self.accepted.add(now, 1);
-        if let State::Limited { tokens, .. } = &mut self.state {
-            *tokens -= 1.0;
-        }
+    let mut netgroups = BTreeMap::new();
+    for (_, peer) in links.iter().filter(|(_, peer)| !peer.is_outbound()) {
+        *netgroups.entry(peer.netgroup()).or_insert(false) |= peer.strain.is_behind;
     }
+    !netgroups.is_empty() && 3 * netgroups.values().filter(|&&is_behind| is_behind).count() >= netgroups.len()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::at;
+    use crate::LinkId;
+    use crate::testing::{Bench, at};
 
-    fn is_open_after(is_flood_failing: bool, behind: usize, peers: usize) -> bool {
-        let mut admission = Admission::new();
-        admission.tick(at(0), is_flood_failing, (0..peers).map(|peer| peer < behind));
+    const STEADY: Load = Load { admitted: 0.0, pulled: 0.0, served: 0.0 };
+
+    fn is_open_after(is_behind: bool, votes: u64, peers: u64) -> bool {
+        let (mut bench, mut admission) = (Bench::new(peers), Admission::new());
+        let voters: Vec<LinkId> = bench.links.iter().map(|(link, _)| link).take(votes as usize).collect();
+        voters.into_iter().for_each(|link| bench.peer(link).strain.sees_overload = true);
+        admission.tick(bench.now(), &bench.links, is_behind, STEADY);
         admission.is_open()
     }
 
@@ -85,7 +148,7 @@ mod tests {
     fn accepted_in(second: u64, admission: &mut Admission, offered: usize) -> usize {
         let mut accepted = 0;
         for now in (0..10).map(|step| at(1000 * second + 100 * step)) {
-            admission.tick(now, false, [false].into_iter());
+            admission.limit(now, false);
             for _ in 0..offered {
                 accepted += usize::from(admission.is_open().then(|| admission.accepted(now)).is_some());
             }
@@ -94,16 +157,16 @@ mod tests {
     }
 
     #[test]
-    fn it_closes_only_if_nearly_all_peers_are_behind_and_the_node_sees_that_itself() {
+    fn it_closes_only_if_nearly_all_peers_see_overload_and_the_node_does_too() {
         assert!(!is_open_after(true, 32, 32));
-        assert!(is_open_after(false, 32, 32) && is_open_after(true, 16, 32) && is_open_after(true, 0, 0));
+        assert!(is_open_after(false, 32, 32) && is_open_after(true, 17, 32) && is_open_after(true, 0, 0));
     }
 
     #[test]
     fn it_reopens_at_its_old_rate_and_ends_with_no_limit() {
         let mut admission = Admission::new();
         (0..60).for_each(|second| assert_eq!(accepted_in(second, &mut admission, 10), 100));
-        admission.tick(at(60_000), true, [true].into_iter());
+        admission.limit(at(60_000), true);
         let rates: Vec<_> = (60..180).map(|second| accepted_in(second, &mut admission, 1000)).collect();
         assert!((50..150).contains(&rates[1]), "{rates:?}");
         assert_eq!(rates.last(), Some(&10_000));

@@ -6,17 +6,19 @@
 
 use std::time::Duration;
 
+use crate::admission::Load;
 use crate::context::Context;
 use crate::flood::ANNOUNCEMENT_LIFE;
 use crate::{Event, Instant};
 
-const LAGGING_FROM: Duration = Duration::from_millis(400);
+const LAGGING_FROM: Duration = Duration::from_millis(250);
+const STRAINED_FROM: Duration = Duration::from_millis(600);
 const BEHIND_FROM: Duration = Duration::from_millis(1500);
 /// What the flood has missed takes this long to show as a backlog.
 const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
 const PROBATION: Duration = Duration::from_secs(20);
 /// A node has caught up when its backlog is less than this much traffic.
-const BACKLOG_SECONDS_MAX: f64 = 0.5;
+const BACKLOG_SECONDS_MAX: f64 = 1.0;
 
 const _: () = assert!(BEHIND_FROM.as_millis() < ANNOUNCEMENT_LIFE.as_millis(), "or a lag could never grow to it");
 
@@ -34,6 +36,7 @@ pub(crate) enum Pace {
 #[derive(Default)]
 pub(crate) struct PaceMeter {
     pub pace: Pace,
+    lag: Duration,
     behind_since: Instant,
     behind_at: Option<Instant>,
 }
@@ -42,6 +45,7 @@ impl PaceMeter {
     /// `backlog` is in transactions, and `rate` in admissions a second.
     pub fn update(&mut self, context: &mut Context, lag: Duration, backlog: u64, rate: f64) {
         let now = context.now;
+        self.lag = lag;
         let has_caught_up = now - self.behind_since >= BEHIND_FOR_MIN && backlog as f64 <= BACKLOG_SECONDS_MAX * rate;
         self.pace = match self.pace {
             Pace::Behind if !has_caught_up => Pace::Behind,
@@ -54,6 +58,11 @@ impl PaceMeter {
             _ => Pace::Prompt,
         };
         self.behind_at = if self.pace == Pace::Behind { Some(now) } else { self.behind_at };
+    }
+
+    /// Whether it is behind, or well on its way there. A lag that a catch-up may be causing passes by itself.
+    pub fn is_strained(&self, load: Load) -> bool {
+        self.pace == Pace::Behind || self.lag > STRAINED_FROM && !load.is_catching_up()
     }
 
     /// Whether it is likely to fall behind again, and so should be nobody's first choice.

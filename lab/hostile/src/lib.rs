@@ -16,7 +16,7 @@ mod stage;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Report};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Report, Strain};
 use tidewire_protocol::{Config, Input, Instant, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
@@ -121,6 +121,9 @@ impl Attacker {
         let stage = &mut self.stage;
         match &mut input {
             Input::Received { message: Message::Subscribe { insists }, .. } => *insists = true,
+            &mut Input::Received { link, message: Message::Probe(_) } if stage.role.way == Way::Alarmist => {
+                stage.send(link, Message::Strain(alarm(Way::Alarmist)));
+            }
             Input::Received { link, message } if stage.has_turned() => stage.forge_receipt(*link, message),
             _ => {}
         }
@@ -157,6 +160,7 @@ impl Attacker {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
             Output::Send { message: Message::Echo(echo), .. } => echo.report = boast(stage.role.way),
+            Output::Send { message: Message::Strain(strain), .. } => *strain = alarm(stage.role.way),
             &mut Output::Send { link, message: Message::Ack { credit, .. } } => {
                 stage.links.entry(link).and_modify(|link| link.credit = credit);
             }
@@ -175,8 +179,13 @@ impl Attacker {
     }
 }
 
+/// What it says of the load.
+fn alarm(way: Way) -> Strain {
+    Strain { is_behind: way == Way::Alarmist, sees_overload: way == Way::Alarmist }
+}
+
 /// What makes it the first choice as an upstream peer. A liar also has its peers follow up every difference.
 fn boast(way: Way) -> Report {
     let pulled = if matches!(way, Way::Lying | Way::Alarmist) { u32::MAX.into() } else { 0 };
-    Report { places_taken: 0, is_behind: way == Way::Alarmist, pulled }
+    Report { places_taken: 0, pulled }
 }

@@ -256,9 +256,9 @@ impl Flood {
 
     // What others may know.
 
-    /// How much longer than its path explains the promptest upstream peer takes from announcing to delivering.
+    /// How far the node is behind the promptest of its upstream peers. The length of a path does not enter into it.
     pub fn lag(&self, now: Instant, links: &Links) -> Duration {
-        let lag = |link| Some(self.requests.wait(link, now).saturating_sub(links.get(link)?.round_trip().least()));
+        let lag = |link| Some(self.requests.lag((link, links.get(link)?), now));
         self.upstream.links().filter_map(lag).min().unwrap_or_default()
     }
 

@@ -70,7 +70,6 @@ struct Waiting {
 }
 
 struct Request {
-    announced_at: Instant,
     asked_at: Instant,
     short_ids: Vec<ShortId>,
     unanswered: usize,
@@ -213,11 +212,11 @@ impl Requests {
         self.links.get_mut(&link).map(|source| std::mem::take(&mut source.receipts)).unwrap_or_default()
     }
 
-    /// How long ago a peer announced the oldest transaction that is still to come from it.
-    pub fn wait(&self, link: LinkId, now: Instant) -> Duration {
+    /// How long a peer's announcements have waited for room in its window, or its answer is overdue.
+    pub fn lag(&self, (link, peer): (LinkId, &Peer), now: Instant) -> Duration {
         let Some(source) = self.links.get(&link) else { return Duration::ZERO };
-        let since = source.open.front().map(|request| request.announced_at).into_iter().chain(source.starved_since);
-        since.min().map_or(Duration::ZERO, |since| now - since)
+        let due_at = source.open.front().map(|request| request.asked_at + peer.round_trip().timeout());
+        due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn is_owed_in(&self, slice: Slice) -> bool {
@@ -291,8 +290,8 @@ impl Waiting {
         context.send(link, Message::Request { announcement: self.number, selection });
         let mut short_ids: Vec<_> = places.iter().map(|&at| self.announcement.short_ids[usize::from(at)]).collect();
         short_ids.dedup();
-        let (announced_at, asked_at, unanswered) = (self.at, context.now, places.len());
-        Request { announced_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
+        let (asked_at, unanswered) = (context.now, places.len());
+        Request { asked_at, short_ids, unanswered, is_holding: true, receipt }
     }
 }
 

@@ -230,7 +230,7 @@ fn distance(peer: &Peer) -> Duration {
 }
 
 fn has_place(peer: &Peer, listens: bool) -> bool {
-    peer.report.is_some_and(|report| report.places_taken + places_for(listens) <= PLACES)
+    peer.report.is_some_and(|report| report.places_taken <= PLACES - places_for(listens))
 }
 
 #[cfg(test)]

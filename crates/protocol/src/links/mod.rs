@@ -24,7 +24,7 @@ use std::time::Duration;
 use crate::address::Range;
 use crate::context::Context;
 use crate::measure::{RoundTrip, Window};
-use crate::wire::{Features, Hello, Naming, Report};
+use crate::wire::{Features, Hello, Naming, Report, Strain};
 use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Salt};
 use dialer::{Dialer, Ending};
 use eviction::Eviction;
@@ -84,7 +84,8 @@ pub(crate) struct Peer {
     pub features: Features,
     /// As of its last echo, if there has been one.
     pub report: Option<Report>,
-    /// When that came.
+    pub strain: Strain,
+    /// When its last echo came.
     pub answered_at: Instant,
     /// How far its clock is ahead of this node's, if at all.
     pub clock_lead: Duration,
@@ -97,13 +98,17 @@ impl Peer {
     fn new(context: &Context, link: Link, hello: &Hello) -> Self {
         let salt = link.fingerprint_salt.mixed_with(&hello.fingerprint_salt);
         let features = context.config.features.common(hello.features);
-        let (report, answered_at, clock_lead, flood, repair) = Default::default();
+        let (report, strain, answered_at, clock_lead, flood, repair) = Default::default();
         let Hello { listens, naming, .. } = *hello;
-        Self { link, listens, naming, salt, features, report, answered_at, clock_lead, flood, repair }
+        Self { link, listens, naming, salt, features, report, strain, answered_at, clock_lead, flood, repair }
     }
 
     pub fn is_outbound(&self) -> bool {
         self.link.dialled.is_some()
+    }
+
+    pub fn netgroup(&self) -> Range {
+        self.link.range
     }
 
     pub fn round_trip(&self) -> &RoundTrip {

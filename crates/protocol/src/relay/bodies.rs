@@ -77,6 +77,7 @@ impl<P: Pool> Relay<P> {
     pub(super) fn spread_admissions(&mut self) {
         let now = self.context.now;
         self.rate.add(now, self.intake.admitted.len());
+        self.admission.admitted(now, self.intake.admitted.len());
         for Admission { entry, source } in self.intake.admitted.drain(..) {
             if source.is_none_or(|source| !source.is_pulled) {
                 self.repair.flooded(now, entry.id.slice());

@@ -6,7 +6,7 @@ mod receive;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Load};
 use crate::clock::Clock;
 use crate::context::{Context, Violation};
 use crate::flood::{Flood, Sender};
@@ -19,15 +19,13 @@ use crate::repair::{Conditions, FLOOD_TIME, Parties, Repair};
 use crate::uploads::Uploads;
 use crate::wire::{Naming, Report};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
-    Status,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, Message, NodeKey, Now, Output, PeerStatus, Pool,
+    Remembered, Status,
 };
 
 /// Timers are looked at whenever a batch is due, but no more often than the first, nor less often than the second.
 const TICK_INTERVAL_MIN: Duration = Duration::from_millis(40);
 const TICK_INTERVAL_MAX: Duration = Duration::from_millis(100);
-/// The flood is failing a node that pulls this share of what it admits.
-const PULLED_SHARE_FAILING: f64 = 0.25;
 
 /// One node's side of the protocol.
 ///
@@ -207,8 +205,10 @@ impl<P: Pool> Relay<P> {
         let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
         self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), self.rate.per_second(now));
         let Conditions { pace, rate } = self.conditions();
-        let votes = self.links.outbound().map(|(_, peer)| peer.report.is_some_and(|report| report.is_behind));
-        self.admission.tick(now, pace == Pace::Behind || self.repair.rate(now) > PULLED_SHARE_FAILING * rate, votes);
+        let load = Load { admitted: rate, pulled: self.repair.rate(now), served: self.repair.served(now) };
+        if let Some(strain) = self.admission.tick(now, &self.links, self.pace.is_strained(load), load) {
+            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
+        }
         if !self.is_available() {
             self.flood.dismiss_subscribers(&mut self.context);
         }
@@ -282,6 +282,6 @@ impl<P: Pool> Relay<P> {
             taken if self.pace.was_behind_lately(now) => taken.max(Report::NO_PLACES - 1),
             taken => taken,
         };
-        Report { places_taken, is_behind: self.pace.pace == Pace::Behind, pulled: self.repair.rate(now) as u64 }
+        Report { places_taken, pulled: self.repair.rate(now) as u64 }
     }
 }

@@ -7,7 +7,7 @@ use super::Relay;
 use crate::context::Violation;
 use crate::flood::Sender;
 use crate::repair::Parties;
-use crate::wire::{Echo, Parts};
+use crate::wire::{Echo, Parts, Strain};
 use crate::{LinkId, Message, Pool};
 
 impl<P: Pool> Relay<P> {
@@ -29,6 +29,7 @@ impl<P: Pool> Relay<P> {
             // A sign of life is all that they are.
             Message::KeepAlive | Message::Unknown { .. } => {}
             Message::Subscribe { insists } => self.flood.subscribed(sender, link, insists, is_available),
+            Message::Strain(strain) => self.links.get_mut(link).into_iter().for_each(|peer| peer.strain = strain),
             Message::Unsubscribe => self.flood.unsubscribed(now, link),
             Message::Announce(announcement) => {
                 self.flood.announced(&mut self.context, &self.links, link, announcement, self.pace.pace);
@@ -96,6 +97,9 @@ impl<P: Pool> Relay<P> {
             let parties =
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
             self.repair.link_up(parties, link);
+            if self.admission.strain != Strain::default() {
+                self.context.send(link, Message::Strain(self.admission.strain));
+            }
         }
         Ok(())
     }

@@ -57,6 +57,8 @@ pub(crate) struct Repair {
     /// The first copies that pulls have brought: lately, and in all.
     pulled: Rate,
     pulled_total: u64,
+    /// What peers have pulled from this node.
+    served: Rate,
     /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
     targets: BTreeMap<LinkId, u64>,
     /// The stamps from before the node's last return end here.
@@ -94,6 +96,7 @@ impl Repair {
             work,
             pulled,
             pulled_total: 0,
+            served: Rate::default(),
             targets,
             absent_until,
         }
@@ -164,7 +167,7 @@ impl Repair {
                 .for_each(|(_, it)| *it = Parts::Refused);
         }
         let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts)?;
-        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
         self.work.charge(link, now, holdings.take_work());
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
@@ -212,7 +215,7 @@ impl Repair {
     pub fn offered(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
         let now = parties.context.now;
         if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
-            self.pulls.claimed(now, parties.holdings, (link, peer), slices);
+            self.pulls.claimed(now, parties.holdings, (link, peer), slices, self.zones.newest().start);
             // Even an empty offer has all the peer's claims gone through.
             let steps = slices.len() + self.pulls.claims_of(link) / 4;
             self.work.charge(link, now, crate::work::price::SLICE * steps as u64);
@@ -286,6 +289,7 @@ impl Repair {
             outcome
         };
         let outcomes = pull.slices.iter().map(serve).collect();
+        self.served.add(context.now, entries.len());
         uploads.add(context, link, Purpose::Pull(outcomes), entries)
     }
 
@@ -343,6 +347,11 @@ impl Repair {
     /// The transactions a second that pulls are bringing.
     pub fn rate(&self, now: Instant) -> f64 {
         self.pulled.per_second(now)
+    }
+
+    /// The transactions a second that peers are pulling.
+    pub fn served(&self, now: Instant) -> f64 {
+        self.served.per_second(now)
     }
 
     /// The one definition of the backlog: what most outbound peers have more than this node, or what the peer that is

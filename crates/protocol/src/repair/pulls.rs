@@ -81,20 +81,23 @@ pub(super) struct Terms<F> {
 }
 
 impl Pulls {
-    /// A peer has said what it holds in some slices.
+    /// A peer has said what it holds in some slices. Those from `newest` on have only just left the flood.
     pub fn claimed(
         &mut self,
         now: Instant,
         holdings: &mut Holdings<impl Pool>,
         (link, peer): (LinkId, &Peer),
         slices: &[(Slice, SliceFingerprint)],
+        newest: Slice,
     ) {
         let claims = &mut self.sources.entry(link).or_insert_with(|| Source::new(now)).claims;
         let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
         {
             let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
-            let ripe_at = if theirs.is_in_flight { now + FLIGHT_TIME } else { now };
+            // On long paths the flood takes longer, and is best not raced.
+            let grace = if slice >= newest { 2 * peer.round_trip().smoothed() } else { Duration::ZERO };
+            let ripe_at = now + if theirs.is_in_flight { FLIGHT_TIME } else { grace };
             match claims.get_mut(&slice) {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
                 Some(claim) if theirs.is_in_flight => claim.renewed_at = now,

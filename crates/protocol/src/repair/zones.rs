@@ -97,7 +97,7 @@ impl Zones {
         queries.filter(|query| query.range.width() > 0).collect()
     }
 
-    fn newest(&self) -> SliceRange {
+    pub fn newest(&self) -> SliceRange {
         let end = self.live().start;
         SliceRange { start: Slice(end.0.saturating_sub(NEWEST_SLICES) / BUCKET * BUCKET), end }
     }

@@ -11,7 +11,7 @@ use super::bits::{BitReader, LENGTH_BITS};
 use super::{
     ADDRESSES_MAX, Announcement, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX, Message,
     Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX,
-    Selection, SliceFingerprint, VERSIONS, WireError, form, tag,
+    Selection, SliceFingerprint, Strain, VERSIONS, WireError, form, tag,
 };
 use crate::{Address, Salt, ShortId, SliceRange};
 
@@ -70,6 +70,9 @@ impl Reader {
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
             tag::KEEP_ALIVE => Message::KeepAlive,
+            tag::STRAIN => {
+                Message::Strain(self.byte().map(|it| Strain { is_behind: it & 1 != 0, sees_overload: it & 2 != 0 })?)
+            }
             tag::ANNOUNCE => self.announcement(None)?,
             tag::ANNOUNCE_WITH_RECEIPT => self.receipt().and_then(|receipt| self.announcement(Some(receipt)))?,
             tag::REQUEST => Message::Request { announcement: self.half_word()?, selection: self.selection()? },
@@ -211,8 +214,8 @@ impl Reader {
     }
 
     fn echo(&mut self) -> Result<Echo> {
-        let (unix_ms, byte) = (self.number()?, self.byte()?);
-        let report = Report { places_taken: byte >> 1, is_behind: byte & 1 == 1, pulled: self.count()? };
+        let unix_ms = self.number()?;
+        let report = Report { places_taken: self.byte()?, pulled: self.count()? };
         Ok(Echo { unix_ms, report, zones: self.until_end(Probe::ZONES_MAX, Self::parts)? })
     }
 

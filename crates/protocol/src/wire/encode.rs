@@ -81,6 +81,7 @@ trait Writer {
             Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
             Message::KeepAlive => self.byte(tag::KEEP_ALIVE),
+            Message::Strain(it) => self.bytes(&[tag::STRAIN, u8::from(it.is_behind) | u8::from(it.sees_overload) << 1]),
             Message::Announce(announcement) => self.announcement(announcement),
             Message::Request { announcement, selection } => {
                 self.byte(tag::REQUEST);
@@ -207,7 +208,7 @@ trait Writer {
     fn echo(&mut self, Echo { unix_ms, report, zones }: &Echo) {
         self.byte(tag::ECHO);
         self.number(*unix_ms);
-        self.byte(report.places_taken << 1 | u8::from(report.is_behind));
+        self.byte(report.places_taken);
         self.number(report.pulled);
         zones.iter().for_each(|parts| self.parts(parts));
     }

@@ -72,6 +72,9 @@ pub enum Message {
     Pull(Pull),
     /// That was all for the oldest open pull, and this is how each of its slices went.
     PullEnd(Vec<Outcome>),
+
+    /// This is how I am keeping up from now on. Until it says otherwise, a peer is under no strain.
+    Strain(Strain),
 }
 
 /// The terms of a link.
@@ -120,6 +123,15 @@ impl Features {
     pub fn has(self, features: Self) -> bool {
         self.common(features) == features
     }
+}
+
+/// What a node says of the load.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Strain {
+    /// It cannot keep up with the flood.
+    pub is_behind: bool,
+    /// It cannot, or many of the nodes that have dialled it cannot.
+    pub sees_overload: bool,
 }
 
 /// Transactions, by short ID.
@@ -188,6 +200,7 @@ mod tag {
     pub const OFFER: u8 = 18;
     pub const PULL: u8 = 19;
     pub const PULL_END: u8 = 20;
+    pub const STRAIN: u8 = 21;
 }
 
 /// The first byte of an address. Any other is the length of a name.
@@ -205,7 +218,7 @@ impl Message {
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } => Traffic::Control,
+            Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } | Self::Strain(_) => Traffic::Control,
             Self::Subscribe { .. } | Self::Unsubscribe | Self::KeepAlive | Self::Ack { .. } => Traffic::Control,
             Self::Addresses(_) => Traffic::Addresses,
             Self::Announce(_) => Traffic::Announcements,

@@ -34,15 +34,13 @@ pub struct Echo {
 pub struct Report {
     /// How many of its places for downstream peers are taken, up to [`Self::NO_PLACES`].
     pub places_taken: u8,
-    /// Whether it cannot keep up with the flood.
-    pub is_behind: bool,
     /// How many transactions it has pulled in about the last second, and so how much is worth offering to it.
     pub pulled: u64,
 }
 
 impl Report {
     /// Said by a node that would take no downstream peer.
-    pub const NO_PLACES: u8 = 127;
+    pub const NO_PLACES: u8 = u8::MAX;
 }
 
 /// A range that is to be compared, and how.

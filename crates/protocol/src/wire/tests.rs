@@ -48,6 +48,7 @@ fn flood_examples() -> Vec<(Message, String)> {
         (Message::Subscribe { insists: true }, "02 01".into()),
         (Message::Unsubscribe, "03".into()),
         (Message::KeepAlive, "04".into()),
+        (Message::Strain(Strain { is_behind: false, sees_overload: true }), "15 02".into()),
         (announce(None), format!("05 {announced}")),
         (announce(Some(receipt)), format!("06 0201 {announced}")),
         (Message::Request { announcement: 0x0304, selection: Selection(vec![5]) }, "07 0403 05".into()),
@@ -67,7 +68,7 @@ fn repair_examples() -> Vec<(Message, String)> {
     let slice = SliceFingerprint { whole, sample: 0x0102, is_in_flight: true };
     let ranges = Parts::Ranges(vec![whole, Fingerprint::default()]);
     let slices = Parts::Slices(vec![slice, SliceFingerprint::default()]);
-    let report = Report { places_taken: 3, is_behind: true, pulled: 7 };
+    let report = Report { places_taken: 3, pulled: 7 };
     let held = vec![
         Held { slice: Slice(16), description: Description::Sketch(vec![3, 4]) },
         Held {

@@ -21,7 +21,11 @@ impl Trial {
             90 => Message::Unsubscribe,
             91..94 => Message::Request { announcement: self.word() as u16, selection: self.selection() },
             94..97 => Message::Ack { credit: self.count(), receipts: self.several(|it| Receipt(it.count() as u16)) },
-            _ => self.pick([Message::KeepAlive, Message::Unknown { kind: 200, size: 3 }]),
+            _ => self.pick([
+                Message::KeepAlive,
+                Message::Strain(Strain { is_behind: true, sees_overload: true }),
+                Message::Unknown { kind: 200, size: 3 },
+            ]),
         }
     }
 
@@ -142,7 +146,7 @@ impl Trial {
         let mut report = Report::default();
         if self.lies() {
             let places_taken = self.pick([0, 9, 10, Report::NO_PLACES - 1, Report::NO_PLACES]);
-            report = Report { places_taken, is_behind: self.random.random(), pulled: self.count() };
+            report = Report { places_taken, pulled: self.count() };
         }
         let zones = queries.iter().map(|query| self.parts(link, query)).collect();
         Message::Echo(Echo { unix_ms: self.clock_ms(), report, zones })
