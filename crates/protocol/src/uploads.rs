@@ -110,10 +110,9 @@ impl Uploads {
         self.links.remove(&link);
     }
 
-    /// Whether more is asked of the node than leaves it. Peers that do not read can fake that, so it may only ever
-    /// send other peers elsewhere for a moment.
-    pub fn is_congested(&self, now: Instant) -> bool {
-        self.waiting_for(BACKED_UP_AFTER, now).next().is_some()
+    /// How many links take less than is asked for on them.
+    pub fn backed_up(&self, now: Instant) -> usize {
+        self.waiting_for(BACKED_UP_AFTER, now).count()
     }
 
     /// How many more entries a peer's pull may queue: a share of what is free, and always a few.

@@ -53,7 +53,7 @@ struct Source {
     /// Since the last tick.
     lookups: usize,
     open: VecDeque<Request>,
-    /// When the oldest announcement came that waits for room in the window.
+    /// Since when an announcement has waited for room in the window.
     starved_since: Option<Instant>,
     /// For the owner to take and acknowledge.
     receipts: Vec<Receipt>,
@@ -119,7 +119,8 @@ impl Requests {
         let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
         let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
         let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
-        source.starved_since = None;
+        // The time for which an announcement waited for what another peer owed is not this one's lag.
+        let starved_since = source.starved_since.take().unwrap_or(context.now);
         source.waiting.retain_mut(|waiting| {
             if source.starved_since.is_some() {
                 source.lookups += 1;
@@ -127,7 +128,7 @@ impl Requests {
             }
             source.lookups += waiting.long_ids.len();
             let (mut places, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
-            source.starved_since = is_starved.then_some(waiting.at);
+            source.starved_since = is_starved.then_some(waiting.at.max(starved_since));
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {

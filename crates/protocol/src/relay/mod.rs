@@ -209,6 +209,9 @@ impl<P: Pool> Relay<P> {
         if let Some(strain) = self.admission.tick(now, &self.links, self.pace.is_strained(load), load) {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
         }
+        if self.flood.first_hop().is_limited(now) {
+            self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
+        }
         if !self.is_available() {
             self.flood.dismiss_subscribers(&mut self.context);
         }
@@ -216,7 +219,9 @@ impl<P: Pool> Relay<P> {
         let sender = &mut Sender { context: &mut self.context, links: &self.links, uploads: &mut self.uploads };
         self.flood.review(sender, pace, rate, unix_ms);
 
-        let is_congested = self.uploads.is_congested(now) || self.flood.first_hop().is_limited(now);
+        // One slow link is its own affair. Peers can stage several, but that only sends others elsewhere for a moment.
+        let is_backed_up = self.uploads.backed_up(now) >= (self.links.outbound_count() / 2).max(3);
+        let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
         self.repair.send_probes(parties, rate);

@@ -167,7 +167,7 @@ impl Repair {
                 .for_each(|(_, it)| *it = Parts::Refused);
         }
         let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts)?;
-        self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
         self.work.charge(link, now, holdings.take_work());
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
@@ -215,7 +215,7 @@ impl Repair {
     pub fn offered(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
         let now = parties.context.now;
         if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
-            self.pulls.claimed(now, parties.holdings, (link, peer), slices, self.zones.newest().start);
+            self.pulls.claimed(now, parties.holdings, (link, peer), slices);
             // Even an empty offer has all the peer's claims gone through.
             let steps = slices.len() + self.pulls.claims_of(link) / 4;
             self.work.charge(link, now, crate::work::price::SLICE * steps as u64);
@@ -239,8 +239,8 @@ impl Repair {
         };
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
-        let terms =
-            Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
+        let is_owed_in = |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice);
+        let terms = Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());
     }
@@ -306,6 +306,7 @@ impl Repair {
     ) -> Vec<LinkId> {
         let (links, now) = (&*parties.links, parties.context.now);
         self.zones.tick(now, unix_ms);
+        self.zones.follow_flood(rate);
         self.work.scale_to(rate);
         self.responder.tick(now, is_congested);
         let lacking = self.lacking().unwrap_or(0) as f64;
@@ -318,7 +319,7 @@ impl Repair {
         let has_backlog =
             !self.is_caught_up() && (links.iter().any(is_delivering) || lacking > BACKLOG_TOLERATED + rate);
         self.readiness.tick(now, has_claims, has_backlog);
-        self.pulls.tick(parties.context, links, is_owed_in)
+        self.pulls.tick(parties.context, links, |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice))
     }
 
     /// The node may have missed something until now.
