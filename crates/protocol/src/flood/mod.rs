@@ -70,7 +70,19 @@ impl Flood {
         let (stream, first_hop, outbox, credit, spoken_to, streamed_to, violators) = Default::default();
         let (seen, kept_alive_at) = (Seen::new(naming, context.new_hasher()), context.now);
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
-        Self { seen, upstream, stream, first_hop, outbox, requests, credit, kept_alive_at, spoken_to, streamed_to, violators }
+        Self {
+            seen,
+            upstream,
+            stream,
+            first_hop,
+            outbox,
+            requests,
+            credit,
+            kept_alive_at,
+            spoken_to,
+            streamed_to,
+            violators,
+        }
     }
 
     // What comes in.

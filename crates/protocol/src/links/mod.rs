@@ -200,7 +200,9 @@ impl Links {
             return false;
         };
         let ending = match reason {
-            None | Some(CloseReason::Silent | CloseReason::Congested) if was_greeted => Ending::Lost { seniority: link.seniority },
+            None | Some(CloseReason::Silent | CloseReason::Congested) if was_greeted => {
+                Ending::Lost { seniority: link.seniority }
+            }
             Some(CloseReason::Silent) => Ending::Unanswered,
             Some(CloseReason::Visited) => Ending::Visited,
             Some(CloseReason::Incompatible(_)) => Ending::Foreign,

@@ -240,7 +240,8 @@ impl Repair {
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
         let is_owed_in = |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice);
-        let terms = Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
+        let terms =
+            Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());
     }
