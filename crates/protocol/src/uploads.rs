@@ -11,7 +11,7 @@ use tidewire_transaction::{Entry, Transaction};
 
 use crate::context::{Context, Violation};
 use crate::measure::Window;
-use crate::wire::{Outcome, Reason};
+use crate::wire::{Outcome, Reason, TRANSACTIONS_MAX};
 use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output, Parcel};
 
 /// A parcel is closed once it holds this many bytes.
@@ -148,6 +148,7 @@ impl Queue {
         }
         let (mut entries, mut size) = (Vec::new(), 0);
         while size < PARCEL_SIZE
+            && entries.len() < TRANSACTIONS_MAX
             && let Some(entry) = job.entries.next()
         {
             size += entry.size as usize;

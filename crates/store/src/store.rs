@@ -7,11 +7,11 @@ use std::thread::{self, JoinHandle};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::folder::Folder;
+use crate::index::Place;
 use crate::janitor::{BadSectors, Janitor};
 use crate::record::{Position, Record};
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::table::Place;
 use crate::tail::Packer;
 use crate::writer::Writer;
 use crate::{Config, Directory, Disk, DiskError, OpenError, ReadError, Reader, Room, Shortage, recovery};
@@ -78,8 +78,13 @@ impl Store {
         self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
         self.active.add(id, Place { origin, offset: origin, size });
         let mut catalog = self.shared.catalog();
-        let (usage, pool_size) = (catalog.add(self.active.number(), id.slice(), size), catalog.size());
+        let (usage, pool_size) = (catalog.add(self.active.number(), &id, size), catalog.size());
+        let has_just_been_stuffed = catalog.count(id.slice()) == Summary::ORDERED_MAX + 1;
         drop(catalog);
+        if has_just_been_stuffed {
+            // Its set hash is begun while there is little to read. If the disk fails that, the next question begins it.
+            let _ = self.shared.summary(id.slice());
+        }
         if self.shared.config.segment_is_full(usage, pool_size) {
             self.begin_segment();
         }
@@ -89,6 +94,11 @@ impl Store {
     /// Appends everything held in one slice to `entries`, in no order. After damage, one may come twice.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         self.shared.entries(slice, entries)
+    }
+
+    /// Goes through the same, with no more in memory than one segment's share.
+    pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        self.shared.for_each_entry(slice, visit)
     }
 
     /// The first slice, from this one on, that holds anything.
@@ -102,6 +112,7 @@ impl Store {
     }
 
     /// [`Summary::of_slice`] of everything held in one slice. It is kept, across restarts too, until the slice changes.
+    /// That of a stuffed slice is kept up to date, and has to be worked out anew only after a restart or a loss.
     pub fn summary(&self, slice: Slice) -> Result<Summary, ReadError> {
         self.shared.summary(slice)
     }

@@ -221,7 +221,7 @@ pub(crate) fn fingerprint(count: u64, sum: u64) -> Fingerprint {
 
 fn entries(pool: &mut impl Pool, slice: Slice) -> Result<Vec<Entry>, Unreadable> {
     let mut entries = Vec::new();
-    pool.entries(slice, &mut entries)?;
+    pool.for_each_entry(slice, |entry| entries.push(entry))?;
     entries.sort_unstable_by_key(|entry| entry.position);
     Ok(entries)
 }

@@ -11,7 +11,7 @@ use super::bits::{BitReader, LENGTH_BITS};
 use super::{
     ADDRESSES_MAX, Announcement, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX, Message,
     Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX,
-    Selection, SliceFingerprint, Strain, VERSIONS, WireError, form, tag,
+    Selection, SliceFingerprint, Strain, TRANSACTIONS_MAX, VERSIONS, WireError, form, tag,
 };
 use crate::{Address, Salt, ShortId, SliceRange};
 
@@ -87,7 +87,7 @@ impl Reader {
             tag::PROBE => Message::Probe(self.probe()?),
             tag::ECHO => Message::Echo(self.echo()?),
             tag::SPLIT => Message::Split(self.ascending(Query::MAX, Self::query)?),
-            tag::PARTS => Message::Parts(self.until_end(Query::MAX, Self::parts)?),
+            tag::PARTS => Message::Parts(self.all_parts()?),
             tag::OFFER => Message::Offer(self.ascending(OFFERED_MAX, Self::offered)?),
             tag::PULL => Message::Pull(self.pull()?),
             tag::PULL_END => Message::PullEnd(self.until_end(Pull::SLICES_MAX, Self::outcome)?),
@@ -182,6 +182,7 @@ impl Reader {
 
     fn bodies(&mut self, reason: Reason) -> Result<Message> {
         let count = self.count()?;
+        require(count <= TRANSACTIONS_MAX as u64, "number of transactions")?;
         let mut bits = BitReader::new(&self.0);
         let mut length = || Ok((bits.gamma()? - 1).saturating_mul(1 << LENGTH_BITS) | bits.low_bits(LENGTH_BITS)?);
         let lengths: Vec<u64> = (0..count).map(|_| length()).collect::<Result<_>>()?;
@@ -217,6 +218,17 @@ impl Reader {
         let unix_ms = self.number()?;
         let report = Report { places_taken: self.byte()?, pulled: self.count()? };
         Ok(Echo { unix_ms, report, zones: self.until_end(Probe::ZONES_MAX, Self::parts)? })
+    }
+
+    fn all_parts(&mut self) -> Result<Vec<Parts>> {
+        let all = self.until_end(Query::MAX, Self::parts)?;
+        let count = |parts: &Parts| match parts {
+            Parts::Same | Parts::Refused => 0,
+            Parts::Ranges(ranges) => ranges.len(),
+            Parts::Slices(slices) => slices.len(),
+        };
+        require(all.iter().map(count).sum::<usize>() <= Parts::ALL_MAX, "number of parts")?;
+        Ok(all)
     }
 
     fn parts(&mut self) -> Result<Parts> {

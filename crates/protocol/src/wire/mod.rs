@@ -26,6 +26,8 @@ pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 pub const SHORT_IDS_MAX: usize = 1024;
 /// The most slices in one offer.
 pub const OFFERED_MAX: usize = 8192;
+/// The most transactions in one message.
+pub const TRANSACTIONS_MAX: usize = 2048;
 /// The most addresses in one message.
 pub const ADDRESSES_MAX: usize = 32;
 

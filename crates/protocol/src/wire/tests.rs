@@ -172,6 +172,23 @@ fn a_number_that_later_code_relies_on_is_checked() {
     }
 }
 
+#[test]
+fn no_list_is_longer_than_an_honest_peer_could_need() {
+    let decoded = |message: Message| {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        decode(&bytes).map(drop)
+    };
+    let parts = |count| Message::Parts(vec![Parts::Ranges(vec![Fingerprint::default(); 128]); count]);
+    let tiny = Transaction::new(0, &[], b"").unwrap();
+    let bodies = |count| Message::Bodies { reason: Reason::Pulled, transactions: vec![tiny.clone(); count] };
+    let lists: [(&dyn Fn(usize) -> Message, usize); 2] = [(&parts, 128), (&bodies, 2048)];
+    for (list, most) in lists {
+        assert_eq!(decoded(list(most)), Ok(()));
+        assert!(matches!(decoded(list(most + 1)), Err(WireError::OutOfRange(_))), "more than {most}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 

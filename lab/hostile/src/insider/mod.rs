@@ -1,5 +1,7 @@
 //! Attackers that hold the network's real transactions, and tamper with how their puppet passes them on.
 
+mod censor;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_protocol::wire::{Announcement, Parts, Reason, Receipt};
@@ -9,6 +11,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::later::Later;
 use crate::stage::{Opener, Stage, is_even};
+use censor::Censor;
 
 /// How many peers it announces everything to unasked, to be the first that they request from.
 const PUSHED_TO: usize = 16;
@@ -31,16 +34,18 @@ pub(crate) struct Insider {
     bodies: BTreeMap<TransactionId, Transaction>,
     /// The chosen transactions and their descendants, which would give it away.
     held_back: BTreeSet<TransactionId>,
+    censor: Censor,
 }
 
 impl Insider {
     pub fn plays(way: Way) -> bool {
-        use Way::{Alarmist, Altering, Dawdling, Forging, Lagging, Selective, Trickling, Withholding};
-        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist | Forging | Dawdling)
+        use Way::{Alarmist, Altering, Dawdling, Forging, Lagging, Selective, Trickling, Twins, Withholding};
+        matches!(way, Withholding | Lagging | Trickling | Altering | Selective | Alarmist | Twins | Forging | Dawdling)
     }
 
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, mut message: Message) {
         match (stage.role.way, &mut message) {
+            (Way::Twins, _) if stage.is_own(link) => return self.censor.receive(stage, link, message),
             (_, Message::Unsubscribe) if self.pushed_to.contains(&link) => return,
             _ if !stage.has_turned() => {}
             // The puppet must not learn what it lacks.
@@ -48,6 +53,9 @@ impl Insider {
             (Way::Selective, Message::Offer(slices)) => slices.clear(),
             (Way::Selective, Message::Bodies { transactions, .. }) => transactions.retain(|it| !self.holds_back(it)),
             (Way::Altering, Message::Bodies { transactions, .. }) => transactions.iter().for_each(|it| self.keep(it)),
+            (Way::Twins, Message::Bodies { transactions, .. }) => {
+                transactions.iter().filter(|it| Way::is_chosen(it.id())).for_each(|it| self.censor.chose(stage, it));
+            }
             // They work on requests, so the puppet must announce.
             (Way::Altering | Way::Lagging, Message::Ack { credit, .. }) => *credit = 0,
             (Way::Lagging, Message::Request { .. } | Message::Pull(_)) => {
@@ -101,10 +109,11 @@ impl Insider {
         for (_, outputs) in self.trickling.values_mut() {
             std::iter::from_fn(|| outputs.take_due(now)).for_each(|output| stage.act(output));
         }
+        self.censor.tick(stage);
         if self.push_at <= now {
             self.push_at = now + PUSH_INTERVAL;
             keep_alive(stage);
-            if !matches!(stage.role.way, Way::Selective | Way::Alarmist | Way::Dawdling) {
+            if !matches!(stage.role.way, Way::Selective | Way::Alarmist | Way::Twins | Way::Dawdling) {
                 self.push(stage);
             }
         }
