@@ -177,6 +177,8 @@ pub enum CloseReason {
     Silent,
     #[error("the peer does not read what it asked for")]
     Deaf,
+    #[error("the uplink is too thin for what is queued on it")]
+    Congested,
     #[error("the peer broke the protocol: {0}")]
     Violation(&'static str),
 }

@@ -182,6 +182,11 @@ impl FirstHop {
         now < self.window_until
     }
 
+    /// Whether peers are likely to want more of the node than it can send, since it alone has it.
+    pub fn is_sole_holder(&self, now: Instant) -> bool {
+        self.stranded > 0 || self.is_limited(now)
+    }
+
     /// Whether a submission would be beyond the clients' window.
     pub fn is_full(&self, now: Instant) -> bool {
         self.is_limited(now) && self.bytes as f64 > WINDOW_FLOOR_BYTES + self.left.count(now)

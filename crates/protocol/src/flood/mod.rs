@@ -52,6 +52,8 @@ pub(crate) struct Flood {
     kept_alive_at: Instant,
     /// Those that have been since.
     spoken_to: Vec<LinkId>,
+    /// The neighbours that were last sent a batch.
+    streamed_to: Vec<LinkId>,
     /// Peers that have broken a rule by not reading, for the owner to take and close.
     pub violators: Vec<(LinkId, Violation)>,
 }
@@ -65,10 +67,22 @@ pub(crate) struct Sender<'a> {
 
 impl Flood {
     pub fn new(context: &mut Context, naming: Naming) -> Self {
-        let (stream, first_hop, outbox, credit, spoken_to, violators) = Default::default();
+        let (stream, first_hop, outbox, credit, spoken_to, streamed_to, violators) = Default::default();
         let (seen, kept_alive_at) = (Seen::new(naming, context.new_hasher()), context.now);
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
-        Self { seen, upstream, stream, first_hop, outbox, requests, credit, kept_alive_at, spoken_to, violators }
+        Self {
+            seen,
+            upstream,
+            stream,
+            first_hop,
+            outbox,
+            requests,
+            credit,
+            kept_alive_at,
+            spoken_to,
+            streamed_to,
+            violators,
+        }
     }
 
     // What comes in.
@@ -179,6 +193,11 @@ impl Flood {
         self.seen.untrack(link);
     }
 
+    /// The links that may have much of the flood queued on them. Only closing them takes back what TCP has been given.
+    pub fn take_back(&mut self) -> Vec<LinkId> {
+        std::mem::take(&mut self.streamed_to)
+    }
+
     pub fn dismiss_subscribers(&mut self, context: &mut Context) {
         for link in self.stream.subscribers().collect::<Vec<_>>() {
             context.send(link, Message::Unsubscribe);
@@ -258,9 +277,9 @@ impl Flood {
 
     // What others may know.
 
-    /// How much longer than its path explains the promptest upstream peer takes from announcing to delivering.
+    /// How far the node is behind the promptest of its upstream peers. The length of a path does not enter into it.
     pub fn lag(&self, now: Instant, links: &Links) -> Duration {
-        let lag = |link| Some(self.requests.wait(link, now).saturating_sub(links.get(link)?.round_trip().least()));
+        let lag = |link| Some(self.requests.lag((link, links.get(link)?), now));
         self.upstream.links().filter_map(lag).min().unwrap_or_default()
     }
 
@@ -294,7 +313,8 @@ impl Flood {
         let batches = self.stream.flush(now);
         // On a thin uplink, the node's own submissions are all that it can afford to send.
         if !self.first_hop.is_limited(now) {
-            for link in self.stream.subscribers().chain(self.upstream.links()).collect::<Vec<_>>() {
+            self.streamed_to = self.stream.subscribers().chain(self.upstream.links()).collect();
+            for link in self.streamed_to.clone() {
                 batches.iter().for_each(|batch| self.stream_to(sender, link, batch, true));
             }
         }
@@ -309,6 +329,9 @@ impl Flood {
     /// A peer has become a neighbour.
     fn welcome(&mut self, sender: &mut Sender, link: LinkId) {
         self.seen.track(link);
+        if self.first_hop.is_limited(sender.context.now) {
+            return;
+        }
         self.stream.rewind().iter().for_each(|batch| self.stream_to(sender, link, batch, false));
     }
 

@@ -54,7 +54,7 @@ struct Source {
     /// Since the last tick.
     lookups: usize,
     open: VecDeque<Request>,
-    /// When the oldest announcement came that waits for room in the window.
+    /// Since when an announcement has waited for room in the window.
     starved_since: Option<Instant>,
     /// For the owner to take and acknowledge.
     receipts: Vec<Receipt>,
@@ -73,8 +73,6 @@ struct Waiting {
 }
 
 struct Request {
-    /// Since when it has been wanted of this peer. Waiting for what another owed is not this one's lag.
-    wanted_at: Instant,
     asked_at: Instant,
     short_ids: Vec<ShortId>,
     unanswered: usize,
@@ -125,7 +123,8 @@ impl Requests {
         let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
         let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
         let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
-        let was_starved = source.starved_since.take().is_some();
+        // The time for which an announcement waited for what another peer owed is not this one's lag.
+        let starved_since = source.starved_since.take().unwrap_or(context.now);
         source.waiting.retain_mut(|waiting| {
             if source.starved_since.is_some() {
                 source.lookups += 1;
@@ -133,7 +132,7 @@ impl Requests {
             }
             source.lookups += waiting.long_ids.len();
             let (mut places, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
-            source.starved_since = is_starved.then_some(waiting.at);
+            source.starved_since = is_starved.then_some(waiting.at.max(starved_since));
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {
@@ -161,8 +160,7 @@ impl Requests {
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();
-                let wanted_at = if was_starved { waiting.at } else { context.now };
-                source.open.push_back(Request { wanted_at, ..waiting.request(context, link, &places, receipt) });
+                source.open.push_back(waiting.request(context, link, &places, receipt));
             }
             source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
             !is_done
@@ -232,11 +230,11 @@ impl Requests {
         self.links.get_mut(&link).map(|source| std::mem::take(&mut source.receipts)).unwrap_or_default()
     }
 
-    /// How long the oldest transaction that is still to come from a peer has waited, for that peer or for room in its window.
-    pub fn wait(&self, link: LinkId, now: Instant) -> Duration {
+    /// How long a peer's announcements have waited for room in its window, or its answer is overdue.
+    pub fn lag(&self, (link, peer): (LinkId, &Peer), now: Instant) -> Duration {
         let Some(source) = self.links.get(&link) else { return Duration::ZERO };
-        let since = source.open.front().map(|request| request.wanted_at).into_iter().chain(source.starved_since);
-        since.min().map_or(Duration::ZERO, |since| now - since)
+        let due_at = source.open.front().map(|request| request.asked_at + peer.round_trip().timeout());
+        due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn is_owed_in(&self, slice: Slice) -> bool {
@@ -321,7 +319,7 @@ impl Waiting {
         let mut short_ids: Vec<_> = places.iter().map(|&at| self.short_id(at)).collect();
         short_ids.dedup();
         let (asked_at, unanswered) = (context.now, places.len());
-        Request { wanted_at: asked_at, asked_at, short_ids, unanswered, is_holding: true, receipt }
+        Request { asked_at, short_ids, unanswered, is_holding: true, receipt }
     }
 }
 

@@ -6,7 +6,7 @@ mod receive;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Load};
 use crate::clock::Clock;
 use crate::context::{Context, Violation};
 use crate::flood::{Flood, Sender};
@@ -19,15 +19,13 @@ use crate::repair::{Conditions, FLOOD_TIME, Parties, Repair};
 use crate::uploads::Uploads;
 use crate::wire::{Naming, Report};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, NodeKey, Now, Output, PeerStatus, Pool, Remembered,
-    Status,
+    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, Message, NodeKey, Now, Output, PeerStatus, Pool,
+    Remembered, Status,
 };
 
 /// Timers are looked at whenever a batch is due, but no more often than the first, nor less often than the second.
 const TICK_INTERVAL_MIN: Duration = Duration::from_millis(40);
 const TICK_INTERVAL_MAX: Duration = Duration::from_millis(100);
-/// The flood is failing a node that pulls this share of what it admits.
-const PULLED_SHARE_FAILING: f64 = 0.25;
 
 /// One node's side of the protocol.
 ///
@@ -209,8 +207,13 @@ impl<P: Pool> Relay<P> {
         let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
         self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), self.rate.per_second(now));
         let Conditions { pace, rate } = self.conditions();
-        let votes = self.links.outbound().map(|(_, peer)| peer.report.is_some_and(|report| report.is_behind));
-        self.admission.tick(now, pace == Pace::Behind || self.repair.rate(now) > PULLED_SHARE_FAILING * rate, votes);
+        let load = Load { admitted: rate, pulled: self.repair.rate(now), served: self.repair.served(now) };
+        if let Some(strain) = self.admission.tick(now, &self.links, self.pace.is_strained(load), load) {
+            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
+        }
+        if self.flood.first_hop().is_limited(now) {
+            self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
+        }
         if !self.is_available() {
             self.flood.dismiss_subscribers(&mut self.context);
         }
@@ -218,7 +221,9 @@ impl<P: Pool> Relay<P> {
         let sender = &mut Sender { context: &mut self.context, links: &self.links, uploads: &mut self.uploads };
         self.flood.review(sender, pace, rate, unix_ms);
 
-        let is_congested = self.uploads.is_congested(now) || self.flood.first_hop().is_limited(now);
+        // One slow link is its own affair. Peers can stage several, but that only sends others elsewhere for a moment.
+        let is_backed_up = self.uploads.backed_up(now) >= (self.links.outbound_count() / 2).max(3);
+        let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
         self.repair.send_probes(parties, rate);
@@ -284,6 +289,6 @@ impl<P: Pool> Relay<P> {
             taken if self.pace.was_behind_lately(now) => taken.max(Report::NO_PLACES - 1),
             taken => taken,
         };
-        Report { places_taken, is_behind: self.pace.pace == Pace::Behind, pulled: self.repair.rate(now) as u64 }
+        Report { places_taken, pulled: self.repair.rate(now) as u64 }
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Repair {
     pulled: Rate,
     pulled_lately: Rate,
     pulled_total: u64,
+    /// What peers have pulled from this node.
+    served: Rate,
     /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
     targets: BTreeMap<LinkId, u64>,
     /// The stamps from before the node's last return end here.
@@ -98,6 +100,7 @@ impl Repair {
             pulled,
             pulled_lately: Rate::new(PULLS_REMEMBERED),
             pulled_total: 0,
+            served: Rate::default(),
             targets,
             absent_until,
         }
@@ -128,11 +131,11 @@ impl Repair {
         let is_catching_up = self.pulled.per_second(now) > BACKLOG_TOLERATED.min(rate / 10.0).max(2.0);
         let (is_deep, rate) = (!self.zones.is_noisy() || is_catching_up, if is_catching_up { f64::MAX } else { rate });
         if !is_deep
-            && let Some(link) = self.prober.next_deep(now, parties.links, |link| self.comparisons.get(&link).is_none())
+            && let Some(link) = self.prober.next_deep(now, parties.links, |link| !self.comparisons.contains_key(&link))
         {
             self.probe(parties, link, true);
         }
-        while let Some(link) = self.prober.next(now, parties.links, rate, |link| self.comparisons.get(&link).is_none())
+        while let Some(link) = self.prober.next(now, parties.links, rate, |link| !self.comparisons.contains_key(&link))
         {
             self.probe(parties, link, is_deep);
         }
@@ -248,6 +251,7 @@ impl Repair {
         };
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
+        let is_owed_in = |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice);
         let terms =
             Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
         holdings.limit_work(self.work.budget(link, context.now));
@@ -301,6 +305,7 @@ impl Repair {
             outcome
         };
         let outcomes = pull.slices.iter().map(serve).collect();
+        self.served.add(context.now, entries.len());
         uploads.add(context, link, Purpose::Pull(outcomes), entries)
     }
 
@@ -317,6 +322,7 @@ impl Repair {
     ) -> Vec<LinkId> {
         let (links, now) = (&*parties.links, parties.context.now);
         self.zones.tick(now, unix_ms);
+        self.zones.follow_flood(rate);
         self.work.scale_to(rate);
         self.responder.tick(now, is_congested);
         let is_far_behind = self.is_far_behind(now, links, rate);
@@ -325,7 +331,7 @@ impl Repair {
         }
         let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
         self.readiness.tick(now, has_claims, is_far_behind);
-        self.pulls.tick(parties.context, links, is_owed_in)
+        self.pulls.tick(parties.context, links, |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice))
     }
 
     /// The node may have missed something until now.
@@ -354,6 +360,11 @@ impl Repair {
     /// The transactions a second that pulls are bringing.
     pub fn rate(&self, now: Instant) -> f64 {
         self.pulled.per_second(now)
+    }
+
+    /// The transactions a second that peers are pulling.
+    pub fn served(&self, now: Instant) -> f64 {
+        self.served.per_second(now)
     }
 
     /// The one definition of the backlog: what most outbound peers have more than this node, or what the peer that is

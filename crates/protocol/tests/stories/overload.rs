@@ -1,6 +1,7 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
+use tidewire_protocol::wire::Strain;
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
@@ -110,16 +111,10 @@ fn a_network_that_is_offered_twice_what_it_carries_turns_clients_away_and_delive
 }
 
 #[test]
-fn peers_that_all_claim_to_be_behind_do_not_make_a_node_busy_whose_flood_works() {
+fn peers_that_all_claim_an_overload_do_not_make_a_node_busy_whose_flood_works() {
     let (mut network, follower) = network_with_follower();
-    for liar in LISTENERS {
-        network.meddle(liar, move |to, mut message| {
-            if let Message::Echo(echo) = &mut message {
-                echo.report.is_behind = to == follower;
-            }
-            Some(message)
-        });
-    }
+    let alarm = Message::Strain(Strain { is_behind: true, sees_overload: true });
+    LISTENERS.into_iter().for_each(|liar| network.forge(liar, follower, alarm.clone()));
     network.load(&[ALICE, follower], 1000, seconds(10));
 }
 

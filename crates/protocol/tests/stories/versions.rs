@@ -70,7 +70,8 @@ impl Rollout {
                 network.peers(node, |_| true).into_iter().for_each(|peer| network.forge(node, peer, UNKNOWN));
             }
             let mut accepted = network.load(&all, 900, milliseconds(100));
-            for parent in accepted[..10].to_vec() {
+            for number in 0..10 {
+                let parent = accepted[number].clone();
                 let (child, holder) =
                     (network.child_of(&[&parent]), (0..NODES).rfind(|&it| network.holds(it, &parent)));
                 network.accept(holder.unwrap(), &child);
