@@ -7,6 +7,8 @@
 //! 3. If peers answer, and still no receipt is prompt, the uplink is the bottleneck. Then clients get a window too: the
 //!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers cannot stage that
 //!    while one outbound peer is honest, and a node that is cut off never sees it, since nobody answers.
+//! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
+//!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -119,11 +121,23 @@ impl FirstHop {
         }
         if now - told_at <= patience(peer) {
             self.unanswered = None;
+            let is_searching = self.carriers.len() <= 1;
             match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
                 Some(carrier) => carrier.owes_since = None,
-                None => self.carriers.insert(0, Carrier { link, owes_since: None }),
+                None if is_searching => self.carriers.insert(0, Carrier { link, owes_since: None }),
+                None => {}
             }
         }
+    }
+
+    /// Makes a peer a carrier, if it is none yet. Returns what to announce to it.
+    pub(super) fn adopt(&mut self, now: Instant, link: LinkId, fanout: usize) -> Vec<Dispatch> {
+        if fanout == 0 || self.is_limited(now) || self.carriers.iter().any(|carrier| carrier.link == link) {
+            return Vec::new();
+        }
+        self.carriers.insert(0, Carrier { link, owes_since: None });
+        let untold = self.batches.iter_mut().filter(|sent| sent.told.iter().all(|(told, _)| *told != link));
+        untold.map(|sent| sent.tell(&mut self.carriers[0], now, true)).collect()
     }
 
     /// Some peer has answered something, so the node is not cut off.

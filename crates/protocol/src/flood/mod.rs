@@ -24,7 +24,7 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::context::{Context, Violation};
-use crate::links::Links;
+use crate::links::{Links, Peer};
 use crate::pace::Pace;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
@@ -228,6 +228,7 @@ impl Flood {
         let (links, now) = (sender.links, sender.context.now);
         let subscribers: Vec<_> = self.stream.subscribers().collect();
         let outlook = Outlook { links, subscribers: &subscribers, is_lagging: pace != Pace::Prompt, rate, unix_ms };
+        let supplier = self.upstream.supplier(now, rate, |link| links.get(link).is_some_and(Peer::is_outbound));
         for change in self.upstream.review(sender.context, &outlook) {
             match change {
                 Change::Subscribe { link, insists } => {
@@ -241,7 +242,9 @@ impl Flood {
             }
         }
         let fanout = sender.context.config.first_hops;
-        for dispatch in self.first_hop.tick(now, links, self.upstream.first(), fanout) {
+        let mut dispatches = self.first_hop.tick(now, links, self.upstream.first(), fanout);
+        dispatches.extend(supplier.into_iter().flat_map(|link| self.first_hop.adopt(now, link, fanout)));
+        for dispatch in dispatches {
             sender.context.count(Event::Rebroadcast, dispatch.batch.len());
             self.dispatch(sender, &dispatch);
         }

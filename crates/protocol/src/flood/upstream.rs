@@ -126,7 +126,7 @@ impl Upstream {
         let dropped = dropped.or_else(|| self.outgrown(context, outlook));
         self.chosen.retain(|choice| Some(choice.link) != dropped);
         let mut changes: Vec<_> = dropped.map(Change::Unsubscribe).into_iter().collect();
-        let supplier = self.supplier(now, outlook);
+        let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         while let Some((role, link)) = self.next_choice(context, outlook) {
             let drawn_among = outlook.links.outbound_count();
             self.chosen.push(Choice { link, role, since: now, has_won: false, drawn_among });
@@ -181,16 +181,16 @@ impl Upstream {
         self.chosen.iter().filter(|_| is_calm).find(is_outgrown).map(|choice| choice.link)
     }
 
-    /// The peer that has mended most of the gap, if that is worth a trial.
-    fn supplier(&self, now: Instant, outlook: &Outlook) -> Option<LinkId> {
-        let eligible = self.gaps.iter().filter(|(link, _)| self.is_eligible(**link, outlook));
-        let best = eligible.max_by_key(|(_, gap)| gap.count(now) as u64).map(|(&link, _)| link);
+    /// Of some peers, the one that has mended most of the gap, if that is large enough to doubt the flood for.
+    pub fn supplier(&self, now: Instant, rate: f64, is_among: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+        let best = self.gaps.iter().filter(|(link, _)| is_among(**link)).max_by_key(|(_, gap)| gap.count(now) as u64);
         let gap: f64 = self.gaps.values().map(|gap| gap.per_second(now)).sum();
-        best.filter(|_| gap > 2.0 + GAP_SHARE * outlook.rate)
+        best.filter(|_| gap > 2.0 + GAP_SHARE * rate).map(|(&link, _)| link)
     }
 
     fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
-        let (now, listens, supplier) = (context.now, context.config.listens, self.supplier(context.now, outlook));
+        let (now, listens) = (context.now, context.config.listens);
+        let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
         let is_in_doubt = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
         let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;

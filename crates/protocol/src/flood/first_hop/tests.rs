@@ -54,6 +54,21 @@ fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repai
     assert_eq!(first_hop.unbroadcast(), 0);
 }
 
+#[test]
+fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out() {
+    let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    let swallowed = submit(&bench, &mut first_hop, 400);
+    let forge =
+        |first_hop: &mut FirstHop| swallowed.iter().for_each(|it| confirm(&bench, first_hop, it.link, it.receipt));
+    forge(&mut first_hop);
+    let honest = (1..=5).map(LinkId).find(|link| !links_of(&swallowed).contains(link)).unwrap();
+    assert_eq!(links_of(&first_hop.adopt(bench.now(), honest, FANOUT)), [honest].into());
+    for _ in 0..5 {
+        assert!(links_of(&submit(&bench, &mut first_hop, 400)).contains(&honest));
+        forge(&mut first_hop);
+    }
+}
+
 /// Whether clients are ever turned away while they submit a megabyte a second.
 fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
