@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::stream::QUIET_INTERVAL;
 use crate::context::{Context, Violation};
+use crate::links::Links;
 use crate::wire::Receipt;
 use crate::{Event, Instant, LinkId, Message};
 
@@ -36,13 +37,14 @@ struct Account {
     suspended_until: Instant,
     receipts: Vec<Receipt>,
     acked_at: Instant,
+    pushed_at: Instant,
 }
 
 impl Credit {
     /// A peer has pushed so many.
-    pub fn pushed(&mut self, link: LinkId, count: usize) -> Result<(), Violation> {
+    pub fn pushed(&mut self, now: Instant, link: LinkId, count: usize) -> Result<(), Violation> {
         let account = self.links.entry(link).or_default();
-        account.received += count as u64;
+        (account.received, account.pushed_at) = (account.received + count as u64, now);
         account.waste = (account.waste - count as f64 / WASTE_RATIO).max(0.0);
         (account.received <= account.most_granted).then_some(()).ok_or(Violation("a push without credit"))
     }
@@ -88,6 +90,15 @@ impl Credit {
                 context.send(link, Message::Ack { credit: account.granted, receipts });
             }
         }
+    }
+
+    /// Whether pushes are still coming from another peer than this one, whose credit has just been taken back.
+    pub fn is_draining(&self, now: Instant, links: &Links, except: LinkId) -> bool {
+        self.links.iter().filter(|(link, _)| **link != except).any(|(&link, account)| {
+            let is_recent =
+                links.get(link).is_some_and(|peer| now - account.acked_at < 2 * peer.round_trip().timeout());
+            account.received < account.most_granted && now - account.pushed_at < QUIET_INTERVAL && is_recent
+        })
     }
 
     pub fn link_down(&mut self, link: LinkId) {

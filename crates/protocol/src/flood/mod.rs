@@ -103,6 +103,10 @@ impl Flood {
         link: LinkId,
         is_wanted: impl Fn(Slice) -> bool,
     ) {
+        // The last pushes of the old upstream peer would be duplicates of what a new one is asked for.
+        if !context.config.listens && self.credit.is_draining(context.now, links, link) {
+            return;
+        }
         let Some(peer) = links.get_mut(link) else { return };
         self.requests.advance(context, &mut self.seen, (link, peer), is_wanted);
         self.credit.confirm(link, self.requests.take_receipts(link));
@@ -123,8 +127,8 @@ impl Flood {
         Ok(())
     }
 
-    pub fn pushed(&mut self, link: LinkId, count: usize) -> Result<(), Violation> {
-        self.credit.pushed(link, count)
+    pub fn pushed(&mut self, now: Instant, link: LinkId, count: usize) -> Result<(), Violation> {
+        self.credit.pushed(now, link, count)
     }
 
     /// So many of a push were of no use. If it has a receipt, the node holds the whole batch.

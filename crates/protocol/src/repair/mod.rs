@@ -179,7 +179,7 @@ impl Repair {
         let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts);
         self.work.charge(link, now, holdings.take_work());
         let findings = findings?;
-        self.pulls.claimed(now, holdings, (link, peer), &findings.claims);
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
         }
@@ -227,7 +227,7 @@ impl Repair {
     pub fn offered(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
         let now = parties.context.now;
         if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
-            self.pulls.claimed(now, parties.holdings, (link, peer), slices);
+            self.pulls.claimed(now, parties.holdings, (link, peer), slices, self.zones.newest().start);
             // Even an empty offer has all the peer's claims gone through.
             let steps = slices.len() + self.pulls.claims_of(link) / 4;
             self.work.charge(link, now, crate::work::price::SLICE * steps as u64);
@@ -251,7 +251,6 @@ impl Repair {
         };
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
-        let is_owed_in = |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice);
         let terms =
             Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
         holdings.limit_work(self.work.budget(link, context.now));
@@ -322,7 +321,6 @@ impl Repair {
     ) -> Vec<LinkId> {
         let (links, now) = (&*parties.links, parties.context.now);
         self.zones.tick(now, unix_ms);
-        self.zones.follow_flood(rate);
         self.work.scale_to(rate);
         self.responder.tick(now, is_congested);
         let is_far_behind = self.is_far_behind(now, links, rate);
@@ -331,7 +329,7 @@ impl Repair {
         }
         let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
         self.readiness.tick(now, has_claims, is_far_behind);
-        self.pulls.tick(parties.context, links, |slice| self.zones.is_being_flooded(slice) || is_owed_in(slice))
+        self.pulls.tick(parties.context, links, is_owed_in)
     }
 
     /// The node may have missed something until now.

@@ -4,7 +4,7 @@
 //! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
 //!    Parents thus come before their children, and no body comes twice.
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
-//!    is then pulled anyway. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
+//!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
 //!    could deliver each just before, and keep the honest peer's window shut.
 //! 4. **The flood comes first.** While it lags, each peer is asked for its window's floor once a second.
 //! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
@@ -81,20 +81,23 @@ pub(super) struct Terms<F> {
 }
 
 impl Pulls {
-    /// A peer has said what it holds in some slices.
+    /// A peer has said what it holds in some slices. Those from `newest` on have only just left the flood.
     pub fn claimed(
         &mut self,
         now: Instant,
         holdings: &mut Holdings<impl Pool>,
         (link, peer): (LinkId, &Peer),
         slices: &[(Slice, SliceFingerprint)],
+        newest: Slice,
     ) {
         let claims = &mut self.sources.entry(link).or_insert_with(|| Source::new(now)).claims;
         let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
         {
             let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
-            let ripe_at = if theirs.is_in_flight { now + FLIGHT_TIME } else { now };
+            // On long paths the flood takes longer, and is best not raced.
+            let grace = if slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
+            let ripe_at = now + grace + if theirs.is_in_flight { FLIGHT_TIME } else { Duration::ZERO };
             match claims.get_mut(&slice) {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
                 Some(claim) if theirs.is_in_flight => claim.renewed_at = now,
@@ -126,7 +129,8 @@ impl Pulls {
         }
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
-        let candidates = source.candidates(context, last, terms.live, is_busy);
+        let candidates =
+            source.candidates(context, (last, terms.live), PATIENCE + 2 * peer.round_trip().smoothed(), is_busy);
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         (peer.repair.owed, source.asked_at) = (peer.repair.owed + open.unanswered, now);
@@ -233,8 +237,8 @@ impl Source {
     fn candidates(
         &self,
         context: &mut Context,
-        last: Slice,
-        live: SliceRange,
+        (last, live): (Slice, SliceRange),
+        patience: Duration,
         is_busy: impl Fn(Slice) -> bool,
     ) -> Vec<Slice> {
         let (mut overdue, mut free) = (Vec::new(), Vec::new());
@@ -242,13 +246,13 @@ impl Source {
         for (&slice, claim) in self.claims.range(..=last) {
             match claim.ripe_at <= context.now && !live.contains(slice) {
                 true if !is_busy(slice) => free.push(slice),
-                true if claim.waited >= PATIENCE && !is_own(slice) => overdue.push(slice),
+                true if claim.waited >= patience && !is_own(slice) => overdue.push(slice),
                 _ => {}
             }
         }
         overdue.shuffle(&mut context.random);
-        overdue.extend(free);
-        overdue
+        free.extend(overdue);
+        free
     }
 
     /// Takes claims for one pull, until there is no more `room`, and drops those on the way that are worth nothing.

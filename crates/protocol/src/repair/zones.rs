@@ -23,8 +23,6 @@ pub(super) const FLIGHT_TIME: Duration = Duration::from_millis(1500);
 const NEWEST_SLICES: u64 = 40;
 /// So many late stamps in flight make it unlikely that a probe would agree.
 const NOISY_FROM: usize = 3;
-/// The flood is late if it has just brought this many seconds of traffic into the newest zone.
-const LATE_SECONDS: f64 = 0.1;
 const IN_FLIGHT_MAX: usize = 1 << 18;
 
 const _: () = assert!(NEWEST_SLICES + BUCKET <= Query::SLICES_MAX, "an echo must describe the newest zone by slices");
@@ -35,8 +33,6 @@ pub(crate) struct Zones {
     /// The late stamps that the flood has just brought.
     arrivals: VecDeque<(Instant, Slice)>,
     in_flight: BTreeMap<Slice, u64>,
-    /// Where the flood is still at work, if it is late.
-    late: Option<SliceRange>,
 }
 
 impl Zones {
@@ -70,18 +66,6 @@ impl Zones {
         self.in_flight.get(&slice).copied().unwrap_or(0)
     }
 
-    /// Notices a flood that is running late, as it does on long paths. `rate` is in admissions a second.
-    pub fn follow_flood(&mut self, rate: f64) {
-        let recent = SliceRange { start: Slice(self.newest().start.0.saturating_sub(NEWEST_SLICES)), ..self.newest() };
-        let arrivals: u64 = self.in_flight.range(recent.start..recent.end).map(|(_, count)| count).sum();
-        self.late = (arrivals as f64 > NOISY_FROM as f64 + LATE_SECONDS * rate).then_some(recent);
-    }
-
-    /// Whether a late flood is likely to bring the rest of a slice, so that pulling it would only make duplicates.
-    pub fn is_being_flooded(&self, slice: Slice) -> bool {
-        self.late.is_some_and(|late| late.contains(slice))
-    }
-
     /// Whether late stamps are in flight beyond the newest zone.
     pub fn is_noisy(&self) -> bool {
         let newest = self.newest();
@@ -113,7 +97,7 @@ impl Zones {
         queries.filter(|query| query.range.width() > 0).collect()
     }
 
-    fn newest(&self) -> SliceRange {
+    pub fn newest(&self) -> SliceRange {
         let end = self.live().start;
         SliceRange { start: Slice(end.0.saturating_sub(NEWEST_SLICES) / BUCKET * BUCKET), end }
     }

@@ -17,12 +17,12 @@ fn acks(bench: &mut Bench, credit: &mut Credit) -> Vec<(u64, Vec<Receipt>)> {
 fn a_push_needs_credit_which_is_topped_up_before_it_runs_out() {
     let (mut bench, mut credit) = (Bench::new(2), Credit::default());
     assert_eq!(acks(&mut bench, &mut credit), [(ROOM as u64, vec![])]);
-    assert!(credit.pushed(BOB, 1).is_err());
-    credit.pushed(ALICE, 1).unwrap();
+    assert!(credit.pushed(at(0), BOB, 1).is_err());
+    credit.pushed(at(0), ALICE, 1).unwrap();
     assert_eq!(acks(&mut bench, &mut credit), []);
-    credit.pushed(ALICE, ROOM - 2).unwrap();
+    credit.pushed(at(0), ALICE, ROOM - 2).unwrap();
     assert_eq!(acks(&mut bench, &mut credit), [(2 * ROOM as u64 - 1, vec![])]);
-    assert!(credit.pushed(ALICE, ROOM + 1).is_err());
+    assert!(credit.pushed(at(0), ALICE, ROOM + 1).is_err());
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn waste_costs_the_credit_for_longer_each_time_but_not_the_link() {
     let suspensions = [(); 2].map(|()| {
         credit.wasted(&mut bench.context, ALICE, WASTE_BURST as usize + 1);
         assert_eq!(acks(&mut bench, &mut credit), [(credit.links[&ALICE].received, vec![])]);
-        assert_eq!(credit.pushed(ALICE, 10), Ok(()), "these were in flight");
+        assert_eq!(credit.pushed(at(0), ALICE, 10), Ok(()), "these were in flight");
         (0..).find(|_| (bench.pass(ms(100)), !acks(&mut bench, &mut credit).is_empty()).1)
     });
     assert!(suspensions[0] < suspensions[1]);
@@ -43,7 +43,7 @@ fn a_rare_duplicate_is_forgiven() {
     let (mut bench, mut credit) = (Bench::new(1), Credit::default());
     for _ in 0..100 {
         acks(&mut bench, &mut credit);
-        credit.pushed(ALICE, WASTE_RATIO as usize).unwrap();
+        credit.pushed(at(0), ALICE, WASTE_RATIO as usize).unwrap();
         credit.wasted(&mut bench.context, ALICE, 1);
     }
     assert_eq!(bench.context.counters.events(Event::PushSuspended), 0);

@@ -23,7 +23,7 @@ impl Node {
         let theirs = SliceFingerprint { whole: Fingerprint { count, hash: 1 }, sample: 1, is_in_flight: false };
         let slices: Vec<_> = ages.into_iter().map(|age| (slice_before(age), theirs)).collect();
         let Bench { context, links, holdings } = &mut self.bench;
-        self.pulls.claimed(context.now, holdings, (link, links.get(link).unwrap()), &slices);
+        self.pulls.claimed(context.now, holdings, (link, links.get(link).unwrap()), &slices, SliceRange::END_MAX);
     }
 
     /// Returns the ages of the slices that a peer is now asked for.
