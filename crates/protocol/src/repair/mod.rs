@@ -135,8 +135,9 @@ impl Repair {
         {
             self.probe(parties, link, true);
         }
-        while let Some(link) = self.prober.next(now, parties.links, rate, |link| !self.comparisons.contains_key(&link))
-        {
+        while let Some(link) = self.prober.next(now, parties.links, rate, |link| {
+            !self.comparisons.contains_key(&link) && !self.pulls.has_just_failed(link, now)
+        }) {
             self.probe(parties, link, is_deep);
         }
         let witnesses = self.readiness.due(now).filter(|link| !self.comparisons.contains_key(link));

@@ -41,6 +41,8 @@ const CLAIMS_MIN: usize = 256;
 const CLAIMS_MAX: usize = 4096;
 /// How long others are given to get a slice that its holder would not send.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
+/// No longer than a rotation of the probes, so it adds nothing to the bound.
+const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
 const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
 
@@ -57,8 +59,8 @@ struct Source {
     open: VecDeque<Open>,
     asked_at: Instant,
     doubt: TokenBucket,
-    /// Its last pull should have brought something, and did not.
-    has_failed: bool,
+    /// When its last pull ended, if that should have brought something and did not.
+    failed_at: Option<Instant>,
 }
 
 struct Open {
@@ -143,7 +145,7 @@ impl Pulls {
         open.unanswered = open.unanswered.checked_sub(count).ok_or(unasked)?;
         peer.repair.owed -= count;
         if count > 0 {
-            (open.is_promising, source.has_failed) = (false, false);
+            (open.is_promising, source.failed_at) = (false, None);
         }
         Ok(())
     }
@@ -167,7 +169,9 @@ impl Pulls {
                 source.claims.insert(slice, claim);
             }
         }
-        source.has_failed |= open.is_promising && !has_more;
+        if open.is_promising && !has_more {
+            source.failed_at = Some(now);
+        }
         Ok(())
     }
 
@@ -204,9 +208,14 @@ impl Pulls {
         self.busy.contains_key(&slice)
     }
 
+    /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
+    pub fn has_just_failed(&self, link: LinkId, now: Instant) -> bool {
+        self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)
+    }
+
     /// Whether a peer that can be believed has claimed something before this slice that has yet to come.
     pub fn has_claim_before(&self, link: LinkId, end: Slice) -> bool {
-        self.sources.get(&link).filter(|source| !source.has_failed).is_some_and(|source| {
+        self.sources.get(&link).filter(|source| source.failed_at.is_none()).is_some_and(|source| {
             let open = source.open.iter().flat_map(|open| &open.claims);
             source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
         })
@@ -226,7 +235,7 @@ impl Pulls {
 impl Source {
     fn new(now: Instant) -> Self {
         let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self { claims: BTreeMap::new(), open: VecDeque::new(), asked_at: Instant::default(), doubt, has_failed: false }
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), asked_at: Instant::default(), doubt, failed_at: None }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
