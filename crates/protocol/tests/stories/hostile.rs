@@ -235,24 +235,22 @@ fn old_transactions_spread_without_their_ids_being_sent_back() {
 }
 
 #[test]
-fn a_peer_that_is_first_to_announce_and_slow_to_send_gets_no_more_than_a_small_window() {
+fn a_peer_that_is_first_to_announce_and_slow_to_send_delays_nothing_by_more_than_its_own_delay() {
     let mut network = Network::new(&[&[], &[CAROL], &[4], &[ALICE, BOB], &[ALICE]], |node, config| {
         config.upstream = 1;
         config.batch_interval /= if node == MALLORY { 4 } else { 1 };
     });
     let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
-    let (mut rounds, mut was_first) = (Vec::new(), false);
-    for _ in 0..10 {
-        let transactions = network.load(&[ALICE], 2000, milliseconds(1500));
-        let late = transactions[..1000].iter().filter(|it| !network.holds(BOB, it)).count();
-        assert!(late < 300, "she holds up {late}");
-        was_first |= late > 0;
-        rounds.push(transactions);
-        assert!(rounds.iter().rev().nth(2).is_none_or(|due| network.holds_all(BOB, due)), "some are over 3 s late");
+    let mut earlier = Vec::new();
+    for round in 0..10 {
+        let transactions = network.load(&[ALICE], 200, milliseconds(1500));
+        assert!(round > 0 || !network.holds(BOB, &transactions[0]), "she was not first");
+        // What she had been asked for by the end of the last round came then.
+        assert!(network.holds_all(BOB, &earlier));
+        earlier = transactions[..250].to_vec();
         network.release(MALLORY, &parcels);
     }
-    assert!(was_first);
 }
 
 #[test]

@@ -76,7 +76,10 @@ fn scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each() {
     let mut network = Network::line(2);
     let transactions = network.load(&[ALICE], 500, seconds(200));
     network.run_for(seconds(30));
-    let before = network.overhead();
+    let at_rest = network.overhead();
+    network.run_for(seconds(10));
+    // The probes of as long a time would have been sent anyway.
+    let before = 2 * network.overhead() - at_rest;
     transactions.iter().step_by(5000).for_each(|transaction| network.damage(BOB, transaction));
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
