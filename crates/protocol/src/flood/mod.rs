@@ -123,8 +123,12 @@ impl Flood {
         Ok(())
     }
 
-    pub fn pushed(&mut self, link: LinkId, count: usize) -> Result<(), Violation> {
-        self.credit.pushed(link, count)
+    /// What another peer has been asked for is going to come twice, so the push is wasted though it came first.
+    pub fn pushed(&mut self, context: &mut Context, link: LinkId, bodies: &[Transaction]) -> Result<(), Violation> {
+        self.credit.pushed(link, bodies.len())?;
+        let is_owed = |body: &&Transaction| self.requests.is_owed(self.seen.naming.short_id(body.id()));
+        self.credit.wasted(context, link, bodies.iter().filter(is_owed).count());
+        Ok(())
     }
 
     /// So many of a push were of no use. If it has a receipt, the node holds the whole batch.

@@ -237,6 +237,10 @@ impl Requests {
         due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since)
     }
 
+    pub fn is_owed(&self, short_id: ShortId) -> bool {
+        !self.owed.is_free(short_id)
+    }
+
     pub fn is_owed_in(&self, slice: Slice) -> bool {
         self.owed.slices.contains_key(&slice)
     }

@@ -26,7 +26,7 @@ impl<P: Pool> Relay<P> {
         let (now, is_pulled) = (self.context.now, reason == Reason::Pulled);
         match reason {
             Reason::Requested { is_last } => self.flood.answered(now, &mut self.links, link, bodies, is_last)?,
-            Reason::Pushed { .. } => self.flood.pushed(link, bodies.len())?,
+            Reason::Pushed { .. } => self.flood.pushed(&mut self.context, link, bodies)?,
             Reason::Pulled => self.repair.received(&mut self.links, link, bodies.len())?,
         }
         let taken = self.take(link, is_pulled, bodies);
