@@ -18,6 +18,12 @@ fn network_with_follower() -> (Network, usize) {
     (network, follower)
 }
 
+/// A transaction of the usual 400 bytes.
+fn payment(network: &mut Network) -> Transaction {
+    let payload = [&network.transaction().id().hash[..], &[0; 358]].concat();
+    Transaction::new(network.now_ms(), &[], &payload).unwrap()
+}
+
 /// Has a second's worth made, so many times. What each brings must be at these nodes within a limit of its start.
 #[track_caller]
 fn assert_in_time(
@@ -86,9 +92,10 @@ fn a_node_that_is_cut_off_from_some_or_all_of_its_peers_is_never_busy() {
 #[test]
 fn a_node_that_cannot_read_the_whole_load_falls_behind_alone_and_fetches_nothing_twice() {
     let (mut network, slow) = (Network::mesh(8, |_, _| {}), 7);
-    network.limit_downlink(slow, 160_000);
+    network.limit_downlink(slow, 640_000);
     let rest = &LISTENERS[..slow];
-    let transactions = assert_in_time(&mut network, (30, seconds(3)), rest, |it| it.load(rest, 2000, seconds(1)));
+    let transactions =
+        assert_in_time(&mut network, (30, seconds(3)), rest, |it| it.load_with(rest, 2000, seconds(1), payment));
     let held = network.pool(slow).admitted().len();
     assert!(network.events(slow, Event::FellBehind) > 0 && !network.status(slow).caught_up);
     assert!(held > transactions.len() * 2 / 3, "it holds {held} of {}", transactions.len());
