@@ -170,7 +170,8 @@ impl FirstHop {
             }
             _ => {}
         }
-        let may_hurry = !self.is_limited(now);
+        // On a thin uplink, a second copy would only hold up the first.
+        let may_hurry = !self.is_limited(now) && !self.is_late(now, links);
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
                 links

@@ -226,7 +226,7 @@ impl<P: Pool> Relay<P> {
         let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
-        self.repair.send_probes(parties, rate);
+        self.repair.send_probes(parties, rate, self.flood.first_hop().is_limited(now));
         claimants.into_iter().for_each(|link| self.pull(link));
     }
 

@@ -7,7 +7,7 @@ use super::Relay;
 use crate::context::Violation;
 use crate::flood::Sender;
 use crate::repair::Parties;
-use crate::wire::{Echo, Parts, Strain};
+use crate::wire::{Echo, Parts, Pull, Strain};
 use crate::{LinkId, Message, Pool};
 
 impl<P: Pool> Relay<P> {
@@ -49,8 +49,15 @@ impl<P: Pool> Relay<P> {
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         match message {
             Message::Probe(probe) => {
-                let zones =
-                    self.repair.describe(parties, link, probe.zones.iter().map(|&(query, hash)| (query, Some(hash))));
+                // A thin uplink has no room for comparisons with all comers. Its own probes find what they would.
+                let zones = match self.flood.first_hop().is_limited(parties.context.now) {
+                    true => vec![Parts::Refused; probe.zones.len()],
+                    false => self.repair.describe(
+                        parties,
+                        link,
+                        probe.zones.iter().map(|&(query, hash)| (query, Some(hash))),
+                    ),
+                };
                 self.context
                     .send(link, Message::Echo(Echo { unix_ms: self.clock.unix_ms(), report: self.report(), zones }));
                 self.heard_time(link, probe.unix_ms);
@@ -70,7 +77,11 @@ impl<P: Pool> Relay<P> {
                 self.repair.offered(parties, link, &slices);
                 self.pull(link);
             }
-            Message::Pull(pull) => self.repair.serve(parties, &mut self.uploads, link, &pull)?,
+            Message::Pull(pull) => {
+                // There, insisting would only have it sent twice.
+                let insists = pull.insists && !self.flood.first_hop().is_limited(parties.context.now);
+                self.repair.serve(parties, &mut self.uploads, link, &Pull { insists, ..pull })?;
+            }
             Message::PullEnd(outcomes) => {
                 self.repair.pull_ended(self.context.now, &mut self.links, link, &outcomes)?;
                 self.pull(link);

@@ -27,6 +27,8 @@ const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(2);
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Prober {
+    /// Such a node keeps the quiet pace, whatever the traffic.
+    pub is_uplink_thin: bool,
     stranded_since: Option<Instant>,
     due_at: Instant,
     busy_at: Instant,
@@ -48,7 +50,7 @@ impl Prober {
         if now < self.due_at {
             return None;
         }
-        let interval = if now - self.busy_at > QUIET_AFTER { QUIET_INTERVAL } else { INTERVAL };
+        let interval = if self.is_uplink_thin || now - self.busy_at > QUIET_AFTER { QUIET_INTERVAL } else { INTERVAL };
         let interval = interval.min(ROTATION_MAX / links.outbound_count().max(1) as u32);
         self.due_at = self.due_at.max(now - 2 * INTERVAL) + interval;
         rotate(&mut self.last[0], links, is_idle)
