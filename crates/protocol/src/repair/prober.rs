@@ -39,7 +39,14 @@ pub(super) struct Prober {
 
 impl Prober {
     pub fn new(now: Instant) -> Self {
-        Self { stranded_since: None, due_at: now, busy_at: now, deep_due_at: now, last: [LinkId(0); 2] }
+        Self {
+            is_uplink_thin: false,
+            stranded_since: None,
+            due_at: now,
+            busy_at: now,
+            deep_due_at: now,
+            last: [LinkId(0); 2],
+        }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
