@@ -101,3 +101,6 @@ impl Stream {
         self.subscribers.values().fold(0, |sum: u8, &places| sum.saturating_add(places)).min(100)
     }
 }
+
+#[cfg(test)]
+mod tests;

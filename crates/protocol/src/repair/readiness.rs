@@ -120,3 +120,6 @@ impl Readiness {
         self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(until));
     }
 }
+
+#[cfg(test)]
+mod tests;

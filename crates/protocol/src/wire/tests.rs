@@ -34,7 +34,7 @@ fn link_examples() -> Vec<(Message, String)> {
         (Message::Hello(hello), format!("00 04 03 01 03616263 e807 64 1b 14 {SALT_HEX} {SALT_HEX} fe c0000201 e81c")),
         (Message::OldHello(2), "00 02".into()),
         (Message::Addresses(addresses.into()), format!("01 fe c0000201 e81c ff 20010db8{:024} 0200 03 612e62 0300", 1)),
-        (Message::Unknown { kind: 21, size: 2 }, "15 0000".into()),
+        (Message::Unknown { kind: 255, size: 2 }, "ff 0000".into()),
     ]
 }
 
@@ -82,7 +82,7 @@ fn repair_examples() -> Vec<(Message, String)> {
     let pull = Pull { limit: 100, insists: true, salt: SALT, slices: held };
     vec![
         (Message::Probe(probe), "0e e807 01000000 10 20 02000000 08 11".into()),
-        (Message::Echo(echo), "0f e807 07 07 00 0a 05 09000000 00".into()),
+        (Message::Echo(echo), "0f e807 03 07 00 0a 05 09000000 00".into()),
         (Message::Split(vec![tree, sum]), "10 10 20 08 11".into()),
         (Message::Parts(vec![Parts::Refused, slices]), "11 01 0b 0b 09000000 0201 00".into()),
         (Message::Offer(vec![(Slice(16), slice), (Slice(17), slice)]), "12 10 0b090000000201 00 0b090000000201".into()),

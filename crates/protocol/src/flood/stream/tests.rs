@@ -1,0 +1,59 @@
+use super::*;
+use crate::testing::*;
+
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+fn add(stream: &mut Stream, count: usize) {
+    items(count).into_iter().for_each(|item| stream.add(item));
+}
+
+fn sizes(batches: &[Batch]) -> Vec<usize> {
+    batches.iter().map(|batch| batch.len()).collect()
+}
+
+#[test]
+fn the_first_transaction_after_a_lull_leaves_at_once_and_a_few_more_wait_for_others() {
+    let (mut stream, now) = (Stream::default(), at(60_000));
+    stream.flush(now);
+    add(&mut stream, 1);
+    assert!(stream.deadline(BATCH_INTERVAL) <= now);
+    stream.flush(now);
+    add(&mut stream, 1);
+    assert_eq!(stream.deadline(BATCH_INTERVAL), now + QUIET_INTERVAL);
+    add(&mut stream, BATCH_WORTH_SENDING);
+    assert_eq!(stream.deadline(BATCH_INTERVAL), now + BATCH_INTERVAL);
+}
+
+#[test]
+fn each_batch_fits_an_announcement_and_only_the_recent_ones_are_rewound() {
+    let mut stream = Stream::default();
+    add(&mut stream, SHORT_IDS_MAX + 1);
+    assert_eq!(sizes(&stream.flush(at(0))), [SHORT_IDS_MAX, 1]);
+    add(&mut stream, 5);
+    stream.flush(at(0) + REWIND);
+    assert_eq!(sizes(&stream.rewind()), [SHORT_IDS_MAX, 1, 5]);
+    stream.flush(at(1) + REWIND);
+    assert_eq!(sizes(&stream.rewind()), [5]);
+}
+
+#[test]
+fn insisting_gets_a_peer_past_the_places_but_not_past_the_operators_limit() {
+    let taken = |listens, insists| {
+        let mut stream = Stream::default();
+        (0..500).filter(|&link| stream.subscribe(at(0), LinkId(link), listens, insists, 300)).count()
+    };
+    assert_eq!(taken(true, false), usize::from(PLACES / places_for(true)));
+    assert!(taken(false, false) < taken(true, false));
+    assert_eq!(taken(false, true), 300);
+}
+
+#[test]
+fn a_peer_that_has_just_subscribed_and_left_must_wait() {
+    let mut stream = Stream::default();
+    let is_taken = [at(0), at(1), at(0) + SUBSCRIPTION_INTERVAL].map(|now| {
+        stream.unsubscribe(ALICE);
+        stream.flush(now);
+        stream.subscribe(now, ALICE, true, true, 1)
+    });
+    assert_eq!(is_taken, [true, false, true]);
+}
