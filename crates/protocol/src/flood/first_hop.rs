@@ -170,8 +170,9 @@ impl FirstHop {
             }
             _ => {}
         }
-        // On a thin uplink, a second copy would only hold up the first.
-        let may_hurry = !self.is_limited(now) && !self.is_late(now, links);
+        // On a thin uplink, a second copy would only hold up the first. But no uplink is too thin for a few.
+        let is_few = self.bytes as f64 <= WINDOW_FLOOR_BYTES;
+        let may_hurry = !self.is_limited(now) && (is_few || !self.is_late(now, links));
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
                 links
