@@ -69,6 +69,8 @@ struct Open {
     unanswered: usize,
     is_promising: bool,
     is_holding: bool,
+    /// The peer had been delivering when it was asked.
+    is_earned: bool,
 }
 
 /// What bounds the next pull.
@@ -208,8 +210,12 @@ impl Pulls {
         open.for_each(|mut open| release(&mut self.busy, &mut open));
     }
 
+    /// Whether a slice is being pulled from a peer that delivers. Any other could keep the flood out with a claim alone,
+    /// and can bring no more duplicates than its floor.
     pub fn is_pulling(&self, slice: Slice) -> bool {
-        self.busy.contains_key(&slice)
+        let has_slice = |open: &Open| open.claims.binary_search_by_key(&slice, |(slice, _)| *slice).is_ok();
+        let mut open = self.sources.values().flat_map(|source| &source.open);
+        self.busy.contains_key(&slice) && open.any(|open| open.is_holding && open.is_earned && has_slice(open))
     }
 
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
@@ -304,7 +310,8 @@ impl Source {
         let (salt, insists) = terms.filter(|_| !chosen.is_empty())?;
         chosen.sort_unstable_by_key(|(held, _)| held.slice);
         let (slices, claims) = chosen.into_iter().unzip();
-        let open = Open { asked_at: context.now, claims, unanswered: limit, is_promising, is_holding: true };
+        let is_earned = peer.repair.earned(context.now) > 0;
+        let open = Open { asked_at: context.now, claims, unanswered: limit, is_promising, is_holding: true, is_earned };
         Some((Pull { limit: limit as u64, insists, salt, slices }, open))
     }
 }

@@ -67,6 +67,17 @@ fn a_peer_owes_no_more_than_its_window_whatever_it_claims() {
 }
 
 #[test]
+fn only_a_peer_that_delivers_keeps_the_flood_out_of_a_slice() {
+    let mut node = Node::new();
+    node.bench.links.delivered(BOB, node.bench.context.now, 10, true);
+    for (link, age) in [(ALICE, 1), (BOB, 2)] {
+        node.claim(link, [age], 20);
+        assert_eq!(node.pull(link), [age]);
+    }
+    assert_eq!([1, 2].map(|age| node.pulls.is_pulling(slice_before(age))), [false, true]);
+}
+
+#[test]
 fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_patience_in_all() {
     let (mut node, step) = (Node::new(), PATIENCE / 10);
     node.claim(CAROL, [1], 20);
