@@ -6,8 +6,8 @@
 //! - An `insider` lets the puppet take part in the network, so it has real transactions, and tampers with what it says.
 //! - An `outsider` uses the puppet only for greetings, holds nothing, and writes its own messages.
 //!
-//! All of them say that they are idle, take every subscriber, give a receipt for whatever an origin sends them, and open
-//! links of their own, each under a new key. Those that deliver nothing hang up now and then, to start afresh.
+//! All of them say that they are idle, take every subscriber, and open links of their own, each under a new key. Most give a
+//! receipt for whatever an origin sends them. Those that deliver nothing hang up now and then, to start afresh.
 
 mod insider;
 mod later;
@@ -120,12 +120,14 @@ impl Attacker {
 
     fn hear(&mut self, mut input: Input) {
         let stage = &mut self.stage;
+        // An origin that gets no receipts may take its own uplink for the bottleneck.
+        let gives_receipts = stage.has_turned() && !matches!(stage.role.way, Way::Lying | Way::Greedy);
         match &mut input {
             Input::Received { message: Message::Subscribe { insists }, .. } => *insists = true,
             &mut Input::Received { link, message: Message::Probe(_) } if stage.role.way == Way::Alarmist => {
                 stage.send(link, Message::Strain(alarm(Way::Alarmist)));
             }
-            Input::Received { link, message } if stage.has_turned() => stage.forge_receipt(*link, message),
+            Input::Received { link, message } if gives_receipts => stage.forge_receipt(*link, message),
             _ => {}
         }
         match (input, &mut self.actor) {

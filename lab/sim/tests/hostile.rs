@@ -18,9 +18,16 @@ fn passes(text: &str, ways: &[Way]) -> Report {
 fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack() {
     Way::ALL.into_par_iter().for_each(|way| {
         let report = passes("network = { nodes = 18, listening = 0.5 }\nhostile = { share = 0.3, pace = 2 }", &[way]);
-        let is_caught_out = report.counters["letdowns"] > 0;
-        let breaks_its_word = [Way::Withholding, Way::Phantoms, Way::Lying, Way::Orphans, Way::Altering].contains(&way);
-        assert!(is_caught_out || !breaks_its_word, "{way:?} attackers went unnoticed, or did nothing");
+        let signs: &[&str] = match way {
+            Way::Withholding | Way::Phantoms | Way::Lying | Way::Trickling => &["stalled_requests"],
+            Way::Orphans => &["dropped_orphans"],
+            Way::Altering | Way::UnaskedAnswers => &["links_closed_to_attackers"],
+            Way::Sketches => &["failed_decodes"],
+            Way::Duplicating => &["push_suspensions"],
+            _ => &[],
+        };
+        let is_caught_out = signs.iter().all(|&sign| report.counters.get(sign).is_some_and(|&count| count > 0));
+        assert!(is_caught_out, "{way:?} attackers went unnoticed, or did nothing\n{report}");
     });
 }
 
