@@ -20,9 +20,9 @@ use crate::links::Links;
 use crate::measure::Rate;
 use crate::wire::Strain;
 
-const AVERAGED_OVER: Duration = Duration::from_secs(8);
-/// The limit doubles in this time, and is nine times as high after twice that.
-const DOUBLES_AFTER: Duration = Duration::from_secs(10);
+const AVERAGED_OVER: Duration = Duration::from_secs(5);
+/// The limit trebles in this time, and is eleven times as high after twice that.
+const TREBLES_AFTER: Duration = Duration::from_secs(10);
 /// The limit, in transactions a second, for a node that has had no clients.
 const LIMIT_MIN: f64 = 2.0;
 /// The flood has surged if it is this much above its average.
@@ -41,8 +41,18 @@ pub(crate) struct Admission {
 
 enum State {
     Open,
-    Closed,
-    Limited { since: Instant, first_limit: f64, tokens: f64, filled_at: Instant },
+    /// With what had been accepted lately when it closed, and the least that it will reopen at.
+    Closed {
+        since: Instant,
+        accepted: f64,
+        least_limit: f64,
+    },
+    Limited {
+        since: Instant,
+        first_limit: f64,
+        tokens: f64,
+        filled_at: Instant,
+    },
 }
 
 /// The node's own traffic, in transactions a second.
@@ -81,7 +91,7 @@ impl Admission {
     pub fn is_open(&self) -> bool {
         match &self.state {
             State::Open => true,
-            State::Closed => false,
+            State::Closed { .. } => false,
             State::Limited { tokens, .. } => *tokens >= 1.0,
         }
     }
@@ -101,15 +111,23 @@ impl Admission {
 
     fn limit(&mut self, now: Instant, is_overloaded: bool) {
         match &mut self.state {
-            _ if is_overloaded => self.state = State::Closed,
+            State::Closed { .. } if is_overloaded => {}
+            state if is_overloaded => {
+                // One that closes again at once has accepted too little meanwhile to go by.
+                let least_limit =
+                    if let State::Limited { first_limit, .. } = state { 0.75 * *first_limit } else { 0.0 };
+                self.state = State::Closed { since: now, accepted: self.accepted.count(now), least_limit };
+            }
             State::Open => {}
-            State::Closed => {
-                let first_limit = self.accepted.per_second(now).max(LIMIT_MIN);
+            State::Closed { since, accepted, least_limit } => {
+                let average = *accepted / (AVERAGED_OVER + (now - *since)).as_secs_f64();
+                let first_limit = average.max(*least_limit).max(LIMIT_MIN);
                 self.state = State::Limited { since: now, first_limit, tokens: 1.0, filled_at: now };
             }
-            State::Limited { since, .. } if now - *since > 2 * DOUBLES_AFTER => self.state = State::Open,
+            State::Limited { since, .. } if now - *since > 2 * TREBLES_AFTER => self.state = State::Open,
             State::Limited { since, first_limit, tokens, filled_at } => {
-                let limit = *first_limit * (1.0 + (now - *since).div_duration_f64(DOUBLES_AFTER).powi(3));
+                let age = (now - *since).div_duration_f64(TREBLES_AFTER);
+                let limit = *first_limit * (1.0 + age + age.powi(3));
                 *tokens = (*tokens + limit * (now - std::mem::replace(filled_at, now)).as_secs_f64()).min(limit);
             }
         }

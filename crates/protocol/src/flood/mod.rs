@@ -291,7 +291,9 @@ impl Flood {
     /// How far the node is behind the promptest of its upstream peers. The length of a path does not enter into it.
     pub fn lag(&self, now: Instant, links: &Links) -> Duration {
         let lag = |link| Some(self.requests.lag((link, links.get(link)?), now));
-        self.upstream.links().filter_map(lag).min().unwrap_or_default()
+        // One that has only just been subscribed to has had no time to lag.
+        let established = self.upstream.established(now, links).filter_map(lag).min();
+        established.unwrap_or_default()
     }
 
     pub fn places_taken(&self, context: &Context) -> u8 {

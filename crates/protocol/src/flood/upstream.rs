@@ -96,6 +96,13 @@ impl Upstream {
         self.links().next()
     }
 
+    /// Those that have had time to show how well they keep up.
+    pub fn established(&self, now: Instant, links: &Links) -> impl Iterator<Item = LinkId> {
+        let is_established =
+            move |it: &&Choice| links.get(it.link).is_some_and(|peer| now - it.since > peer.round_trip().timeout());
+        self.chosen.iter().filter(is_established).map(|choice| choice.link)
+    }
+
     pub fn contains(&self, link: LinkId) -> bool {
         self.chosen.iter().any(|choice| choice.link == link)
     }
