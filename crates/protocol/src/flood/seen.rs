@@ -11,8 +11,8 @@ use crate::wire::Naming;
 use crate::{Instant, LinkId, ShortId};
 
 /// A peer that announces something later than this after it came here makes the node fetch it again.
-pub(crate) const SEEN_FOR: Duration = Duration::from_secs(8);
-/// 30 MB, or 8 s of 130,000 a second.
+pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
+/// 30 MB, or 10 s of 100,000 a second.
 const RECORDS_MAX: usize = 1 << 20;
 /// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
 /// beyond so many are left out of it, and to the checksum.
