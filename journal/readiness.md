@@ -142,3 +142,17 @@ The run passed, since the verdict asks only that they be ready in the end. With 
 
 A small difference in the newest zone is now ignored once the zone before it covers the return, and that one must agree as ever. They take 5 to 19 s,
 mostly 18. Excusing stragglers as latecomers are excused would take 13 s, but would go by counts alone, and was only reasoned about.
+
+## In the second design
+
+Its first rule gave up on a witness after 8 s, or as soon as a pull from it was 3 s old. The stories, ported with their limits, showed what that costs:
+
+| Story | As first written | What settled it |
+|---|---|---|
+| Three wiped nodes beside one full node that uploads 50 kB/s | Ready without 40,460 of 42,000 | A slow pull is no lie. Only one that ends with nothing is |
+| The same, with that mended and patience renewed by the best peer's claims | Ready without 16,873 | Patience is renewed by what really comes, whoever claims what |
+| The only holder answers 8 s late | Ready without all 100 | 30 s of patience, which is the node's and not the witness's |
+| A node whose clock is a minute behind is paused | Ready without what it had missed | The end of its absence is reckoned on each peer's clock |
+| Nodes that were ready are dialled by the one that holds the pool | Still ready with 1,080 of 20,000 | Any peer's word ends readiness, once much has really come |
+
+There is no last look any more. In its place, whatever comes from before the return has every witness compared again 2 s later, which adds as much to each catch-up.
