@@ -176,8 +176,10 @@ impl Upstream {
     fn outgrown(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
         let with_place =
             self.candidates(context.now, outlook).filter(|(_, peer)| has_place(peer, context.config.listens));
-        let nearest =
-            with_place.filter(|(link, _)| !self.passed_over.contains_key(link)).map(|it| distance(it.1)).min()?;
+        let nearest = with_place
+            .filter(|(link, _)| !self.passed_over.contains_key(link))
+            .map(|it| it.1.round_trip().smoothed())
+            .min()?;
         let is_outgrown = |choice: &&Choice| match choice.role {
             _ if choice.has_won && context.now - choice.since < VERDICT_LIFE => false,
             Role::Near => outlook.links.get(choice.link).is_some_and(|it| distance(it) > nearest * 3 / 2 + NEARER_BY),

@@ -122,7 +122,7 @@ impl Peer {
 
     /// Whether what it was asked for at this time should no longer keep others from being asked.
     pub fn has_stalled(&self, asked_at: Instant, now: Instant) -> bool {
-        now - asked_at > HOLD || self.is_silent(asked_at, now)
+        now - asked_at > HOLD + 2 * self.round_trip().common || self.is_silent(asked_at, now)
     }
 
     /// Whether it has brought nothing at all for twice as long as an answer may take, counting from this time on.
@@ -237,6 +237,10 @@ impl Links {
     /// Dials as needed, and returns the links that have fallen silent.
     pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
         self.dialer.tick(context);
+        let mut round_trips: Vec<_> = self.outbound().map(|(_, peer)| peer.round_trip().smoothed()).collect();
+        round_trips.sort_unstable();
+        let common = round_trips.get(round_trips.len() / 4).copied().unwrap_or_default();
+        self.peers.values_mut().for_each(|peer| peer.link.round_trip.common = common);
         self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id).collect()
     }
 

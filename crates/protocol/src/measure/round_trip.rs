@@ -17,11 +17,13 @@ pub(crate) struct RoundTrip {
     smoothed: Duration,
     least: Duration,
     least_at: Instant,
+    /// What nearly all peers take. If this node's own line or processor has a queue, every answer waits in it.
+    pub common: Duration,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
-        Self { smoothed: first.min(SMOOTHED_MAX), least: first, least_at: now }
+        Self { smoothed: first.min(SMOOTHED_MAX), least: first, least_at: now, common: Duration::ZERO }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {
@@ -43,7 +45,7 @@ impl RoundTrip {
 
     /// After so long, an answer is late.
     pub fn timeout(&self) -> Duration {
-        TIMEOUT_BASE + 2 * self.smoothed
+        TIMEOUT_BASE + 2 * self.smoothed.max(self.common)
     }
 }
 

@@ -52,6 +52,8 @@ pub(crate) struct Repair {
     zones: Zones,
     prober: Prober,
     comparisons: BTreeMap<LinkId, Comparison>,
+    /// When the newest zone was last compared with each peer.
+    looked_at: BTreeMap<LinkId, Instant>,
     pulls: Pulls,
     responder: Responder,
     readiness: Readiness,
@@ -101,6 +103,7 @@ impl Repair {
             pulled_lately: Rate::new(PULLS_REMEMBERED),
             pulled_total: 0,
             served: Rate::default(),
+            looked_at: BTreeMap::new(),
             targets,
             absent_until,
         }
@@ -118,6 +121,7 @@ impl Repair {
     pub fn link_down(&mut self, link: LinkId) {
         self.comparisons.remove(&link);
         self.targets.remove(&link);
+        self.looked_at.remove(&link);
         self.pulls.link_down(link);
         self.readiness.link_down(link);
         self.work.link_down(link);
@@ -394,6 +398,12 @@ impl Repair {
         let margin = (peer.clock_lead.as_millis() as u64).min(lifetime.ttl_ms / 2) / Slice::MS + 2 * BUCKET;
         let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
         let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), is_deep);
+        // What differed a moment ago is still in flight, so another look would tell nothing. The probe is then only a ping.
+        if is_deep || now >= self.looked_at.get(&link).map_or(now, |&at| at + zones::FLIGHT_TIME) {
+            self.looked_at.insert(link, now);
+        } else {
+            queries.clear();
+        }
         let live = (is_deep && !self.is_caught_up()).then(|| Query { range: self.zones.live(), method: Method::Tree });
         queries.extend(live);
         queries.sort_unstable_by_key(|query| query.range);

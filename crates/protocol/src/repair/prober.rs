@@ -22,7 +22,7 @@ const QUIET_AFTER: Duration = Duration::from_secs(15);
 /// However many peers there are, each is probed well before it would take the link for dead.
 const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
 /// The pause between two deep probes while late stamps are in flight.
-const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(2);
+const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(3);
 /// After a stall of the node's own line, the answers that were held up come within this time of each other.
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
 

@@ -69,8 +69,7 @@ struct Open {
     unanswered: usize,
     is_promising: bool,
     is_holding: bool,
-    /// The peer had been delivering when it was asked.
-    is_earned: bool,
+    keeps_flood_out_until: Instant,
 }
 
 /// What bounds the next pull.
@@ -211,11 +210,12 @@ impl Pulls {
     }
 
     /// Whether a slice is being pulled from a peer that delivers. Any other could keep the flood out with a claim alone,
-    /// and can bring no more duplicates than its floor.
+    /// so it gets the time for one answer, and none once it has failed. It can bring no more duplicates than its floor.
     pub fn is_pulling(&self, slice: Slice) -> bool {
         let has_slice = |open: &Open| open.claims.binary_search_by_key(&slice, |(slice, _)| *slice).is_ok();
         let mut open = self.sources.values().flat_map(|source| &source.open);
-        self.busy.contains_key(&slice) && open.any(|open| open.is_holding && open.is_earned && has_slice(open))
+        self.busy.contains_key(&slice)
+            && open.any(|open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
     }
 
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
@@ -310,8 +310,20 @@ impl Source {
         let (salt, insists) = terms.filter(|_| !chosen.is_empty())?;
         chosen.sort_unstable_by_key(|(held, _)| held.slice);
         let (slices, claims) = chosen.into_iter().unzip();
-        let is_earned = peer.repair.earned(context.now) > 0;
-        let open = Open { asked_at: context.now, claims, unanswered: limit, is_promising, is_holding: true, is_earned };
+        let keeps_flood_out_until = context.now
+            + match self.failed_at {
+                _ if peer.repair.earned(context.now) > 0 => CLAIM_LIFE,
+                None => peer.round_trip().timeout().min(PATIENCE / 3),
+                Some(_) => Duration::ZERO,
+            };
+        let open = Open {
+            asked_at: context.now,
+            claims,
+            unanswered: limit,
+            is_promising,
+            is_holding: true,
+            keeps_flood_out_until,
+        };
         Some((Pull { limit: limit as u64, insists, salt, slices }, open))
     }
 }
