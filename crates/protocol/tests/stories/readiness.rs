@@ -148,9 +148,14 @@ fn a_peer_that_spoke_before_the_last_latecomer_came_must_speak_again() {
 #[test]
 fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer() {
     let cases = [ALICE, BOB].into_iter().flat_map(|holder| [250, 500, 750].map(|gap_ms| (holder, gap_ms)));
+    let mut unready = 0;
     for ((holder, gap_ms), wait_ms) in cases.flat_map(|case| (1000..6000).step_by(100).map(move |wait| (case, wait))) {
         let mut network = Network::new(&[&[], &[]], |_, _| {});
         network.meddle(holder, never_announce);
+        // With nothing to catch up on, it would be ready at once.
+        let missed = network.transaction();
+        [ALICE, BOB].into_iter().for_each(|node| network.accept(node, &missed));
+        network.run_for(seconds(3));
         let latecomer = network.transaction();
         let newcomer = network.join(Config::default(), &[ALICE]);
         // So that their probes do not come together.
@@ -162,8 +167,10 @@ fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer(
         network.run_for(milliseconds(300));
         if !network.status(newcomer).caught_up {
             await_ready(&mut network, newcomer, &[latecomer]);
+            unready += 1;
         }
     }
+    assert!(unready > 0, "it was ready too soon to tell");
 }
 
 #[test]
