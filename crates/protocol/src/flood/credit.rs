@@ -18,8 +18,8 @@ const WASTE_RATIO: f64 = 256.0;
 /// And so many at once.
 const WASTE_BURST: f64 = 8.0;
 /// How long a peer that wasted more has to announce. It doubles each time, up to five minutes.
-const SUSPENSION_MIN: Duration = Duration::from_secs(5);
-const SUSPENSIONS_COUNTED: u32 = 6;
+const SUSPENSION_MIN: Duration = Duration::from_secs(20);
+const SUSPENSIONS_COUNTED: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Credit {

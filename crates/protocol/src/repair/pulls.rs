@@ -11,9 +11,9 @@
 //!    something new may cost a kilobyte a second.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
-//! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later. Others can then
-//! hold that claim up for the patience (3 s). For the rest of the time it stands in that peer's own queue, which a window
-//! that nearly trebles in each round trip works off in about six. That is **7 s + 8 R**, whatever the other peers do,
+//! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
+//! hold that claim up for the patience (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a window
+//! that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other peers do,
 //! short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust to spend.
 //!
 //! [window]: crate::measure::Window
@@ -132,8 +132,7 @@ impl Pulls {
         }
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
-        let candidates =
-            source.candidates(context, (last, terms.live), PATIENCE + 2 * peer.round_trip().smoothed(), is_busy);
+        let candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         (peer.repair.owed, source.asked_at) = (peer.repair.owed + open.unanswered, now);
@@ -326,6 +325,11 @@ impl Source {
         };
         Some((Pull { limit: limit as u64, insists, salt, slices }, open))
     }
+}
+
+/// If the node is slow itself, every peer's round trip shows it, and those that owe are given longer.
+fn patience(peer: &Peer) -> Duration {
+    PATIENCE + 4 * peer.round_trip().smoothed()
 }
 
 fn release(busy: &mut BTreeMap<Slice, u32>, open: &mut Open) {

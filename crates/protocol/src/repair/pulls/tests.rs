@@ -82,7 +82,7 @@ fn only_a_peer_that_delivers_keeps_the_flood_out_of_a_slice_for_long() {
 #[test]
 fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_patience_in_all() {
     let mut node = Node::new();
-    let step = (PATIENCE + 2 * node.bench.peer(CAROL).round_trip().smoothed()) / 10;
+    let step = patience(node.bench.peer(CAROL)) / 10;
     node.claim(CAROL, [1], 20);
     for withholder in [ALICE, BOB].into_iter().cycle().take(10) {
         node.claim(withholder, [1], 20);
