@@ -1,11 +1,11 @@
 //! Mallory dials Bob, and tries to keep a payment from him that Alice has accepted.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Announcement, Naming, Reason};
+use tidewire_protocol::wire::{Announcement, Fingerprint, Naming, Outcome, Reason, SliceFingerprint};
 use tidewire_protocol::{CloseReason, Config, Message};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::meddlers::{Kept, naming_in};
+use crate::meddlers::{Kept, naming_in, never_announce};
 use crate::network::Network;
 use crate::*;
 
@@ -122,4 +122,31 @@ fn a_body_from_a_slice_with_the_same_low_bits_is_not_the_one_requested() {
     censor.strike();
     censor.run_for(milliseconds(500));
     assert_eq!(censor.network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
+}
+
+#[test]
+fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_patience_in_all() {
+    for count in [1, 8] {
+        let mut network = Network::line(2);
+        let stranger = Config { discovers: false, upstream: 0, ..Config::default() };
+        let strangers: Vec<_> = (0..count).map(|_| network.join(stranger.clone(), &[BOB])).collect();
+        network.run_for(seconds(5));
+        network.meddle(ALICE, never_announce);
+        let pulls = network.overhear(BOB, |to, message| to != ALICE && matches!(message, Message::Pull(_)));
+        let payment = network.transaction();
+        network.accept(ALICE, &payment);
+        let claim = SliceFingerprint { whole: Fingerprint { count: 1, hash: 1 }, sample: 1, is_in_flight: false };
+        let offer = Message::Offer(vec![(payment.id().slice(), claim)]);
+        strangers.iter().for_each(|&stranger| network.make_puppet(stranger));
+        // They keep claiming it, and end each pull before it is late. The bound is 7 s and 8 round trips.
+        for tenth in 1..=78 {
+            strangers.iter().for_each(|&stranger| network.forge(stranger, BOB, offer.clone()));
+            for (stranger, _) in if tenth % 13 == 0 { pulls.take() } else { Default::default() } {
+                network.forge(stranger, BOB, Message::PullEnd(vec![Outcome::Done]));
+            }
+            network.run_for(milliseconds(100));
+            assert!(tenth > 40 || !network.holds(BOB, &payment), "they held nothing up");
+        }
+        assert!(network.holds(BOB, &payment));
+    }
 }

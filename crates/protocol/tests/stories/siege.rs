@@ -111,7 +111,7 @@ fn upstream_peers_that_fall_behind_cannot_hold_a_node_up() {
 }
 
 #[test]
-fn a_claim_waits_for_thirty_one_withholders_no_longer_than_for_one() {
+fn when_thirty_one_peers_turn_and_withhold_the_last_brings_everything_within_the_bound() {
     for honest_meddler in [behave, never_announce] {
         let mut network = Network::mesh(32, |_, config| config.outbound = 4);
         let peers = Vec::from_iter(0..32);
