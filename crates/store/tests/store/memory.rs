@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU64;
 
-use tidewire_store::{Config, Progress, Store};
+use tidewire_store::{Config, Progress, Room, Store};
 use tidewire_transaction::Transaction;
 
 use crate::simulated::{Faults, SimulatedDisk};
@@ -111,4 +111,12 @@ fn a_follower_that_is_part_of_the_way_through_a_segment_skips_nothing_when_that_
     store.tidy().unwrap();
     assert!(disk.size() < MIB + LARGE);
     assert!(drain(&mut follower).iter().map(|line| &line.transaction).eq(&lasting));
+}
+
+#[test]
+fn rows_that_are_sealed_no_longer_count_against_the_room() {
+    let mut store = open_roomy(&SimulatedDisk::default(), START_MS);
+    (0..170_000).for_each(|serial| _ = store.insert(&transaction(START_MS, serial, 0), START_MS));
+    store.tidy().unwrap();
+    assert_eq!((store.reader().stats().segments, store.room()), (2, Room::Plenty));
 }

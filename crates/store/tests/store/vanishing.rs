@@ -114,3 +114,12 @@ fn a_gap_in_a_finished_segment_is_no_torn_write_even_if_all_newer_files_are_gone
     held.remove(10);
     assert_holds(&open(&disk, START_MS), &held);
 }
+
+#[test]
+fn a_running_store_mends_a_sealed_file_that_loses_its_last_byte() {
+    let (disk, name, _) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    disk.tamper(&name, |bytes| _ = bytes.pop());
+    store.tidy().unwrap();
+    assert_eq!((findings(&disk), store.reader().stats().damage_found), ((100, vec![]), 1));
+}

@@ -68,3 +68,11 @@ fn a_folder_without_its_format_is_not_judged_and_a_torn_end_is_no_damage() {
     assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::DamagedFormat)));
     assert!(!Flaw::TornEnd(1).is_damage());
 }
+
+#[test]
+fn records_after_a_gap_that_was_never_synced_are_part_of_the_torn_end() {
+    let (disk, name, _) = closed_pool(false);
+    disk.tamper("synced", Vec::clear);
+    disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
+    assert_eq!(findings(&disk), (10, vec![Flaw::TornEnd(90 * RECORD_SIZE as u64)]));
+}
