@@ -115,7 +115,7 @@ impl Way {
     /// How much of each link a [deaf](Self::Deaf) attacker reads: enough for the handshake and the greeting.
     pub const DEAF_AFTER_BYTES: usize = 2048;
 
-    /// Whether attackers that [censor](Self::censors) single a transaction out, as they do one in 512.
+    /// Whether attackers that censor single a transaction out, as they do one in 512.
     pub fn is_chosen(id: &TransactionId) -> bool {
         id.hash[30] == 0 && id.hash[31] < 128
     }
