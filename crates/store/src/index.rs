@@ -18,9 +18,11 @@ impl Key {
     pub const ALL: RangeInclusive<Self> = Self(TransactionId { created_ms: u64::MIN, hash: [u8::MIN; 32] })
         ..=Self(TransactionId { created_ms: u64::MAX, hash: [u8::MAX; 32] });
 
-    pub fn all_of(slice: Slice) -> RangeInclusive<Self> {
-        let key = |fill| Self(TransactionId { created_ms: slice.start_ms(), hash: [fill; 32] });
-        key(u8::MIN)..=key(u8::MAX)
+    /// The keys of a slice whose hashes begin with one of these bytes.
+    pub fn within(slice: Slice, first_bytes: &RangeInclusive<u8>) -> RangeInclusive<Self> {
+        let hash = |first, fill| std::array::from_fn(|at| if at == 0 { first } else { fill });
+        let key = |first, fill| Self(TransactionId { created_ms: slice.start_ms(), hash: hash(first, fill) });
+        key(*first_bytes.start(), u8::MIN)..=key(*first_bytes.end(), u8::MAX)
     }
 
     pub fn hash_start(&self) -> u64 {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -62,9 +63,12 @@ impl Rows {
         Some(list[*at as usize].1)
     }
 
-    /// One slice's rows.
-    pub fn slice(&self, slice: Slice) -> Vec<(TransactionId, Place)> {
-        self.slices.get(&slice).map(|rows| rows.list.clone()).unwrap_or_default()
+    /// Those of one slice's rows whose hashes begin with one of these bytes.
+    pub fn slice(&self, slice: Slice, first_bytes: &RangeInclusive<u8>) -> Vec<(TransactionId, Place)> {
+        let rows = self.slices.get(&slice).map_or(&[][..], |rows| &rows.list);
+        let mut found = Vec::with_capacity(rows.len() * first_bytes.len() / 256);
+        found.extend(rows.iter().filter(|(id, _)| first_bytes.contains(&id.hash[0])));
+        found
     }
 
     /// All rows, in the order of their keys.

@@ -3,7 +3,7 @@
 //! A segment never changes from open to sealed, nor is its file rewritten under a reader: the janitor makes a new
 //! `Segment` and puts it in the old one's place, and whoever holds the old one can finish with it.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 
 use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
@@ -127,11 +127,16 @@ impl Segment {
         })
     }
 
-    /// Its share of a slice.
-    pub fn slice(&self, slice: Slice, cache: Option<&BlockCache>) -> Result<Vec<(TransactionId, Place)>, ReadError> {
-        let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().slice(slice)) };
-        let rows = table.rows(&**self.file(), self.checksum, Key::all_of(slice), cache)?;
-        rows.map_or_else(|| Ok(self.rescue(rescued)?.slice(slice)), Ok)
+    /// Its share of a slice, as far as the hashes begin with one of these bytes.
+    pub fn slice(
+        &self,
+        slice: Slice,
+        first_bytes: &RangeInclusive<u8>,
+        cache: Option<&BlockCache>,
+    ) -> Result<Vec<(TransactionId, Place)>, ReadError> {
+        let Index::Sealed { table, rescued } = &self.index else { return Ok(self.rows().slice(slice, first_bytes)) };
+        let rows = table.rows(&**self.file(), self.checksum, Key::within(slice, first_bytes), cache)?;
+        rows.map_or_else(|| Ok(self.rescue(rescued)?.slice(slice, first_bytes)), Ok)
     }
 
     /// The intact records within a range of offsets.

@@ -23,6 +23,9 @@ use crate::{Config, DiskError, ReadError};
 /// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
 const ORDINARY_HOLDERS_MAX: usize = 16;
 
+/// The most rows of a slice that are read at once, in 3 MB.
+const READ_WHOLE_MAX: u64 = 32_768;
+
 pub(crate) struct Shared {
     pub config: Config,
     identity: Identity,
@@ -212,9 +215,15 @@ impl Shared {
         mut visit: impl FnMut(Entry),
     ) -> Result<(), ReadError> {
         let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
+        // A stuffed slice can fill whole segments, so their shares are read a sixteenth at a time.
+        let step = if self.catalog().count(slice) > READ_WHOLE_MAX { 16 } else { 256 };
+        let pieces = (0..=u8::MAX).step_by(step).map(|first| first..=first + (step - 1) as u8);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry).for_each(&mut visit);
+            for piece in pieces.clone() {
+                let rows = self.ask(segment, |segment| segment.slice(slice, &piece, cache))?;
+                rows.into_iter().map(entry).for_each(&mut visit);
+            }
         }
         Ok(())
     }

@@ -96,7 +96,7 @@ impl Store {
         self.shared.entries(slice, entries)
     }
 
-    /// Goes through the same, with no more in memory than one segment's share.
+    /// Goes through the same, with only some thousands in memory at a time.
     pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
         self.shared.for_each_entry(slice, visit)
     }

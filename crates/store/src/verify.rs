@@ -113,7 +113,9 @@ impl Verification {
         for (&slice, segments) in holders.iter().filter(|(_, segments)| segments.len() > 1) {
             let mut seen = HashSet::new();
             for segment in segments {
-                for _ in segment.slice(slice, None).into_iter().flatten().filter(|(id, _)| !seen.insert(*id)) {
+                for _ in
+                    segment.slice(slice, &(0..=u8::MAX), None).into_iter().flatten().filter(|(id, _)| !seen.insert(*id))
+                {
                     *duplicates.entry(segment.number()).or_default() += 1;
                 }
             }

@@ -59,7 +59,7 @@ impl Exchange {
         let (stage, question) = if lead.calls_for_trade() {
             context.counters.count(Event::Trade, 1);
             let salt = context.new_salt();
-            let mut elements = Vec::new();
+            let mut elements = Vec::with_capacity(lead.gap.ours as usize);
             // A node that cannot read is offered more than it lacks, and takes none of it.
             let _ = node.holdings.for_each_id(stretch, |id| elements.push(salt.element(&id)));
             let elements = Elements::new(elements);
@@ -163,10 +163,14 @@ impl Exchange {
 fn lacked(holdings: &mut Holdings<impl Pool>, salt: Salt, offered: &[ShortId]) -> Result<Vec<bool>, Unreadable> {
     let (naming, span, mut is_lacked) = (holdings.naming, holdings.span(), Vec::with_capacity(offered.len()));
     for group in offered.chunk_by(|one, next| one.slice == next.slice) {
-        let (slice, mut had) = (group[0].slice, Vec::new());
-        holdings.for_each_id(Stretch::of_slice(slice), |id| had.push(naming.widened(&id, salt.element(&id)).tag))?;
-        had.sort_unstable();
-        is_lacked.extend(group.iter().map(|name| span.contains(slice) && had.binary_search(&name.tag).is_err()));
+        let (slice, mut is_had) = (group[0].slice, vec![false; group.len()]);
+        holdings.for_each_id(Stretch::of_slice(slice), |id| {
+            let name = naming.widened(&id, salt.element(&id));
+            let from = group.partition_point(|offered| *offered < name);
+            let count = group[from..].iter().take_while(|&&offered| offered == name).count();
+            is_had[from..from + count].fill(true);
+        })?;
+        is_lacked.extend(is_had.into_iter().map(|is_had| span.contains(slice) && !is_had));
     }
     Ok(is_lacked)
 }

@@ -54,6 +54,10 @@ fn looking_for_something_new_in_a_stuffed_slice_seldom_reads_an_index() {
     assert!(new.clone().all(|serial| store.contains(transaction(START_MS, serial, 0).id()) == Ok(false)));
     assert!(disk.reads() - before < new.len() / 2, "{} reads", disk.reads() - before);
     assert!(held.iter().step_by(100).all(|transaction| store.contains(transaction.id()) == Ok(true)));
+    let mut listed: Vec<_> = all_entries(&store).iter().map(|entry| entry.id).collect();
+    let mut expected: Vec<_> = held.iter().map(|transaction| *transaction.id()).collect();
+    [&mut listed, &mut expected].into_iter().for_each(|ids| ids.sort_unstable());
+    assert!(listed == expected, "it is listed in pieces, which must add up");
 }
 
 #[test]
