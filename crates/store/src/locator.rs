@@ -88,7 +88,10 @@ impl Locators {
             shares.fold((0, 0), |(rows, price), share| (rows + u64::from(share.count), price + share.blocks()));
         let wasted = self.wasted_reads.entry(slice).or_default();
         *wasted += reads;
-        rows <= SLICE_ROWS_MAX && *wasted >= price && self.wasted_reads.remove(&slice).is_some()
+        let is_due = rows <= SLICE_ROWS_MAX && *wasted >= price && self.wasted_reads.remove(&slice).is_some();
+        // Or the old and the new would be in memory together.
+        self.stuffed.take_if(|_| is_due && rows > ORDINARY_ROWS_MAX as u64);
+        is_due
     }
 
     /// When memory runs out all the others go, and those that are still needed soon pay for themselves again.

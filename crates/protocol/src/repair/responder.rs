@@ -169,6 +169,8 @@ impl Responder {
         if !node.charge(asker.link, admitted as usize + description.syndromes.len() * price::SYNDROME) {
             return (Answer::Refusal, None);
         }
+        // There is no room for two that are each too large, so the older goes before the newer takes its memory.
+        self.trades.retain(|_, (_, trade)| trade.len().min(admitted as usize) <= HELD_MAX);
         let (mut elements, mut offerable) =
             (Vec::with_capacity(admitted as usize), Vec::with_capacity(admitted as usize));
         let read = node.holdings.for_each_entry(stretch, |entry| {
