@@ -1,0 +1,21 @@
+# Answers that nobody had asked for
+
+**The problem.** An answer to an unknown exchange was taken for a late one, and dropped after it had been decoded. Each zero byte of it became a claim of 16 B, so every link could hold 4 MB, for free.
+**The choice.** A node counts the answers that it is still owed, and closes a link that sends more. Every list has a limit, and nothing is decoded until the protocol has room for it.
+**The number.** Under 114 such links a node took 383 MB and all of a core, and stopped relaying. Now it takes 41 MB and 6.1 s of CPU in the run, against 38 MB and 3.9 s without the attack.
+
+That is `tidewire-lab testnet scenarios/unasked-answers.toml --seed 1`, one run each, on an overloaded machine. The three remedies were measured only together.
+
+## Why three
+
+- **Limits alone leave the processor.** A well-formed offer of 12,288 short IDs can be 1.5 kB on the wire and 200 kB in memory.
+- **Closing alone leaves the first message**, of which every new link may send one.
+- **Those two leave the siblings.** An announcement swells as an offer does, and anyone may send one. Each link used to decode a message and then wait for the driver with it. Now it waits first.
+  A parcel of the smallest transactions swelled too, so it holds at most 2,048.
+
+An honest answer can come after the asker has given up. Remembering which exchanges had timed out would need a table with a bound, and a count for each link does as well.
+
+## What is left
+
+An announcement beyond a peer's allowance is still decoded before it is dropped, and the link stays open, since an honest peer can be over its allowance too. That costs processor time and no memory.
+Reading each link at a limited pace would end it, and was not built.
