@@ -46,3 +46,14 @@ write clearing a failure that the janitor had met. I added tests for those three
 Two bugs were found by reading, before the tests existed. A summary counted as current whenever its count matched, so
 losing one transaction and gaining another revived an old one. And a rewritten segment that had lost its index forgot
 that its records had moved, so a cursor into it could skip.
+
+## What mutants showed
+
+`cargo mutants -p tidewire-store --shuffle` at `aceec39` was stopped after 689 of its 1,241 changes, of which 603 compiled. The tests
+missed 116. Among them: the real `remove` doing nothing, a follower that skips records when its segment is compacted, sealed rows that count
+against the room for ever, and most bounds on memory. `memory.rs`, `upkeep.rs` and a few tests beside them brought that to 75. Those
+that remain are nearly all sizes of buffers, choices that change only speed, log lines, and `<` against `<=` where the two cannot differ.
+
+Look at which test caught each mutant. The first counts were too good: the seeded fault test failed for other reasons, and was
+credited with 39 mutants that it cannot see. One reason was the test's own. It expected one reading of the pool to meet all damage, but
+a record that is still in memory hides the damage under it until newer records push it out.

@@ -110,7 +110,11 @@ fn a_follower_that_is_part_of_the_way_through_a_segment_skips_nothing_when_that_
     store.expire_before(floor_at(START_MS + SPAN_MS + 1_000));
     store.tidy().unwrap();
     assert!(disk.size() < MIB + LARGE);
-    assert!(drain(&mut follower).iter().map(|line| &line.transaction).eq(&lasting));
+    let lines = drain(&mut follower);
+    assert!(lines.iter().map(|line| &line.transaction).eq(&lasting));
+
+    drop(store);
+    assert_eq!(admitted(&open_roomy(&disk, START_MS + SPAN_MS + 1_000), Some(lines[3].cursor)), lasting[4..]);
 }
 
 #[test]
