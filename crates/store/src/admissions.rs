@@ -77,7 +77,8 @@ impl Admissions {
         let floor = self.follow_floor();
         let tail = self.shared.tail();
         let mut bytes = 0;
-        for (count, record) in tail.after(self.after)?.enumerate() {
+        let indexed = tail.after(self.after)?.take_while(|record| self.shared.is_indexed(record.position));
+        for (count, record) in indexed.enumerate() {
             if count == STEP_RECORDS || bytes >= STEP_BYTES {
                 return Some(Progress::More);
             }

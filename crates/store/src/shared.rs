@@ -2,7 +2,7 @@
 //!
 //! No thread holds two locks, or any while it touches the disk.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
+    /// The position of the last record that a look-up can find. The tail may be one ahead of it.
+    indexed: AtomicU64,
     blocks: BlockCache,
     /// The writer waits on this with the tail, and the janitor on the next with the catalog.
     pub writer_bell: Condvar,
@@ -47,6 +49,7 @@ impl Shared {
             runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
+            indexed: 0.into(),
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             janitor_bell: Condvar::new(),
@@ -142,6 +145,14 @@ impl Shared {
         if batch_is_ready {
             self.writer_bell.notify_one();
         }
+    }
+
+    pub fn mark_indexed(&self, position: Position) {
+        self.indexed.store(position.0, Ordering::Release);
+    }
+
+    pub fn is_indexed(&self, position: Position) -> bool {
+        position.0 <= self.indexed.load(Ordering::Acquire)
     }
 
     /// Makes an empty segment the active one. The writer will give it a file.

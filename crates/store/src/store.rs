@@ -74,13 +74,15 @@ impl Store {
         let (id, size) = (*transaction.id(), transaction.size() as u32);
         let origin = self.active.records_end();
         let position = Position::new(self.active.number(), origin);
-        // In this order, so that a reader who finds it in the index also finds its body.
+        // In this order, so that a reader who finds it in the index also finds its body, and a follower who is told of it
+        // finds it in the index.
         self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
         self.active.add(id, Place { origin, offset: origin, size });
         let mut catalog = self.shared.catalog();
         let (usage, pool_size) = (catalog.add(self.active.number(), &id, size), catalog.size());
         let has_just_been_stuffed = catalog.count(id.slice()) == Summary::ORDERED_MAX + 1;
         drop(catalog);
+        self.shared.mark_indexed(position);
         if has_just_been_stuffed {
             // Its set hash is begun while there is little to read. If the disk fails that, the next question begins it.
             let _ = self.shared.summary(id.slice());

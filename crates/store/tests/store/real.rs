@@ -91,3 +91,21 @@ fn a_follower_misses_nothing_while_segments_are_written_sealed_and_rewritten() {
     store.tidy().unwrap();
     assert_eq!(reader.stats().damage_found, 0);
 }
+
+#[test]
+fn what_a_follower_is_told_of_can_be_fetched_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = Store::open(folder.path(), Config { max_size: 1 << 30, ..CONFIG }, START_MS).unwrap();
+    let reader = store.reader();
+    std::thread::scope(|scope| {
+        scope.spawn(|| fill(&mut store, START_MS, 100_000, 20));
+        let mut follower = reader.admissions(None, NonZeroU64::MIN);
+        let mut told = 0;
+        while told < 100_000 {
+            let mut lines = drain(&mut follower);
+            told += lines.len();
+            let Some(newest) = lines.pop() else { continue };
+            assert_eq!(reader.get(newest.transaction.id()), Ok(Some(newest.transaction)));
+        }
+    });
+}
