@@ -2,7 +2,7 @@
 //!
 //! No thread holds two locks, or any while it touches the disk.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
@@ -23,12 +23,17 @@ use crate::{Config, DiskError, ReadError};
 /// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
 const ORDINARY_HOLDERS_MAX: usize = 16;
 
+/// The most rows of a slice that are read at once, in 3 MB.
+const READ_WHOLE_MAX: u64 = 32_768;
+
 pub(crate) struct Shared {
     pub config: Config,
     identity: Identity,
     pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
+    /// The position of the last record that a look-up can find. The tail may be one ahead of it.
+    indexed: AtomicU64,
     blocks: BlockCache,
     /// The writer waits on this with the tail, and the janitor on the next with the catalog.
     pub writer_bell: Condvar,
@@ -44,6 +49,7 @@ impl Shared {
             runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
+            indexed: 0.into(),
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             janitor_bell: Condvar::new(),
@@ -141,6 +147,14 @@ impl Shared {
         }
     }
 
+    pub fn mark_indexed(&self, position: Position) {
+        self.indexed.store(position.0, Ordering::Release);
+    }
+
+    pub fn is_indexed(&self, position: Position) -> bool {
+        position.0 <= self.indexed.load(Ordering::Acquire)
+    }
+
     /// Makes an empty segment the active one. The writer will give it a file.
     pub fn begin_segment(&self, number: u64) -> Arc<Segment> {
         let segment = Arc::new(Segment::empty(Checksum::new(self.identity.secret, number)));
@@ -212,9 +226,15 @@ impl Shared {
         mut visit: impl FnMut(Entry),
     ) -> Result<(), ReadError> {
         let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
+        // A stuffed slice can fill whole segments, so their shares are read a sixteenth at a time.
+        let step = if self.catalog().count(slice) > READ_WHOLE_MAX { 16 } else { 256 };
+        let pieces = (0..=u8::MAX).step_by(step).map(|first| first..=first + (step - 1) as u8);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            self.ask(segment, |segment| segment.slice(slice, cache))?.into_iter().map(entry).for_each(&mut visit);
+            for piece in pieces.clone() {
+                let rows = self.ask(segment, |segment| segment.slice(slice, &piece, cache))?;
+                rows.into_iter().map(entry).for_each(&mut visit);
+            }
         }
         Ok(())
     }
