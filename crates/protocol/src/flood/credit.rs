@@ -37,6 +37,8 @@ struct Account {
     suspended_until: Instant,
     receipts: Vec<Receipt>,
     acked_at: Instant,
+    /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
+    changed_at: Instant,
     pushed_at: Instant,
 }
 
@@ -84,6 +86,9 @@ impl Credit {
             let left = account.granted.saturating_sub(account.received);
             let is_due = !account.receipts.is_empty() && context.now - account.acked_at >= QUIET_INTERVAL;
             if is_due || 4 * left < 3 * room && upstream == Some(link) || room == 0 && left > 0 {
+                if room > 0 || left > 0 {
+                    account.changed_at = context.now;
+                }
                 (account.granted, account.acked_at) = (account.received + room, context.now);
                 account.most_granted = account.most_granted.max(account.granted);
                 let receipts = std::mem::take(&mut account.receipts);
@@ -96,7 +101,7 @@ impl Credit {
     pub fn is_draining(&self, now: Instant, links: &Links, except: LinkId) -> bool {
         self.links.iter().filter(|(link, _)| **link != except).any(|(&link, account)| {
             let is_recent =
-                links.get(link).is_some_and(|peer| now - account.acked_at < 2 * peer.round_trip().timeout());
+                links.get(link).is_some_and(|peer| now - account.changed_at < 2 * peer.round_trip().timeout());
             account.received < account.most_granted && now - account.pushed_at < QUIET_INTERVAL && is_recent
         })
     }

@@ -58,3 +58,18 @@ fn receipts_share_an_ack_and_never_overfill_it() {
     let receipts: Vec<_> = acks(&mut bench, &mut credit).into_iter().map(|(_, receipts)| receipts.len()).collect();
     assert_eq!(receipts, [crate::wire::SHORT_IDS_MAX]);
 }
+
+#[test]
+fn a_peer_whose_credit_was_taken_back_cannot_keep_others_from_being_asked_for_long() {
+    let (mut bench, mut credit) = (Bench::new(2), Credit::default());
+    acks(&mut bench, &mut credit);
+    let mut is_draining = || {
+        bench.pass(QUIET_INTERVAL);
+        credit.pushed(bench.now(), ALICE, 1).unwrap();
+        credit.confirm(ALICE, [Receipt(0)]);
+        credit.flush(&mut bench.context, None, |_| 0);
+        credit.is_draining(bench.now(), &bench.links, BOB)
+    };
+    assert!(is_draining());
+    assert!((0..50).any(|_| !is_draining()));
+}
