@@ -138,7 +138,7 @@ fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_patience_i
         let claim = SliceFingerprint { whole: Fingerprint { count: 1, hash: 1 }, sample: 1, is_in_flight: false };
         let offer = Message::Offer(vec![(payment.id().slice(), claim)]);
         strangers.iter().for_each(|&stranger| network.make_puppet(stranger));
-        // They keep claiming it, and end each pull before it is late. The bound is 7 s and 8 round trips.
+        // They keep claiming it, and end each pull before it is late. Bob has 7 s and 8 round trips.
         for tenth in 1..=78 {
             strangers.iter().for_each(|&stranger| network.forge(stranger, BOB, offer.clone()));
             for (stranger, _) in if tenth % 13 == 0 { pulls.take() } else { Default::default() } {

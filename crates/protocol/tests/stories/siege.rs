@@ -122,7 +122,7 @@ fn when_thirty_one_peers_turn_and_withhold_the_last_brings_everything_within_the
             let meddler = if peer == honest { honest_meddler } else { withhold_bodies };
             network.meddle(peer, move |to, message| if to == victim { meddler(to, message) } else { Some(message) });
         }
-        // The bound is 7 s and eight round trips.
+        // The bound is 7 s and some round trips, of which eight are allowed here.
         let mut tenths = Vec::new();
         for tenth in 0..200_usize {
             tenths.push(network.load(&peers, 500, milliseconds(100)));

@@ -1,7 +1,7 @@
 //! Networks whose nodes do not all run the same release.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use tidewire_protocol::wire::{Features, Reason};
@@ -31,6 +31,7 @@ fn install(release: usize, config: &mut Config) {
 struct Rollout {
     network: Network,
     releases: Rc<RefCell<[usize; NODES]>>,
+    pushed_to: Rc<RefCell<BTreeSet<usize>>>,
     /// What has been accepted in each tenth of the last ten seconds.
     recent: VecDeque<Vec<Transaction>>,
 }
@@ -42,18 +43,19 @@ impl Rollout {
             (config.listens, config.outbound) = (node < LISTENERS, 4);
             install(0, config);
         });
-        let releases = Rc::new(RefCell::new([0; NODES]));
+        let (releases, pushed_to) = (Rc::new(RefCell::new([0; NODES])), Rc::new(RefCell::new(BTreeSet::new())));
         for node in 0..NODES {
-            let releases = releases.clone();
+            let (releases, pushed_to) = (releases.clone(), pushed_to.clone());
             network.meddle(node, move |to, message| {
                 let is_push = matches!(message, Message::Bodies { reason: Reason::Pushed { .. }, .. });
                 let is_grant = matches!(message, Message::Ack { credit, .. } if credit > 0);
                 let are_both_new = releases.borrow()[node] > 0 && releases.borrow()[to] > 0;
                 assert!(are_both_new || !is_push && !is_grant, "{node} uses a feature that it or {to} lacks");
+                pushed_to.borrow_mut().extend(is_push.then_some(to));
                 Some(message)
             });
         }
-        Self { network, releases, recent: VecDeque::new() }
+        Self { network, releases, pushed_to, recent: VecDeque::new() }
     }
 
     fn upgrade(&mut self, node: usize) {
@@ -95,11 +97,10 @@ fn a_network_under_load_is_rolled_from_one_version_to_the_next_with_every_promis
         rollout.upgrade(node);
         rollout.run_for(20);
     }
-    let announced = rollout.network.received(NODES - 1, Traffic::Announcements);
     rollout.run_for(100);
 
-    let Rollout { mut network, recent, .. } = rollout;
-    assert!(network.received(NODES - 1, Traffic::Announcements) - announced < 1000, "it is not being pushed to");
+    let Rollout { mut network, recent, pushed_to, .. } = rollout;
+    assert_eq!(*pushed_to.borrow(), (0..NODES).collect(), "the new feature is not in use");
     network.run_for(seconds(2));
     network.assert_everywhere(&Vec::from(recent).concat());
     for node in 0..NODES {
