@@ -59,7 +59,9 @@ fn tricklers_cannot_make_a_node_take_itself_for_the_slow_one_and_wait() {
 #[test]
 fn one_honest_link_is_enough_in_both_directions() {
     let siege = "network = { nodes = 8, listening = 0.5 }\nnode.max_inbound = 44\nhostile = { siege = true, pace = 2 }";
-    for ways in [&Way::ALL[..], &[Way::Selective]] {
+    // Most of the ways from `Twins` on bring the victim transactions, so a mix without them is no easier.
+    let (earlier, _) = Way::ALL.split_at(Way::ALL.iter().position(|&way| way == Way::Twins).unwrap());
+    for ways in [&Way::ALL[..], earlier, &[Way::Selective]] {
         let report = passes(siege, ways);
         assert!(["victim", "chosen"].iter().all(|&promise| report.verdicts.iter().any(|it| it.promise == promise)));
     }
