@@ -1,24 +1,36 @@
-//! The moments in a node's run after which it answers differently. Each is passed once, and both threads go by it.
+//! The moments in a node's run after which it answers differently. Both threads go by them.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
+use tidewire_store::Reader;
 use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Milestones {
-    caught_up: OnceLock<()>,
+    caught_up: Mutex<CaughtUp>,
     stops_by: OnceLock<Instant>,
 }
 
+/// How much damage the pool had found when the node last caught up, if it has since it started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CaughtUp(Option<u64>);
+
+impl CaughtUp {
+    /// Whether that still holds. Otherwise the pool may be any part of the whole.
+    ///
+    /// Ask after reading the pool, since reading is what finds damage.
+    pub fn holds_for(self, pool: &Reader) -> bool {
+        self.0 == Some(pool.stats().damage_found)
+    }
+}
+
 impl Milestones {
-    pub fn note_caught_up(&self) {
-        let _ = self.caught_up.set(());
+    pub fn note_caught_up(&self, damage_found: u64) {
+        *self.caught_up.lock().expect("panics abort") = CaughtUp(Some(damage_found));
     }
 
-    /// Whether the node has caught up at any time since it started. Until then its pool may be any part of the whole.
-    ///
     /// Ask before reading the pool, or the node could catch up between the two, and deny what it then holds.
-    pub fn has_caught_up(&self) -> bool {
-        self.caught_up.get().is_some()
+    pub fn caught_up(&self) -> CaughtUp {
+        *self.caught_up.lock().expect("panics abort")
     }
 
     pub fn note_stopping(&self, by: Instant) {

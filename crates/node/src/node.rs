@@ -104,7 +104,7 @@ impl Node {
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay.clone() };
         let addresses = AddressFile::new(&config.data_dir);
         let known = known_listeners(&config, &addresses);
-        let vitals = Vitals::new(known.is_empty(), relay.listens);
+        let vitals = Vitals::new(known.is_empty(), relay.listens, store.reader().stats().damage_found);
         let api = Arc::new(Api {
             milestones: vitals.milestones.clone(),
             crowd: Default::default(),

@@ -200,6 +200,10 @@ impl Catalog {
         self.failed_reads.contains_key(&number) || self.segments.get(&number).is_some_and(|filed| filed.damaged)
     }
 
+    pub fn has_damaged_segment(&self) -> bool {
+        self.segments.values().any(|filed| filed.damaged)
+    }
+
     pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
         std::mem::take(&mut self.damaged_slices).into_iter().collect()
     }

@@ -166,6 +166,11 @@ impl Store {
         matches!(self.shared.find(id), Ok(Some((segment, place))) if self.shared.tail().is_synced(segment.position(place)))
     }
 
+    /// Whether damage has been found whose cost is not known yet, since its segment has still to be rewritten.
+    pub fn is_mending(&self) -> bool {
+        self.shared.catalog().has_damaged_segment()
+    }
+
     /// The slices that have lost transactions to damage since the last call. Their summaries have changed.
     pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
         self.shared.catalog().take_damaged_slices()

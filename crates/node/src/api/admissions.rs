@@ -2,11 +2,11 @@
 //!
 //! A stream is only a position in the log. One that is not being read is not polled, and costs its last chunk.
 
-use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Extension};
 use bytes::Bytes;
 use data_encoding::BASE64;
 use serde::Deserialize;
@@ -15,12 +15,12 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_store::{Admission, Admissions, Progress};
-use tokio::task::JoinError;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Hex, Problem};
-use super::{Api, Query, Shared};
+use super::{Api, NOT_CAUGHT_UP, Query, Shared};
 use crate::crowd::{Client, Purpose};
+use crate::milestones::CaughtUp;
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -82,8 +82,9 @@ pub(super) async fn stream(
 ) -> Result<Response, Problem> {
     let after = options.after.map(|cursor| cursor.parse()).transpose().map_err(Problem::invalid)?;
     let (sample, follow) = (options.sample.unwrap_or(NonZeroU64::MIN), options.follow.unwrap_or(true));
+    let caught_up = api.milestones.caught_up();
     if !follow {
-        api.require_whole_pool(options.partial)?;
+        api.require_whole_pool(caught_up, options.partial)?;
         // A stream that meets the trouble later can only wait.
         api.pool.check_readable().map_err(Problem::busy)?;
     }
@@ -93,6 +94,7 @@ pub(super) async fn stream(
         sample,
         progress: Progress::More,
         follow,
+        whole_since: (options.partial != Some(true)).then_some(caught_up),
         bodies: options.bodies.unwrap_or(false),
         client,
     };
@@ -106,19 +108,24 @@ struct Stream {
     sample: NonZeroU64,
     progress: Progress,
     follow: bool,
+    /// Unless a part will do. A listing that has met damage is broken off, since its end would say that there is no more.
+    whole_since: Option<CaughtUp>,
     bodies: bool,
     client: Client,
 }
 
 impl Stream {
     /// One or more lines, or `None` at the end.
-    async fn next_chunk(mut self) -> Result<Option<(Bytes, Self)>, JoinError> {
+    async fn next_chunk(mut self) -> Result<Option<(Bytes, Self)>, BoxError> {
         let mut chunk = String::new();
         while chunk.is_empty() {
             match self.progress {
                 Progress::More => tokio::task::yield_now().await,
                 Progress::CaughtUp if self.follow => tokio::time::sleep(FOLLOW_INTERVAL).await,
-                Progress::CaughtUp => return Ok(None),
+                Progress::CaughtUp if self.whole_since.is_none_or(|it| it.holds_for(&self.api.pool)) => {
+                    return Ok(None);
+                }
+                Progress::CaughtUp => return Err(NOT_CAUGHT_UP.into()),
             }
             let size_max = if self.client.make_room(Purpose::Reading) { CHUNK_SIZE } else { FRUGAL_CHUNK_SIZE };
             let mut found = Vec::new();

@@ -36,7 +36,7 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         known_addresses: status.known_addresses,
         backlog: status.backlog,
         caught_up: status.caught_up,
-        partial: !api.milestones.has_caught_up(),
+        partial: !api.milestones.caught_up().holds_for(&api.pool),
         catch_up: snapshot.catch_up,
         downloads: status.downloads,
         unbroadcast: status.unbroadcast,

@@ -35,7 +35,7 @@ use crate::crowd::{Client, Crowd, Purpose};
 use crate::driver::{Request, STOPPING};
 use crate::errands::Errands;
 use crate::link::Meter;
-use crate::milestones::Milestones;
+use crate::milestones::{CaughtUp, Milestones};
 use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
@@ -49,7 +49,7 @@ const BUFFER_SIZE: usize = 16 << 10;
 /// How long the unread rest of a refused request is swallowed.
 const LINGER: Duration = Duration::from_secs(2);
 
-const NOT_CAUGHT_UP: &str = "this node has not caught up since it started";
+const NOT_CAUGHT_UP: &str = "this node has not caught up since it started or found damage";
 
 /// What the handlers share.
 pub(crate) struct Api {
@@ -106,8 +106,8 @@ impl Api {
     }
 
     /// Refuses to sum up a pool that may be incomplete, unless the client has asked for just that.
-    fn require_whole_pool(&self, partial: Option<bool>) -> Result<(), Problem> {
-        if partial == Some(true) || self.milestones.has_caught_up() {
+    fn require_whole_pool(&self, caught_up: CaughtUp, partial: Option<bool>) -> Result<(), Problem> {
+        if partial == Some(true) || caught_up.holds_for(&self.pool) {
             return Ok(());
         }
         Err(Problem::not_ready(format_args!("{NOT_CAUGHT_UP}; ask again later, elsewhere, or with partial=true")))

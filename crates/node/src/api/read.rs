@@ -32,9 +32,9 @@ pub(super) async fn transaction(
     let id: TransactionId = id.map_err(Problem::invalid)?.parse().map_err(Problem::invalid)?;
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
-    let (pool, has_caught_up) = (api.pool.clone(), api.milestones.has_caught_up());
+    let (pool, caught_up) = (api.pool.clone(), api.milestones.caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
-    let found = found.ok_or_else(|| match has_caught_up {
+    let found = found.ok_or_else(|| match caught_up.holds_for(&api.pool) {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
     })?;
@@ -75,7 +75,8 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
     if from_ms > to_ms {
         return Err(Problem::invalid("from_ms is later than to_ms"));
     }
-    api.require_whole_pool(stretch.partial)?;
+    let caught_up = api.milestones.caught_up();
+    api.require_whole_pool(caught_up, stretch.partial)?;
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
         let step = move || {
@@ -90,6 +91,7 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
         (hashed, ids, hasher) = api.off_thread(step).await??;
         count += hashed;
         if hashed < DIGEST_STEP {
+            api.require_whole_pool(caught_up, stretch.partial)?;
             return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));
         }
     }

@@ -21,6 +21,7 @@ use super::batch::split_batch;
 use super::{Api, NOT_CAUGHT_UP, Shared, stopping};
 use crate::crowd::{Client, Loan, Purpose};
 use crate::driver::{Judgement, Request, SYNC_PATIENCE, Submission, Synced};
+use crate::milestones::CaughtUp;
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
 /// About what a member takes in memory beside its bytes: its ID, its verdict and its answer.
@@ -110,11 +111,11 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let has_caught_up = self.milestones.has_caught_up();
+        let caught_up = self.milestones.caught_up();
         let (reply, judgement) = oneshot::channel();
         let submission = Submission { transactions, for_bodies, for_answers, reply };
         let answers = match self.hand_over(submission, judgement).await? {
-            Some(judgement) => self.answers(judgement, has_caught_up).await,
+            Some(judgement) => self.answers(judgement, caught_up).await,
             None => Vec::new(),
         };
         // A driver that stopped before it answered may have taken some, so the batch cannot be refused as a whole.
@@ -142,7 +143,7 @@ impl Api {
         }
     }
 
-    async fn answers(&self, judgement: Judgement, has_caught_up: bool) -> Vec<Answer> {
+    async fn answers(&self, judgement: Judgement, caught_up: CaughtUp) -> Vec<Answer> {
         let Judgement { verdicts, synced, repeats, loan: _loan } = judgement;
         let durable = match synced {
             Synced::Done => Ok(()),
@@ -153,7 +154,7 @@ impl Api {
         let answers = verdicts.into_iter().map(|(id, verdict)| match verdict {
             Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
             // `clock` would tell the wallet to pay again.
-            Verdict::Clock(time_ms) if id.created_ms < time_ms && !has_caught_up => {
+            Verdict::Clock(time_ms) if id.created_ms < time_ms && !caught_up.holds_for(&self.pool) => {
                 Problem::busy(format_args!("{NOT_CAUGHT_UP}, so it cannot tell whether this is a repeat")).into()
             }
             verdict => self.answer(id, verdict, &durable),

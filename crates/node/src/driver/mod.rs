@@ -195,8 +195,7 @@ impl Driver {
     fn inspect(&mut self) -> Snapshot {
         // A process that has just been woken must not answer with what it knew before.
         self.relay.pool_mut().check_syncs();
-        self.handle(self.clocks.now(), Input::Tick);
-        self.note_catching_up();
+        self.tick_relay(self.clocks.now());
         self.snapshot()
     }
 
@@ -207,14 +206,27 @@ impl Driver {
         }
         pool.check_syncs();
         pool.end_long_waits();
-        let damaged = pool.store.take_damaged_slices();
-        damaged.into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
-        self.handle(now, Input::Tick);
-        self.note_catching_up();
+        self.tick_relay(now);
         self.check_vitals();
         self.relay.pool_mut().time.save_if_due();
         self.addresses.save_if_due(|| self.relay.remembered());
         Ok(())
+    }
+
+    /// Tells the protocol of damage and of the time, and the API if the node has caught up.
+    fn tick_relay(&mut self, now: Now) {
+        // In this order, the protocol hears of all that the counted damage has cost, unless the store is still mending.
+        let (store, pool) = (&mut self.relay.pool_mut().store, &self.network.bodies);
+        let was_caught_up = self.vitals.milestones.caught_up().holds_for(pool);
+        let mended = (!was_caught_up).then(|| pool.stats().damage_found).filter(|_| !store.is_mending());
+        store.take_damaged_slices().into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
+        self.handle(now, Input::Tick);
+        if let Some(damage_found) = mended {
+            let status = self.relay.status();
+            if status.caught_up || self.vitals.knows_no_other(&status) {
+                self.vitals.milestones.note_caught_up(damage_found);
+            }
+        }
     }
 
     fn handle(&mut self, now: Now, input: Input) {

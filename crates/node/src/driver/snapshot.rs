@@ -40,12 +40,6 @@ impl Driver {
         }
     }
 
-    pub(super) fn note_catching_up(&self) {
-        if !self.vitals.milestones.has_caught_up() && self.relay.status().caught_up {
-            self.vitals.milestones.note_caught_up();
-        }
-    }
-
     pub(super) fn check_vitals(&mut self) {
         if self.vitals.is_due() {
             self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());

@@ -35,6 +35,8 @@ pub(crate) struct Vitals {
     pub milestones: Arc<Milestones>,
     /// With no seed and no listener the node is a network of one, which has no peer to wait for.
     stands_alone: bool,
+    /// It began with no seed and no remembered peer, and has had no peer since.
+    is_first: bool,
     /// Why the last dial or outbound link came to nothing, since the node last had a peer.
     pub last_failure: Option<String>,
     /// Oldest first, and never empty.
@@ -48,10 +50,10 @@ pub(crate) struct Vitals {
 
 impl Vitals {
     /// A node that knows of no other is the first of its network, and has nothing to catch up on.
-    pub fn new(is_first: bool, listens: bool) -> Self {
+    pub fn new(is_first: bool, listens: bool, damage_found: u64) -> Self {
         let (milestones, stands_alone) = (Arc::<Milestones>::default(), is_first && !listens);
         if is_first {
-            milestones.note_caught_up();
+            milestones.note_caught_up(damage_found);
         }
         if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
@@ -60,6 +62,7 @@ impl Vitals {
         Self {
             milestones,
             stands_alone,
+            is_first,
             last_failure: None,
             samples: [start].into(),
             before_catch_up: start,
@@ -85,7 +88,7 @@ impl Vitals {
         }
         self.samples.push_back((now, totals));
         if !status.peers.is_empty() {
-            self.last_failure = None;
+            (self.last_failure, self.is_first) = (None, false);
         }
         if status.caught_up || status.peers.is_empty() {
             self.before_catch_up = (now, totals);
@@ -105,6 +108,11 @@ impl Vitals {
                 Remark::Nothing => {}
             }
         }
+    }
+
+    /// Whether there is nobody from whom the node could get back what it has lost.
+    pub fn knows_no_other(&self, status: &Status) -> bool {
+        self.is_first && status.peers.is_empty()
     }
 
     /// The store knows better than the protocol why it has no room.

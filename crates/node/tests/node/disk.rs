@@ -2,13 +2,15 @@
 
 use serde_json::Value;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use tidewire_node::{Config, POOL_FOLDER, SystemClock, WallClock, verify};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Health, TestNode, eventually, framed, payment};
+use crate::harness::{Health, Tap, TestNode, eventually, framed, payment};
 
 /// Enough for several segments of the smallest pool.
 const COUNT: u64 = 1000;
@@ -64,6 +66,17 @@ fn find(file: &Path, wanted: &[u8]) -> Option<u64> {
     fs::read(file).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted).map(|offset| offset as u64)
 }
 
+/// Of one in the oldest segment.
+fn damage(node: &TestNode, victim: &Transaction) {
+    let segment = oldest_segment(&node.config);
+    let offset = find(&segment, victim.payload()).unwrap();
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], offset).unwrap();
+}
+
+fn status_of(node: &TestNode, transaction: &Transaction) -> u16 {
+    node.request("GET", &format!("/v1/transactions/{}", transaction.id()), b"").0
+}
+
 fn is_sound(config: &Config) -> bool {
     !verify(&config.data_dir, |_, _| ()).unwrap().flaws.iter().any(|(_, flaw)| flaw.is_damage())
 }
@@ -111,12 +124,45 @@ fn a_damaged_transaction_is_fetched_again_from_a_peer() {
     let node = holding(&held).restart(|config| dial(config, &peer));
     wait_until_both_hold(COUNT, [&node, &peer]);
     // Far enough into the past that the hash tree has its slice summed up with others.
-    let (victim, segment) = (&held[220], oldest_segment(&node.config));
-    let offset = find(&segment, victim.payload()).unwrap();
-    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], offset).unwrap();
+    let victim = &held[220];
+    damage(&node, victim);
 
-    assert_ne!(node.request("GET", &format!("/v1/transactions/{}", victim.id()), b"").0, 200);
+    assert_ne!(status_of(&node, victim), 200);
     node.wait_for(victim);
+}
+
+#[test]
+fn what_is_lost_to_damage_is_not_denied_while_a_peer_may_have_it() {
+    let (held, tap) = (history(), Tap::default());
+    let peer = TestNode::start_tapped(&tap, |_| {});
+    eventually("they are accepted", || submit_all(&peer, &held).iter().all(|code| code == "accepted"));
+    let node = holding(&held).restart(|config| dial(config, &peer));
+    wait_until_both_hold(COUNT, [&node, &peer]);
+    let (victim, too_old, stall) = (&held[220], Transaction::new(0, &[], b"").unwrap(), tap.stall());
+    damage(&node, victim);
+
+    assert_eq!(status_of(&node, victim), 503);
+    eventually("it is dropped", || node.json("GET", "/v1/status", b"")["transactions"] == COUNT - 1);
+    for path in [&format!("/v1/transactions/{}", victim.id()), "/v1/digest", "/v1/admissions?follow=false"] {
+        assert_eq!(node.request("GET", path, b"").0, 503, "{path}");
+    }
+    assert_eq!(node.submit(&too_old), "busy");
+
+    drop(stall);
+    eventually("it denies things again", || status_of(&node, &too_old) == 404);
+    assert_eq!((status_of(&node, victim), digest(&node)), (200, digest(&peer)));
+}
+
+#[test]
+fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admits_the_loss() {
+    let held = history();
+    let node = holding(&held);
+    damage(&node, &held[220]);
+    let (mut client, mut reply) = (TcpStream::connect(node.node.api_address()).unwrap(), Vec::new());
+    write!(client, "GET /v1/admissions?follow=false HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+    let _ = client.read_to_end(&mut reply);
+    assert!(reply.starts_with(b"HTTP/1.1 200") && !reply.ends_with(b"\r\n0\r\n\r\n"));
+    eventually("it is denied", || status_of(&node, &held[220]) == 404);
 }
 
 const VANISHINGS: [fn(&Path); 2] = [|path| fs::write(path, b"").unwrap(), |path| fs::remove_file(path).unwrap()];

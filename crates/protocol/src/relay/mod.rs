@@ -118,7 +118,10 @@ impl<P: Pool> Relay<P> {
             }
             Input::Served(link) => self.uploads.served(&mut self.context, link),
             Input::Closed(link) => self.close(link, None),
-            Input::Damaged(slice) => self.holdings.damaged(slice),
+            Input::Damaged(slice) => {
+                self.holdings.damaged(slice);
+                self.repair.lapse(self.context.now, now.unix_ms, &self.links);
+            }
             // Only at a deadline, so that all of a client's batch leaves together.
             Input::Tick => self.flush(),
         }

@@ -1,6 +1,6 @@
 //! Whether the node has caught up.
 //!
-//! After a start, a pause, a time without peers or a large backlog, it has once no peer that can be believed shows
+//! After a start, a pause, a time without peers, damage or a large backlog, it has once no peer that can be believed shows
 //! anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each of them counts:
 //! nodes that lack the same agree with each other, so a majority would prove nothing.
 //!
