@@ -72,6 +72,7 @@ fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out(
 /// Whether clients are ever turned away while they submit a megabyte a second.
 fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    first_hop.answered(bench.now());
     (0..100).any(|_| {
         let dispatches = submit(&bench, &mut first_hop, 100_000);
         bench.pass(STEP);
