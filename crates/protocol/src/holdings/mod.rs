@@ -161,7 +161,7 @@ impl<P: Pool> Holdings<P> {
     pub fn hashes(&mut self, slice: Slice, salt: &Salt) -> Result<Vec<u64>, Unreadable> {
         let mut hashes: Vec<_> = match self.pool.count(slice) {
             0 => Vec::new(),
-            ..=STUFFED_FROM => self.keys(slice)?.iter().map(|&key| salt.hash(key)).collect(),
+            1..=STUFFED_FROM => self.keys(slice)?.iter().map(|&key| salt.hash(key)).collect(),
             _ => self.entries(slice)?.iter().map(|entry| salt.hash(Key::of(&entry.id.hash))).collect(),
         };
         hashes.extend(self.orphans.ids_in(slice).map(|id| salt.hash(Key::of(&id.hash))));

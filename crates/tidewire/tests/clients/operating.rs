@@ -12,8 +12,8 @@ fn status_tells_a_ready_node_from_one_that_is_not_and_from_none() {
     let (mut listener, dialler) = Node::pair();
     let address = listener.api().replace("17401", "17400");
     let screen =
-        succeed(&dialler, "until tidewire status >screen && grep -q 'Fed by *127' screen; do :; done; cat screen");
-    assert!(screen.contains("is READY") && screen.contains(&format!("Fed by       {address}")), "{screen}");
+        succeed(&dialler, "until tidewire status >screen && grep -q 'Upstream *127' screen; do :; done; cat screen");
+    assert!(screen.contains("is READY") && screen.contains(&format!("Upstream     {address}")), "{screen}");
     assert!(succeed(&dialler, "tidewire peers").lines().nth(2).unwrap().starts_with(&address));
     let links: Value = serde_json::from_str(&succeed(&dialler, "tidewire peers --json")).unwrap();
     assert_eq!(links[0]["dialled"], address);
