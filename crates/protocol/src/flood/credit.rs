@@ -17,9 +17,9 @@ use crate::{Event, Instant, LinkId, Message};
 const WASTE_RATIO: f64 = 256.0;
 /// And so many at once.
 const WASTE_BURST: f64 = 8.0;
-/// How long a peer that wasted more has to announce. It doubles each time, up to five minutes.
-const SUSPENSION_MIN: Duration = Duration::from_secs(20);
-const SUSPENSIONS_COUNTED: u32 = 4;
+/// How long a peer that wasted more has to announce. It is four times as long each time, up to five minutes.
+const SUSPENSION_MIN: Duration = Duration::from_secs(5);
+const SUSPENSIONS_COUNTED: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Credit {
@@ -59,7 +59,7 @@ impl Credit {
             account.waste = 0.0;
             if account.suspended_until <= context.now {
                 context.count(Event::PushSuspended, 1);
-                account.suspended_until = context.now + SUSPENSION_MIN * (1 << account.suspensions);
+                account.suspended_until = context.now + SUSPENSION_MIN * (1 << (2 * account.suspensions));
                 account.suspensions = (account.suspensions + 1).min(SUSPENSIONS_COUNTED);
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! 1. Each batch goes to a few *carriers*: an upstream peer and some others. It is *unbroadcast* until a peer sends its
 //!    receipt. One that stays so is announced again to another, for a few seconds, and then left to the repair.
-//! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch goes to just one peer, and each
-//!    to another. That finds one honest peer among 32 in two seconds, and sends nothing twice over a thin line.
+//! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch is divided among a few, and each
+//!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If peers answer, and still no receipt is prompt, the uplink is the bottleneck. Then clients get a window too: the
 //!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers cannot stage that
 //!    while one outbound peer is honest, and a node that is cut off never sees it, since nobody answers.
@@ -25,8 +25,12 @@ use crate::{Instant, LinkId};
 const REBROADCAST_AFTER: Duration = Duration::from_secs(3);
 /// Peers must still know a batch by its short IDs.
 const REBROADCAST_FOR: Duration = Duration::from_secs(6);
+/// How many peers each batch is divided among while none is prompt.
+const SEARCH_WIDTH: usize = 4;
+/// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.
+const QUEUED_FOR: Duration = Duration::from_secs(20);
 /// So long without a prompt receipt, in which so much was accepted, shows a thin uplink.
-const BOTTLENECK_AFTER: Duration = Duration::from_millis(1500);
+const BOTTLENECK_AFTER: Duration = Duration::from_millis(2200);
 const BOTTLENECK_BYTES: usize = 192 << 10;
 /// With no answer from any peer for so long, the node is cut off.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1200);
@@ -52,6 +56,8 @@ pub(crate) struct FirstHop {
     /// When the first batch was sent since the last prompt receipt, and the bytes since.
     unanswered: Option<(Instant, usize)>,
     answered_at: Instant,
+    /// The peer that a search last tried.
+    tried: Option<LinkId>,
     left: Rate,
     window_until: Instant,
 }
@@ -97,8 +103,10 @@ impl FirstHop {
         fanout: usize,
     ) -> (Vec<Item>, Vec<Dispatch>) {
         let (items, mut dispatches) = (std::mem::take(&mut self.pending), Vec::new());
-        self.choose_carriers(now, links, upstream, fanout);
-        for batch in items.chunks(SHORT_IDS_MAX).map(Batch::from) {
+        // Trying several peers at once finds a prompt one sooner, and in pieces that costs no second copy.
+        let pieces = if self.is_late(now, links) && !self.is_limited(now) { SEARCH_WIDTH } else { 1 };
+        for batch in items.chunks(items.len().div_ceil(pieces).clamp(1, SHORT_IDS_MAX)).map(Batch::from) {
+            self.choose_carriers(now, links, upstream, fanout);
             let receipt = Receipt(self.next_receipt);
             self.next_receipt = self.next_receipt.wrapping_add(1);
             self.unanswered.get_or_insert((now, 0)).1 += size_of(&batch);
@@ -158,7 +166,11 @@ impl FirstHop {
         upstream: Option<LinkId>,
         fanout: usize,
     ) -> Vec<Dispatch> {
-        while let Some(old) = self.batches.pop_front_if(|sent| now - sent.at > REBROADCAST_FOR) {
+        let is_limited = self.is_limited(now);
+        let is_queued = |sent: &Sent| is_limited && !sent.is_confirmed;
+        while let Some(old) =
+            self.batches.pop_front_if(|sent| now - sent.at > if is_queued(sent) { QUEUED_FOR } else { REBROADCAST_FOR })
+        {
             if !old.is_confirmed {
                 (self.bytes, self.stranded) = (self.bytes - size_of(&old.batch), self.stranded + old.batch.len());
             }
@@ -199,8 +211,8 @@ impl FirstHop {
     }
 
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.
-    pub fn is_sole_holder(&self, now: Instant) -> bool {
-        self.stranded > 0 || self.is_limited(now)
+    pub fn is_sole_holder(&self) -> bool {
+        self.stranded > 0
     }
 
     /// Whether a submission would be beyond the clients' window.
@@ -240,7 +252,11 @@ impl FirstHop {
             // The probes go round, so the peer that last echoed is alive, and as good as random.
             let latest =
                 links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, it)| (it.is_outbound(), it.answered_at));
-            let choice = upstream.filter(|link| !is_late && is_new(link)).or(latest.map(|(link, _)| link));
+            // A search goes round by itself, faster than they do.
+            let outbound = links.outbound().map(|(link, _)| link).filter(|link| is_late && is_new(link));
+            self.tried = outbound.min_by_key(|&link| (Some(link) <= self.tried, link)).or(self.tried);
+            let next = self.tried.filter(|link| is_late && is_new(link) && links.get(*link).is_some());
+            let choice = upstream.filter(|link| !is_late && is_new(link)).or(next).or(latest.map(|(link, _)| link));
             let Some(link) =
                 choice.or(failed.first().copied().filter(|&it| self.carriers.is_empty() && links.get(it).is_some()))
             else {

@@ -167,11 +167,13 @@ impl Links {
         self.peers.get_mut(&link).map(|peer| peer.link.heard_at = now).is_some()
     }
 
-    /// Notes that a peer was the first to bring so many.
-    pub fn delivered(&mut self, link: LinkId, now: Instant, first_copies: usize, is_pulled: bool) {
+    /// Notes that a peer was the first to bring so many, by the flood or for a pull that was sent at this time.
+    pub fn delivered(&mut self, link: LinkId, now: Instant, first_copies: usize, pulled_at: Option<Instant>) {
         let Some(peer) = self.peers.get_mut(&link).filter(|_| first_copies > 0) else { return };
-        let window = if is_pulled { &mut peer.repair } else { &mut peer.flood };
-        window.delivered(now, first_copies, &peer.link.round_trip);
+        match pulled_at {
+            Some(pulled_at) => peer.repair.pulled(now, first_copies, &peer.link.round_trip, now - pulled_at),
+            None => peer.flood.delivered(now, first_copies, &peer.link.round_trip),
+        }
         peer.link.supplied_at = Some(now);
     }
 

@@ -30,6 +30,13 @@ impl Window {
         self.delivered.memory = MEMORY_BASE + round_trip.smoothed() / 3;
     }
 
+    /// The same for a pull, which comes all at once. Counted in full, that would double the window however long it took.
+    pub fn pulled(&mut self, now: Instant, first_copies: usize, round_trip: &RoundTrip, took: Duration) {
+        self.delivered.memory = MEMORY_BASE + round_trip.least() / 3;
+        let promptness = (2 * self.delivered.memory).div_duration_f64(took).min(1.0);
+        self.delivered.add(now, (first_copies as f64 * promptness.powi(2)).ceil() as usize);
+    }
+
     /// First copies a second.
     pub fn worth(&self, now: Instant) -> f64 {
         self.delivered.per_second(now)

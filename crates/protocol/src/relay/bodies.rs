@@ -24,17 +24,18 @@ impl<P: Pool> Relay<P> {
         bodies: &[Transaction],
     ) -> Result<(), Violation> {
         let (now, is_pulled) = (self.context.now, reason == Reason::Pulled);
+        let mut pulled_at = None;
         match reason {
             Reason::Requested { is_last } => self.flood.answered(now, &mut self.links, link, bodies, is_last)?,
             Reason::Pushed { .. } => self.flood.pushed(&mut self.context, link, bodies)?,
-            Reason::Pulled => self.repair.received(&mut self.links, link, bodies.len())?,
+            Reason::Pulled => pulled_at = self.repair.received(&mut self.links, link, bodies.len())?,
         }
         let taken = self.take(link, is_pulled, bodies);
         let admitted = self.intake.admitted.iter().filter(|it| it.source.is_some_and(|source| source.link == link));
         self.holdings.orphans.credit(link, admitted.map(|it| it.entry.size as usize).sum());
         self.spread_admissions();
         let first_copies = taken?;
-        self.links.delivered(link, now, first_copies, is_pulled);
+        self.links.delivered(link, now, first_copies, pulled_at);
         self.context.count(if is_pulled { Event::Repaired } else { Event::Flooded }, first_copies);
         match reason {
             Reason::Requested { .. } => self.request(link),

@@ -189,7 +189,7 @@ impl Repair {
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
         }
-        if !findings.offers.is_empty() {
+        if !findings.offers.is_empty() && !self.prober.is_uplink_thin {
             context.send(link, Message::Offer(findings.offers));
         }
         if !comparison.queries.is_empty() {
@@ -264,8 +264,8 @@ impl Repair {
         self.work.charge(link, context.now, holdings.take_work());
     }
 
-    pub fn received(&mut self, links: &mut Links, link: LinkId, count: usize) -> Result<(), Violation> {
-        links.get_mut(link).map_or(Ok(()), |peer| self.pulls.received((link, peer), count))
+    pub fn received(&mut self, links: &mut Links, link: LinkId, count: usize) -> Result<Option<Instant>, Violation> {
+        links.get_mut(link).map(|peer| self.pulls.received((link, peer), count)).transpose()
     }
 
     /// So many of those were first copies.
@@ -295,11 +295,12 @@ impl Repair {
         uploads: &mut Uploads,
         link: LinkId,
         pull: &Pull,
+        is_serving: bool,
     ) -> Result<(), Violation> {
         let Parties { context, holdings, .. } = parties;
         let (mut entries, limit) = (Vec::new(), uploads.room_for_pull(link).min(pull.limit as usize));
         let serve = |held| {
-            if !self.work.allows(link, context.now) {
+            if !is_serving || !self.work.allows(link, context.now) {
                 return Outcome::Refused;
             }
             let before = entries.len();

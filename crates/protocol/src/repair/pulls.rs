@@ -44,6 +44,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
 /// No longer than a rotation of the probes, so it adds nothing to the bound.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
+/// For each peer of a node with 32 outbound ones. With fewer, each has more.
 const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
 
 #[derive(Default)]
@@ -59,6 +60,8 @@ struct Source {
     open: VecDeque<Open>,
     asked_at: Instant,
     doubt: TokenBucket,
+    /// How many outbound peers the node has.
+    outbound_count: usize,
     /// When its last pull ended, if that should have brought something and did not.
     failed_at: Option<Instant>,
 }
@@ -141,8 +144,8 @@ impl Pulls {
         context.send(link, Message::Pull(pull));
     }
 
-    /// So many bodies have come for a peer's oldest open pull.
-    pub fn received(&mut self, (link, peer): (LinkId, &mut Peer), count: usize) -> Result<(), Violation> {
+    /// So many bodies have come for a peer's oldest open pull. Returns when that was sent.
+    pub fn received(&mut self, (link, peer): (LinkId, &mut Peer), count: usize) -> Result<Instant, Violation> {
         let unasked = Violation("transactions that were not pulled");
         let source = self.sources.get_mut(&link).ok_or(unasked)?;
         let open = source.open.front_mut().ok_or(unasked)?;
@@ -151,7 +154,7 @@ impl Pulls {
         if count > 0 {
             (open.is_promising, source.failed_at) = (false, None);
         }
-        Ok(())
+        Ok(open.asked_at)
     }
 
     pub fn ended(
@@ -182,6 +185,7 @@ impl Pulls {
     /// Runs down the patience of the claims that wait. Returns the peers that have any, the best first.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
+        let outbound_count = links.outbound_count();
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         for (&link, source) in &mut self.sources {
             for open in source.open.iter_mut().filter(|open| open.is_holding) {
@@ -190,6 +194,7 @@ impl Pulls {
                     release(&mut self.busy, open);
                 }
             }
+            source.outbound_count = outbound_count;
             source.claims.retain(|&slice, claim| {
                 if self.busy.contains_key(&slice) || is_owed_in(slice) {
                     claim.waited += elapsed;
@@ -244,7 +249,14 @@ impl Pulls {
 impl Source {
     fn new(now: Instant) -> Self {
         let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self { claims: BTreeMap::new(), open: VecDeque::new(), asked_at: Instant::default(), doubt, failed_at: None }
+        Self {
+            claims: BTreeMap::new(),
+            open: VecDeque::new(),
+            asked_at: Instant::default(),
+            doubt,
+            outbound_count: 32,
+            failed_at: None,
+        }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
@@ -280,6 +292,7 @@ impl Source {
     ) -> Option<(Pull, Open)> {
         let (mut chosen, mut limit, mut bytes, mut terms) = (Vec::new(), 0, 0, None::<(Salt, bool)>);
         let mut is_promising = false;
+        let doubt_price = if peer.is_outbound() { self.outbound_count.clamp(1, 32) as f64 / 32.0 } else { 1.0 };
         for slice in candidates {
             let mut claim = self.claims.remove(&slice)?;
             let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else { continue };
@@ -301,7 +314,7 @@ impl Source {
             let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else { continue };
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
-            self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 } else { 0.0 });
+            self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
             (limit, bytes) = (room.min(limit + prospect.size()), bytes + 8 + 4 * words.len());
             is_promising |= !is_doubtful;
             chosen.push((Held { slice, description }, (slice, claim)));

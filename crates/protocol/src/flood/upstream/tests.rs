@@ -30,7 +30,7 @@ impl Node {
         (0..1000).for_each(|_| self.upstream.missed(self.bench.now(), CAROL, START_MS));
         assert_eq!(self.review(), [subscribe(CAROL)]);
         self.bench.pass(TRIAL);
-        best.into_iter().for_each(|link| self.bench.links.delivered(link, self.bench.context.now, 100, false));
+        best.into_iter().for_each(|link| self.bench.links.delivered(link, self.bench.context.now, 100, None));
         self.review()
     }
 

@@ -69,7 +69,7 @@ fn a_peer_owes_no_more_than_its_window_whatever_it_claims() {
 #[test]
 fn only_a_peer_that_delivers_keeps_the_flood_out_of_a_slice_for_long() {
     let mut node = Node::new();
-    node.bench.links.delivered(BOB, node.bench.context.now, 10, true);
+    node.bench.links.delivered(BOB, node.bench.context.now, 10, Some(node.bench.context.now));
     for (link, age) in [(ALICE, 1), (BOB, 2)] {
         node.claim(link, [age], 20);
         assert_eq!(node.pull(link), [age]);
