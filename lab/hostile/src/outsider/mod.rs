@@ -147,7 +147,7 @@ impl Outsider {
             match way {
                 Way::Phantoms => (0..PHANTOM_BATCHES).for_each(|_| wares::announce_phantoms(stage, link, naming)),
                 Way::Orphans => {
-                    let orphans: Vec<_> = (0..ORPHANS).map(|_| forge_orphan(stage)).collect();
+                    let orphans: Vec<_> = (0..ORPHANS).map(|_| forge_orphan(stage, link)).collect();
                     self.wares.announce(stage, link, naming, &orphans);
                 }
                 Way::StuffingMillisecond | Way::StuffingHistory | Way::TimeBomb => {
@@ -167,7 +167,9 @@ impl Outsider {
     }
 }
 
-fn forge_orphan(stage: &mut Stage) -> Transaction {
-    let parent = TransactionId { created_ms: stage.now.unix_ms, hash: stage.random.random() };
-    Transaction::new(stage.now.unix_ms, &[parent], &[0; ORPHAN_PAYLOAD]).expect("it keeps the rules")
+/// On half of its links it keeps to one stamp for a minute, since a node goes on asking for what could be a parent.
+fn forge_orphan(stage: &mut Stage, link: LinkId) -> Transaction {
+    let created_ms = stage.now.unix_ms - if is_even(link) { stage.now.unix_ms % 60_000 } else { 0 };
+    let parent = TransactionId { created_ms, hash: stage.random.random() };
+    Transaction::new(created_ms, &[parent], &[0; ORPHAN_PAYLOAD]).expect("it keeps the rules")
 }
