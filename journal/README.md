@@ -23,6 +23,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [healing](healing.md) | Noticing a partition, and meeting again after it |
 | [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
 | [hostile-peers](hostile-peers.md) | Seventeen attackers, what they broke, one rule against most of them, and making the limits hold |
+| [siege](siege.md) | The attackers against the second design: a hidden gap, a starved budget, and forged receipts |
 | [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, how they are dated, and the last look |
 | [wiped-nodes](wiped-nodes.md) | Nodes that had lost everything vouched for each other |
 | [censorship](censorship.md) | A ground twin, and a claim that could be renewed for ever |
