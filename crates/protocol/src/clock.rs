@@ -94,6 +94,11 @@ impl Clock {
         self.move_expiry(elapsed);
     }
 
+    /// Whether the wall clock has been stepped since the last reading, by more than clocks may differ.
+    pub fn is_step(&self, now: Now) -> bool {
+        (offset(now.unix_ms, now.instant) - self.wall).abs() > error_ms(&self.lifetime).max(JITTER_MS)
+    }
+
     /// A peer's clock shows this time or a later one.
     pub fn heard(&mut self, link: LinkId, is_outbound: bool, unix_ms: u64) {
         if self.now.instant >= self.backlog_until || !self.poll.has_heard(link) {

@@ -79,11 +79,13 @@ impl<P: Pool> Relay<P> {
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Now, input: Input) {
+        let was_stepped = self.clock.is_step(now);
         self.clock.advance(now);
         self.context.now = self.clock.running();
         let was_paused = now.instant - std::mem::replace(&mut self.handled_at, now.instant) > FLOOD_TIME;
         let is_due = if matches!(input, Input::Tick) { TICK_INTERVAL_MIN } else { TICK_INTERVAL_MAX };
-        if was_paused {
+        // What is compared by a wrong clock is another part of history.
+        if was_paused || was_stepped || matches!(input, Input::Tick) && self.clock.refutation().is_some() {
             self.repair.lapse(self.context.now, now.unix_ms, &self.links);
         }
         if self.context.now - self.ticked_at >= is_due {

@@ -1,8 +1,8 @@
 //! Whether the node has caught up.
 //!
-//! After a start, a pause, a time without peers, damage or a large backlog, it has once no peer that can be believed shows
-//! anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each of them counts:
-//! nodes that lack the same agree with each other, so a majority would prove nothing.
+//! After a start, a pause, a time without peers, damage, a wrong clock or a large backlog, it has once no peer that can
+//! be believed shows anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each
+//! of them counts: nodes that lack the same agree with each other, so a majority would prove nothing.
 //!
 //! 1. A witness is done when a comparison of everything has ended, and all that it claimed there has come. The comparison
 //!    must have begun once the stamps from the time of the node's absence had left the flood's slices, unless those

@@ -237,3 +237,24 @@ fn a_child_that_waited_is_not_accepted_by_a_clock_that_has_since_been_refuted() 
     assert!(network.holds(BOB, &parent));
     assert_eq!(network.verdict(ticket), Some(Verdict::Busy(Busy::ClockAstray)));
 }
+
+#[test]
+fn no_comparison_by_a_wrong_clock_makes_a_wiped_node_ready() {
+    for error_ms in [3 * HOUR_MS, -3 * HOUR_MS, -2 * HOUR_MS - 90_000] {
+        for wrong_for in [0, 10, 20, 30, 50, 100, 2000] {
+            let mut network = Network::mesh(4, |_, _| {});
+            let transactions = network.load(&[ALICE], 100, seconds(3));
+            network.run_for(seconds(60));
+            start_afresh(&mut network, BOB, error_ms);
+            for step in 0..wrong_for + 1500 {
+                if step == wrong_for {
+                    network.set_clock_error(BOB, 0);
+                }
+                network.run_for(milliseconds(10));
+                let is_sound = !network.status(BOB).caught_up || transactions.iter().all(|it| network.holds(BOB, it));
+                assert!(is_sound, "at step {step}, with a clock that is {error_ms} ms out for {wrong_for}");
+            }
+            assert!(network.status(BOB).caught_up);
+        }
+    }
+}
