@@ -28,7 +28,7 @@ const REBROADCAST_FOR: Duration = Duration::from_secs(6);
 /// How many peers each batch is divided among while none is prompt.
 const SEARCH_WIDTH: usize = 4;
 /// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.
-const QUEUED_FOR: Duration = Duration::from_secs(20);
+pub(super) const QUEUED_FOR: Duration = Duration::from_secs(20);
 /// So long without a prompt receipt, in which so much was accepted, shows a thin uplink.
 const BOTTLENECK_AFTER: Duration = Duration::from_millis(2200);
 const BOTTLENECK_BYTES: usize = 192 << 10;
@@ -56,6 +56,7 @@ pub(crate) struct FirstHop {
     /// When the first batch was sent since the last prompt receipt, and the bytes since.
     unanswered: Option<(Instant, usize)>,
     answered_at: Instant,
+    cut_off_at: Instant,
     /// The peer that a search last tried.
     tried: Option<LinkId>,
     left: Rate,
@@ -175,21 +176,19 @@ impl FirstHop {
                 (self.bytes, self.stranded) = (self.bytes - size_of(&old.batch), self.stranded + old.batch.len());
             }
         }
-        match self.unanswered {
-            _ if now - self.answered_at > CUT_OFF_AFTER => self.unanswered = None,
-            Some((since, BOTTLENECK_BYTES..)) if now - since > BOTTLENECK_AFTER && self.is_late(now, links) => {
-                self.window_until = now + WINDOW_LIFE;
-            }
-            _ => {}
+        if now - self.answered_at > CUT_OFF_AFTER {
+            (self.unanswered, self.cut_off_at) = (None, now);
+        } else if self.is_bottleneck(now, links) {
+            self.window_until = now + WINDOW_LIFE;
         }
         // On a thin uplink, a second copy would only hold up the first. But no uplink is too thin for a few.
         let is_few = self.bytes as f64 <= WINDOW_FLOOR_BYTES;
         let may_hurry = !self.is_limited(now) && (is_few || !self.is_late(now, links));
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
-                links
-                    .get(link)
-                    .is_none_or(|peer| may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now)))
+                links.get(link).is_none_or(|peer| {
+                    now - at > QUEUED_FOR / 2 || may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now))
+                })
             };
             !sent.is_confirmed && sent.told.iter().all(is_lost)
         };
@@ -231,6 +230,16 @@ impl FirstHop {
     pub fn unbroadcast(&self) -> usize {
         let unconfirmed = self.batches.iter().filter(|sent| !sent.is_confirmed);
         self.stranded + self.pending.len() + unconfirmed.map(|sent| sent.batch.len()).sum::<usize>()
+    }
+
+    /// No receipt is prompt, or a few are, as small batches slip past the others, while most stay unbroadcast.
+    fn is_bottleneck(&self, now: Instant, links: &Links) -> bool {
+        let is_stuck = |(since, bytes)| now - since > BOTTLENECK_AFTER && bytes >= BOTTLENECK_BYTES;
+        let unconfirmed = || self.batches.iter().filter(|sent| !sent.is_confirmed && sent.at > self.cut_off_at);
+        let is_piling_up = unconfirmed().next().is_some_and(|oldest| now - oldest.at > 2 * BOTTLENECK_AFTER)
+            && unconfirmed().map(|sent| size_of(&sent.batch)).sum::<usize>() as f64
+                > BOTTLENECK_BYTES as f64 + BOTTLENECK_AFTER.as_secs_f64() * self.left.per_second(now);
+        self.unanswered.is_some_and(is_stuck) && self.is_late(now, links) || is_piling_up && !self.is_limited(now)
     }
 
     /// Whether no receipt has been prompt for longer than most peers need for one.

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
+use super::first_hop::QUEUED_FOR;
 use super::seen::{Holder, Seen};
 use crate::context::{Context, HashSet, Violation};
 use crate::links::{Links, Peer};
@@ -195,10 +196,15 @@ impl Requests {
         let now = context.now;
         for (&link, source) in &mut self.links {
             source.lookups = 0;
-            while let Some(old) = source.waiting.pop_front_if(|waiting| now - waiting.at > ANNOUNCEMENT_LIFE) {
-                source.waiting_count -= old.long_ids.len();
-                context.count(Event::AnnouncementSkipped, 1);
-            }
+            // One that wants a receipt waits for what has been asked for, since a late receipt still tells its sender much.
+            let is_answering = !source.open.is_empty();
+            source.waiting.retain(|waiting| {
+                let is_awaited = is_answering && waiting.announcement.receipt.is_some();
+                let is_kept = now - waiting.at <= if is_awaited { QUEUED_FOR } else { ANNOUNCEMENT_LIFE };
+                source.waiting_count -= if is_kept { 0 } else { waiting.long_ids.len() };
+                context.count(Event::AnnouncementSkipped, usize::from(!is_kept));
+                is_kept
+            });
             source.starved_since.take_if(|_| source.waiting.is_empty());
             for request in source.open.iter_mut().filter(|request| request.is_holding) {
                 if links.get(link).is_none_or(|peer| {

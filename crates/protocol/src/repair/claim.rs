@@ -26,10 +26,12 @@ pub(super) struct Claim {
     /// At least how many it would bring, when that was last worked out.
     pub gain: u64,
     pub was_refused: bool,
-    needs_filter: bool,
-    was_doubtful: bool,
+    /// It was made when its slice had only just left the flood.
+    pub is_newest: bool,
+    pub needs_filter: bool,
+    pub was_doubtful: bool,
     /// A doubtful pull has been cut short, so the sets differ by more than their counts show.
-    is_proven: bool,
+    pub is_proven: bool,
     /// If the slice is too large for one filter, the next page, and the salt that cuts them.
     pub paging: Option<(Page, Salt)>,
 }
@@ -61,7 +63,7 @@ impl Prospect {
 
 impl Claim {
     pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
-        let (waited, was_refused, needs_filter, was_doubtful, is_proven, paging) = Default::default();
+        let (is_newest, waited, was_refused, needs_filter, was_doubtful, is_proven, paging) = Default::default();
         Self {
             theirs,
             renewed_at: now,
@@ -69,6 +71,7 @@ impl Claim {
             waited,
             gain,
             was_refused,
+            is_newest,
             needs_filter,
             was_doubtful,
             is_proven,

@@ -30,7 +30,7 @@ use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::TokenBucket;
-use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Outcome, Pull, SliceFingerprint};
+use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Outcome, Pull, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, Salt, SliceRange};
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -108,7 +108,15 @@ impl Pulls {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
                 Some(claim) if theirs.is_in_flight => claim.renewed_at = now,
                 Some(claim) => (claim.theirs, claim.renewed_at, claim.gain) = (theirs, now, gain),
-                None => _ = claims.insert(slice, Claim::new(theirs, now, ripe_at, gain)),
+                None => {
+                    _ = claims.insert(
+                        slice,
+                        Claim {
+                            is_newest: slice >= newest && slice.0 < newest.0 + Query::SLICES_MAX,
+                            ..Claim::new(theirs, now, ripe_at, gain)
+                        },
+                    )
+                }
             }
         }
         while claims.len() > if peer.is_outbound() { CLAIMS_MAX } else { claims_max } {
@@ -297,7 +305,9 @@ impl Source {
             let mut claim = self.claims.remove(&slice)?;
             let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else { continue };
             let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
-            if prospect == Prospect::Nothing || is_doubtful && self.doubt.level(context.now) <= 0.0 {
+            // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
+            let is_premature = claim.is_newest && claim.theirs.is_in_flight;
+            if prospect == Prospect::Nothing || is_doubtful && (is_premature || self.doubt.level(context.now) <= 0.0) {
                 continue;
             }
             claim.gain = prospect.size() as u64;
