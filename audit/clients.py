@@ -5,6 +5,7 @@ import bisect
 import collections
 import contextlib
 import json
+import math
 import random
 
 from node import NO_ANSWER, parse_lines
@@ -35,9 +36,7 @@ def wallet(network, node):
             unanswered = bodies
             continue
         for id, answer in zip(map(id_of, bodies), answers):
-            # Between SIGTERM and its exit a node must refuse. Any other `busy` is held against it.
-            is_stopping = node.is_stopping and answer["code"] == "busy" and "stopping" in answer["detail"]
-            history.codes["stopping" if is_stopping else answer["code"]] += 1
+            history.codes[kind_of(node, sent_at, answer)] += 1
             if answer["code"] == "accepted":
                 is_right = (answer["id"], answer["expires_at_ms"]) == (id, stamp(id) + history.life_s * 1000)
                 check("an OK names the ID and the expiry", is_right, answer)
@@ -46,6 +45,15 @@ def wallet(network, node):
                 recent.append(id)
             else:
                 check("every refusal has a cause", has_cause(history, node, id, sent_at, answer), (node, id, answer))
+
+
+def kind_of(node, sent_at, answer):
+    """A node must refuse while it stops, and may while it cannot read. Any other `busy` is held against it."""
+    if answer["code"] == "busy" and node.is_stopping() and "stopping" in answer["detail"]:
+        return "stopping"
+    if answer["code"] == "busy" and sent_at < node.unreadable_until:
+        return "unreadable"
+    return answer["code"]
 
 
 def has_cause(history, node, id, sent_at, answer):
@@ -87,6 +95,8 @@ def reader(network, node):
         ids = list(confirmed)
         if not ids or not node.takes_clients:
             continue
+        if node.ready_at == math.inf:
+            node.is_ready()  # Which ends its right to answer `not_ready`.
         # They were confirmed in nearly the order of their stamps.
         place = bisect.bisect(ids, now() + 0.5, key=history.expiry)
         expiring = [id for id in ids[place : place + 20] if 0.3 < history.expiry(id) - now() < 1]
@@ -96,13 +106,16 @@ def reader(network, node):
                 status, body = node.request("/v1/transactions/" + id)
                 if status == 200:
                     check("bodies match their IDs", id_of(body) == id, (node, id))
+                elif status == 503 and asked_at < node.unreadable_until:
+                    continue
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
                     check("what was accepted is served until it expires", status == 200, (node, id, status))
                 if history.expiry(id) + 5 < asked_at:
                     judge_gone(asked_at, status == 404 or is_unsure(node, status, body, asked_at), id)
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
-            judge_gone(asked_at, expired == digest([]), expired)
+            if asked_at > node.unreadable_until:
+                judge_gone(asked_at, expired == digest([]), expired)
 
 
 def is_unsure(node, status, body, asked_at):
@@ -135,7 +148,7 @@ def compare_answers(history, node, lines):
     for start, end in [(floor_ms, 1 << 62), *ranges]:
         first, last = (bisect.bisect_left(ascending, bound, key=stamp) for bound in (start, end))
         expected = digest(ascending[first:last])
-        found = node.json(f"/v1/digest?partial=true&from_ms={start}&to_ms={end}")
+        found = node.json(f"/v1/digest?from_ms={start}&to_ms={end}{node.partial()}")
         check("digests agree with the listing", found == expected, node)
 
     place = random.randrange(len(lines))

@@ -65,7 +65,8 @@ class History:
         by_folder = collections.defaultdict(set)
         for heard_at, folder, id, admitted_at_ms in self.streams[node][:]:
             if check("nothing is admitted that no client sent", id in self.sent, (node, id)):
-                check("nothing is admitted after its expiry", admitted_at_ms / 1000 < self.expiry(id) + 1, (node, id))
+                admitted_at = admitted_at_ms / 1000 - node.clock_lead_s
+                check("nothing is admitted after its expiry", admitted_at < self.expiry(id) + 1, (node, id))
                 awaited = (parent for parent in self.parents(id) if self.expiry(parent) > heard_at + 0.1)
                 check("a follower sees parents first", by_folder[folder].issuperset(awaited), (node, id))
             by_folder[folder].add(id)

@@ -20,7 +20,8 @@ class Member(Node):
         self.folders = 0  # How often its pool has been replaced.
         self.takes_clients = True  # The wallets heed this.
         self.has_other_clients = False  # These do not, so its pool may grow between any two answers.
-        self.is_damaged, self.woke_at = False, 0
+        self.clock_lead_s = 0  # The furthest that its clock, and so its times of admission, have been ahead.
+        self.is_damaged, self.woke_at, self.unreadable_until = False, 0, 0
 
 
 class Network:
@@ -68,6 +69,18 @@ class Network:
             sleep(HEAL_S + 1)
         self.wires.cut_off([])
 
+    def stock(self, node, count):
+        """Has a node accept this many more, at about 10,000 a second, and gives their IDs."""
+        ids = []
+        while len(ids) < count:
+            bodies = [self.history.send(make()) for _ in range(500)]
+            for answer in node.submit_batch(bodies):
+                if answer["code"] == "accepted":
+                    self.history.accepted[answer["id"]], node.confirmed[answer["id"]] = (now(), {node}), now()
+                    ids.append(answer["id"])
+            sleep(0.05)
+        return ids
+
     def copy_folder(self, node):
         """Keeps a copy for a restart with an `old folder`."""
         with self.fault("copy", node):
@@ -94,8 +107,8 @@ class Network:
             check("a node with no peer is not ready", node.status_of("/readyz") == 503, node)
             if how == "empty folder":
                 paths = ["/v1/digest", "/v1/admissions?follow=false", "/v1/transactions/" + "0" * 80]
-                statuses = [node.status_of(path) for path in paths]
-                check("a wiped node denies nothing", statuses == [503] * 3, (node, statuses))
+                answers = [(node.status_of(path), node.code_of(path)) for path in paths]
+                check("a wiped node denies nothing", answers == [(503, "not_ready")] * 3, (node, answers))
             self.wires.isolate(node, False)
             node.takes_clients = True
         if must_catch_up and not self.wires.is_cut():
@@ -157,7 +170,8 @@ class Network:
             history.judge_stream(node, held)
         p99, slowest = history.judge_delivery(self.nodes)
         codes = history.codes
-        check("busy only when full", codes["busy"] <= busy_share_max * (codes.total() - codes["stopping"]), codes)
+        judged = codes.total() - codes["stopping"] - codes["unreadable"]
+        check("busy only when full", codes["busy"] <= busy_share_max * judged, codes)
         check("the load was real", codes["accepted"] > 1500, codes)
         lost = len(history.accepted) - len(owed)
         log("summary", f"{dict(codes)}; {lost} went with a folder; p99 {p99:.1f} s; {slowest:.1f} s after a fault")

@@ -16,6 +16,7 @@ from transactions import framed, id_of, make
 PEER_PORT, API_PORT, PROXY_PORT = 27400, 27401, 27402
 NO_ANSWER = (OSError, http.client.HTTPException)
 STATUSES = {"accepted": [200], "busy": [503], "missing_parents": [409], "clock": [422], "invalid": [400, 413]}
+STOP_S = 5 + 2  # To hand on what it holds, and then to close its files.
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("TIDEWIRE_")}
 
 processes = []
@@ -49,8 +50,8 @@ class Node:
         self.folder = Trial.folder / str(self.number)
         self.flags, self.headers, self.process = [], {"Content-Type": "application/octet-stream"}, None
         with open(self.folder.with_suffix(".dials"), "w+b") as file:
-            file.truncate(32)
-            self.dials = mmap.mmap(file.fileno(), 32)
+            file.truncate(40)
+            self.dials = mmap.mmap(file.fileno(), 40)
         self.afflict()
 
     def __repr__(self):
@@ -59,7 +60,7 @@ class Node:
     # Its life.
 
     def start(self):
-        self.ready_at, self.is_stopping = math.inf, False
+        self.ready_at, self.stopped_at = math.inf, math.inf
         shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
         with open(self.folder.with_suffix(".log"), "a") as errors:
@@ -76,18 +77,23 @@ class Node:
         log("killed", self.number)
 
     def stop(self):
-        self.is_stopping = True
+        self.stopped_at = now()
         self.process.terminate()
         check("SIGTERM gives status 0", self.process.wait(20) == 0, self.said())
+        check("a clean stop is over in time", now() - self.stopped_at < STOP_S, (self, now() - self.stopped_at))
         log("stopped", self.number)
+
+    def is_stopping(self):
+        return self.stopped_at <= now() < self.stopped_at + STOP_S
 
     def said(self):
         return self.folder.with_suffix(".log").read_text()
 
-    def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False):
+    def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False, relay_stalls=False):
         """Sets the dials of shim.c."""
-        self.dials[:] = struct.pack("4q", clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync")
-        log("afflicted", self.number, clock_ahead_s, disk_is_full, reads_fail)
+        dials = clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync", relay_stalls
+        self.dials[:] = struct.pack("5q", *dials)
+        log("afflicted", self.number, *dials)
 
     # Its folder.
 
@@ -133,10 +139,15 @@ class Node:
             return self.request(path, timeout=2)[0]
 
     def is_ready(self):
-        is_ready = self.status_of("/readyz") == 200
-        if is_ready:
+        process, is_ready = self.process, self.status_of("/readyz") == 200
+        if is_ready and process.poll() is None:
             self.ready_at = min(self.ready_at, now())
         return is_ready
+
+    def code_of(self, path):
+        """The code of a failure, or else the status."""
+        status, body = self.request(path)
+        return json.loads(body)["code"] if status != 200 else status
 
     def json(self, path):
         return json.loads(self.request(path)[1])
@@ -162,8 +173,12 @@ class Node:
         assert all(answer["code"] == "accepted" for answer in self.submit_batch(bodies))
         return bodies
 
+    def partial(self):
+        """Once a node has been ready, it must answer without this."""
+        return "&partial=true" * (self.ready_at == math.inf)
+
     def listing(self, query=""):
-        return parse_lines(self.request("/v1/admissions?follow=false&partial=true" + query)[1].splitlines())
+        return parse_lines(self.request(f"/v1/admissions?follow=false{self.partial()}{query}")[1].splitlines())
 
     def ids(self, query=""):
         return [line["id"] for line in self.listing(query)]

@@ -1,12 +1,14 @@
-// Loaded into each node with LD_PRELOAD. It gives that one process a wrong clock, a full disk or failing reads, and
-// marks on each file how much of it is synced, so that a loss of power can take the rest.
+// Loaded into each node with LD_PRELOAD. It gives that one process a wrong clock, a full disk, failing reads or a stalled
+// relay, and marks on each file how much of it is synced, so that a loss of power can take the rest.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
@@ -14,7 +16,7 @@
 #include <unistd.h>
 
 // Shared with the recorder, which changes it while the node runs.
-static volatile struct { long clock_ahead_s, disk_is_full, reads_fail, syncs_fall_short; } *dials;
+static volatile struct { long clock_ahead_s, disk_is_full, reads_fail, syncs_fall_short, relay_stalls; } *dials;
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 
 __attribute__((constructor)) static void attach(void) {
@@ -22,7 +24,13 @@ __attribute__((constructor)) static void attach(void) {
     dials = mmap(0, sizeof *dials, PROT_READ, MAP_SHARED, open(getenv("AUDIT_DIALS"), O_RDONLY), 0);
 }
 
+static int is_relay(void) {
+    char name[16];
+    return !prctl(PR_GET_NAME, name) && !strcmp(name, "relay");
+}
+
 int clock_gettime(clockid_t clock, struct timespec *time) {
+    while (dials->relay_stalls && is_relay()) usleep(1000);
     int result = real_clock_gettime(clock, time);
     if (clock == CLOCK_REALTIME) time->tv_sec += dials->clock_ahead_s;
     return result;

@@ -5,19 +5,21 @@ import shutil
 import signal
 import socket
 
-from node import API_PORT, Node, command
-from record import check, now, sleep, together
+from node import API_PORT, PEER_PORT, Node, command
+from record import check, now, sleep, together, until
 from transactions import framed, id_of, make
 
 
 def solo():
     trials = [refusals, paused_request, damaged_repeat, damaged_ancestor, damage_and_power, failing_reads]
-    together(*[(trial, Node()) for trial in [*trials, restored_cursor, wrong_clock_at_start, clock_put_right]])
+    trials += [restored_cursor, wrong_clock_at_start, clock_put_right, full_and_ahead, other_settings, web_page]
+    together(*[(trial, Node()) for trial in trials], (clones, Node(), Node(), Node()))
 
 
 def refusals(node):
     node.start()
-    check("a node with no peer is not ready, even with no seed", not node.is_ready(), "it is", is_exception=True)
+    check("a network of one is ready", until(node.is_ready, 3))
+    check("a network of one says what is absent", node.code_of("/v1/transactions/" + id_of(make())) == "not_found")
     time_ms, ghost = int(now() * 1000), id_of(make())
     for expected, body in [
         ("invalid", b""),
@@ -144,3 +146,49 @@ def clock_put_right(node):
     sleep(3)
     answer = node.submit(make())
     check("a node works once its clock is put right", answer["code"] == "accepted", answer)
+
+
+def full_and_ahead(node):
+    node.flags, accepted = ["--max-pool-size=16MiB"], []
+    node.start()
+    while node.submit(body := make(size=60000))["code"] == "accepted":
+        accepted.append(id_of(body))
+    node.kill()
+    node.afflict(clock_ahead_s=3 * 3600)
+    node.start().submit(make(created_ms=int((now() + 3 * 3600) * 1000), size=60000))
+    sleep(6)
+    node.kill()
+    node.afflict()
+    lost = set(accepted).difference(node.start().ids())
+    check("a start with a wrong clock destroys nothing, even in a full pool", accepted and not lost, len(lost))
+
+
+def other_settings(node):
+    bodies = node.start().fill(200)
+    node.stop()
+    for flags in ["--ttl=2s"], ["--max-clock-error=1s"], ["--network=staging"]:
+        status, _, errors = command("node", "--data-dir", node.folder, "--api", node.api, *flags)
+        check("a pool is not used under other settings", status != 0 and "adopt" in errors, (flags, errors))
+    check("a pool is not used under other settings", len(node.start().ids()) == len(bodies))
+
+
+def web_page(node):
+    body, plain = make(), node.start().headers
+    node.headers = plain | {"Origin": "https://shop.example"}
+    status, _ = node.request("/v1/transactions", body)
+    node.headers = plain
+    check("a web page cannot submit", status == 403 and not node.serves(body), status)
+
+
+def clones(listener, original, clone):
+    listener.flags = [f"--listen={listener.ip}:{PEER_PORT}"]
+    original.flags = clone.flags = [f"--seed={listener.ip}:{PEER_PORT}"]
+    listener.start()
+    original.start().fill(10)
+    original.stop()
+    shutil.copytree(original.folder, clone.folder)
+    original.start()
+    clone.start()
+    sleep(10)
+    ages = [link["age_ms"] for link in listener.json("/v1/status")["links"]]
+    check("nodes with copies of one folder both keep their links", len(ages) == 2 and min(ages) > 5000, ages)

@@ -8,6 +8,8 @@ import socket
 from node import PROXY_PORT, processes
 from record import sleep, spawn, together, until
 
+SLOW_BYTES_PER_S = 1_000_000
+
 
 class Wires:
     """A link across a cut falls silent, and neither end is told.
@@ -18,6 +20,7 @@ class Wires:
     def __init__(self, nodes):
         self.nodes = {node.ip: node for node in nodes}
         self.sides, self.isolated = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
+        self.slowed = mmap.mmap(-1, len(nodes))
         servers = [socket.create_server((node.ip, PROXY_PORT)) for node in nodes]
         calls = [(self.listen, node, server) for node, server in zip(nodes, servers)]
         processes.append(multiprocessing.get_context("fork").Process(target=together, args=calls))
@@ -32,6 +35,10 @@ class Wires:
 
     def isolate(self, node, is_isolated=True):
         self.isolated[node.number] = is_isolated
+
+    def slow(self, node, is_slow=True):
+        """Limits what it sends on each link."""
+        self.slowed[node.number] = is_slow
 
     def are_apart(self, *ends):
         one, other = (end.number for end in ends)
@@ -51,7 +58,7 @@ class Wires:
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 near.sendall(b"\5\0\0\1" + bytes(6))
-                back = spawn(self.carry, far, near, ends)
+                back = spawn(self.carry, far, near, ends[::-1])
                 self.carry(near, far, ends)
                 back.join()
 
@@ -64,6 +71,8 @@ class Wires:
                 if not data:
                     break
                 sink.sendall(data)
+                if self.slowed[ends[0].number]:
+                    sleep(len(data) / SLOW_BYTES_PER_S)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
