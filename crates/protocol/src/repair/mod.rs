@@ -286,7 +286,11 @@ impl Repair {
         link: LinkId,
         outcomes: &[Outcome],
     ) -> Result<(), Violation> {
-        links.get_mut(link).map_or(Ok(()), |peer| self.pulls.ended(now, (link, peer), outcomes))
+        let Some(peer) = links.get_mut(link) else { return Ok(()) };
+        if self.pulls.ended(now, (link, peer), outcomes)? {
+            self.readiness.fell_short(now, link);
+        }
+        Ok(())
     }
 
     pub fn serve(

@@ -15,6 +15,7 @@
 //! hold that claim up for the patience (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a window
 //! that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other peers do,
 //! short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust to spend.
+//! It does not hold while rule 4 throttles the pulls, nor for an overdue claim whose peer never runs out of others.
 //!
 //! [window]: crate::measure::Window
 
@@ -165,29 +166,32 @@ impl Pulls {
         Ok(open.asked_at)
     }
 
+    /// A peer's oldest open pull has ended. Returns whether it left a claim unmet that will not be pulled again.
     pub fn ended(
         &mut self,
         now: Instant,
         (link, peer): (LinkId, &mut Peer),
         outcomes: &[Outcome],
-    ) -> Result<(), Violation> {
+    ) -> Result<bool, Violation> {
         let unasked = Violation("the end of a pull that was not made");
         let source = self.sources.get_mut(&link).ok_or(unasked)?;
         let mut open = source.open.pop_front_if(|open| open.claims.len() == outcomes.len()).ok_or(unasked)?;
         peer.repair.owed -= open.unanswered;
         release(&mut self.busy, &mut open);
-        let mut has_more = false;
+        let (mut has_more, mut is_unmet) = (false, false);
         for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
             if claim.conclude(outcome, now + REFUSAL_PAUSE) && !(open.is_promising && outcome == Outcome::Truncated) {
                 has_more = true;
                 source.claims.insert(slice, claim);
+            } else {
+                is_unmet |= open.is_promising || outcome != Outcome::Done;
             }
         }
         if open.is_promising && !has_more {
             source.failed_at = Some(now);
         }
-        Ok(())
+        Ok(is_unmet)
     }
 
     /// Runs down the patience of the claims that wait. Returns the peers that have any, the best first.
@@ -235,9 +239,9 @@ impl Pulls {
         self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)
     }
 
-    /// Whether a peer that can be believed has claimed something before this slice that has yet to come.
+    /// Whether a peer has claimed something before this slice that has yet to come.
     pub fn has_claim_before(&self, link: LinkId, end: Slice) -> bool {
-        self.sources.get(&link).filter(|source| source.failed_at.is_none()).is_some_and(|source| {
+        self.sources.get(&link).is_some_and(|source| {
             let open = source.open.iter().flat_map(|open| &open.claims);
             source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
         })
@@ -303,7 +307,10 @@ impl Source {
         let doubt_price = if peer.is_outbound() { self.outbound_count.clamp(1, 32) as f64 / 32.0 } else { 1.0 };
         for slice in candidates {
             let mut claim = self.claims.remove(&slice)?;
-            let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else { continue };
+            let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else {
+                self.claims.insert(slice, Claim { ripe_at: context.now + FLIGHT_TIME, ..claim });
+                continue;
+            };
             let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
             // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
             let is_premature = claim.is_newest && claim.theirs.is_in_flight;

@@ -9,9 +9,10 @@
 //!    agreed too.
 //! 2. What the node missed may be new to the witnesses too. So whenever some of it comes, all must be compared again, once
 //!    the rest has had time to spread.
-//! 3. A witness that answers a pull with nothing is not believed. One that is merely slow is, since it may be the only
-//!    holder and have many to serve. So liars can keep the node waiting, but only for [`PATIENCE`]. That time is the
-//!    node's and not theirs, so coming back under a new key renews nothing. Only a backlog that really comes does.
+//! 3. A witness that does not deliver what it claimed is compared with again, and one that is slow is waited for. Either may
+//!    be the only holder, with a failing disk or many to serve. So liars can keep the node waiting, but only for
+//!    [`PATIENCE`]. That time is the node's and not theirs, so coming back under a new key renews nothing. Only a backlog
+//!    that really comes does.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -88,6 +89,11 @@ impl Readiness {
         }
         self.counts_from = now + FLOOD_TIME;
         self.postpone(self.counts_from);
+    }
+
+    /// A peer has not delivered something that it claimed.
+    pub fn fell_short(&mut self, now: Instant, link: LinkId) {
+        self.witnesses.entry(link).and_modify(|witness| witness.state = State::Due(now + FLOOD_TIME));
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.

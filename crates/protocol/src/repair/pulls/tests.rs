@@ -41,7 +41,7 @@ impl Node {
 
     fn end(&mut self, link: LinkId, bodies: usize, outcomes: &[Outcome]) -> Result<(), Violation> {
         self.pulls.received((link, self.bench.peer(link)), bodies)?;
-        self.pulls.ended(self.bench.now(), (link, self.bench.peer(link)), outcomes)
+        self.pulls.ended(self.bench.now(), (link, self.bench.peer(link)), outcomes).map(drop)
     }
 
     fn pass(&mut self, time: Duration) {

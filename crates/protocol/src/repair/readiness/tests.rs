@@ -29,6 +29,16 @@ fn every_witness_must_have_been_compared_with_and_have_delivered() {
 }
 
 #[test]
+fn a_witness_that_fell_short_is_done_only_once_it_has_been_compared_with_again() {
+    let mut readiness = started_with(&[ALICE]);
+    readiness.compared(ALICE, settled(), false);
+    readiness.fell_short(settled(), ALICE);
+    assert!(!is_ready(&mut readiness, settled(), &[]));
+    readiness.compared(ALICE, settled() + FLOOD_TIME, false);
+    assert!(is_ready(&mut readiness, settled() + FLOOD_TIME, &[]));
+}
+
+#[test]
 fn an_early_comparison_counts_only_if_the_floods_slices_agreed_too() {
     for is_exact in [true, false] {
         let mut readiness = started_with(&[ALICE]);
