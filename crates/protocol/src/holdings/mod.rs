@@ -6,6 +6,7 @@ mod tree;
 mod waiting;
 
 use std::time::Duration;
+use tidewire_sketch::Sketch;
 use tidewire_transaction::{Entry, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::clock::Clock;
@@ -22,6 +23,7 @@ pub(crate) use waiting::Waiting;
 /// A slice with more than this has been stuffed. Its digest stands in for its keys, so that it costs no more than any
 /// other to compare.
 pub(crate) const STUFFED_FROM: u64 = 1 << 15;
+const SKETCHED_AT_ONCE: usize = 1024;
 /// Twice as long as a heal may take. An orphan gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const ORPHAN_AGE_MAX: Duration = Duration::from_secs(60);
@@ -135,6 +137,12 @@ impl<P: Pool> Holdings<P> {
         self.budget = budget;
     }
 
+    /// Fails if reading a slice would cost more than is left.
+    pub fn afford(&mut self, slice: Slice) -> Result<(), Unreadable> {
+        let price = (price::ENTRY * self.pool.count(slice)).min(price::DEPOSIT_MAX);
+        self.budget.is_none_or(|budget| self.work + price <= budget).then_some(()).ok_or(Unreadable)
+    }
+
     /// What the questions since the last call have cost, for the caller to charge to whoever asked them.
     pub fn take_work(&mut self) -> u64 {
         self.budget = None;
@@ -149,21 +157,41 @@ impl<P: Pool> Holdings<P> {
         self.tree.count(&mut self.pool, range)
     }
 
-    /// What is admitted in a slice, parents first.
-    pub fn entries(&mut self, slice: Slice) -> Result<Vec<Entry>, Unreadable> {
-        self.afford(slice)?;
-        let entries = entries(&mut self.pool, slice)?;
-        self.work += price::RANGE + price::ENTRY * entries.len() as u64;
-        Ok(entries)
+    /// Goes through what is admitted in a slice, in any order. Ask first whether that can be [afforded](Self::afford).
+    pub fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
+        self.work += price::RANGE + price::ENTRY * self.pool.count(slice);
+        self.pool.for_each_entry(slice, visit)
     }
 
-    /// The hashes of all that the node has in a slice: what is admitted, in that order, and then the orphans.
+    /// Goes through the keys of the same, which are at hand unless the slice is stuffed.
+    pub fn for_each_key(&mut self, slice: Slice, mut visit: impl FnMut(Key)) -> Result<(), Unreadable> {
+        match self.pool.count(slice) {
+            0 => {}
+            ..=STUFFED_FROM => self.keys(slice)?.iter().copied().for_each(visit),
+            _ => self.for_each_entry(slice, |entry| visit(Key::of(&entry.id.hash)))?,
+        }
+        Ok(())
+    }
+
+    /// The sketch of the same.
+    pub fn sketch(&mut self, slice: Slice, salt: &Salt, capacity: usize) -> Result<Sketch, Unreadable> {
+        let (mut sketch, mut elements) = (Sketch::of(&[], capacity), Vec::new());
+        self.for_each_key(slice, |key| {
+            elements.push(salt.element(key));
+            if elements.len() == SKETCHED_AT_ONCE {
+                sketch.merge(&Sketch::of(&elements, capacity));
+                elements.clear();
+            }
+        })?;
+        sketch.merge(&Sketch::of(&elements, capacity));
+        Ok(sketch)
+    }
+
+    /// The hashes of all that the node has in a slice that is not stuffed: what is admitted, in that order, and then
+    /// the orphans.
     pub fn hashes(&mut self, slice: Slice, salt: &Salt) -> Result<Vec<u64>, Unreadable> {
-        let mut hashes: Vec<_> = match self.pool.count(slice) {
-            0 => Vec::new(),
-            1..=STUFFED_FROM => self.keys(slice)?.iter().map(|&key| salt.hash(key)).collect(),
-            _ => self.entries(slice)?.iter().map(|entry| salt.hash(Key::of(&entry.id.hash))).collect(),
-        };
+        let mut hashes = Vec::with_capacity(self.pool.count(slice) as usize);
+        self.for_each_key(slice, |key| hashes.push(salt.hash(key)))?;
         hashes.extend(self.orphans.ids_in(slice).map(|id| salt.hash(Key::of(&id.hash))));
         Ok(hashes)
     }
@@ -216,11 +244,6 @@ impl<P: Pool> Holdings<P> {
             }
             count => Total { count, sum: salt.hash(Key::of(&self.pool.summary(slice)?.digest)), least: 0 },
         })
-    }
-
-    fn afford(&mut self, slice: Slice) -> Result<(), Unreadable> {
-        let price = (price::ENTRY * self.pool.count(slice)).min(price::DEPOSIT_MAX);
-        self.budget.is_none_or(|budget| self.work + price <= budget).then_some(()).ok_or(Unreadable)
     }
 
     fn keys(&mut self, slice: Slice) -> Result<&[Key], Unreadable> {

@@ -5,12 +5,12 @@
 //! filter is cheaper. A sketch that does not decode is followed by a filter, which cannot fail.
 
 use std::time::Duration;
-use tidewire_sketch::syndromes;
+use tidewire_sketch::Sketch;
 use tidewire_transaction::Slice;
 
 use crate::holdings::{self, Holdings};
 use crate::wire::{Description, Outcome, Page, SliceFingerprint};
-use crate::{Instant, Pool, Salt, Unreadable};
+use crate::{Instant, Key, Pool, Salt, Unreadable};
 
 /// Syndromes beyond the gap between the counts: for two more differences on each side, and one to spare.
 const SYNDROMES_EXTRA: u64 = 5;
@@ -113,20 +113,27 @@ impl Claim {
         prospect: Prospect,
     ) -> Result<Description, Unreadable> {
         self.was_doubtful = matches!(prospect, Prospect::Doubtful { .. });
-        let mut elements: Vec<_> = holdings.hashes(slice, salt)?.into_iter().map(Salt::element_of).collect();
+        if holdings.is_stuffed(slice) {
+            holdings.afford(slice)?;
+        }
+        let mut elements: Vec<_> = holdings.orphans.ids_in(slice).map(|id| salt.element(Key::of(&id.hash))).collect();
+        let held = holdings.pool.count(slice) as usize + elements.len();
         if let Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } = prospect
             && let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize
-            && capacity <= Description::SYNDROMES_MAX.min(elements.len() * 2 / 3)
+            && capacity <= Description::SYNDROMES_MAX.min(held * 2 / 3)
             && !self.needs_filter
         {
-            return Ok(Description::Sketch(syndromes(&elements, 0..capacity)));
+            let mut sketch = holdings.sketch(slice, salt, capacity)?;
+            sketch.merge(&Sketch::of(&elements, capacity));
+            return Ok(Description::Sketch(sketch.syndromes().to_vec()));
         }
         let page = self.paging.filter(|(_, cut_by)| cut_by == salt).map(|(page, _)| page).unwrap_or_else(|| {
-            let pages = (2 * elements.len()).div_ceil(Description::ELEMENTS_MAX).next_power_of_two();
+            let pages = (2 * held).div_ceil(Description::ELEMENTS_MAX).next_power_of_two();
             Page { bits: pages.ilog2().min(16) as u8, number: 0 }
         });
         self.paging = (page.bits > 0).then_some((page, *salt));
         elements.retain(|&element| page.contains(element));
+        holdings.for_each_key(slice, |key| elements.extend(Some(salt.element(key)).filter(|&it| page.contains(it))))?;
         elements.sort_unstable();
         elements.truncate(Description::ELEMENTS_MAX);
         Ok(Description::Filter(page, elements))

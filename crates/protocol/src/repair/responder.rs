@@ -68,38 +68,65 @@ impl Responder {
         if entries.len() >= limit {
             return Outcome::Truncated;
         }
-        let Ok(all) = holdings.entries(held.slice) else { return Outcome::Refused };
-        if let Description::Sketch(syndromes) = &held.description {
-            context.count(Event::SketchReceived, 1);
-            holdings.add_work(price::SYNDROME * syndromes.len() as u64);
-        }
-        let Some(lacking) = lacking(all, &pull.salt, &held.description) else {
+        let room = limit - entries.len();
+        let lacking = match lacking(holdings, &pull.salt, held, room + 1) {
+            Ok(lacking) => lacking,
+            Err(Unreadable) => return Outcome::Refused,
+        };
+        context.count(Event::SketchReceived, usize::from(matches!(held.description, Description::Sketch(_))));
+        let Some(lacking) = lacking else {
             context.count(Event::DecodeFailed, 1);
             return Outcome::Undecodable;
         };
         if !lacking.is_empty() && self.sent.len() < SENT_MAX {
             self.sent.entry(held.slice).or_insert((context.now, link));
         }
-        let room = limit - entries.len();
         entries.extend(lacking.iter().take(room));
         if lacking.len() > room { Outcome::Truncated } else { Outcome::Done }
     }
 }
 
-/// The entries that a description leaves out. `None` if that is a sketch, and too small.
-fn lacking(mut entries: Vec<Entry>, salt: &Salt, description: &Description) -> Option<Vec<Entry>> {
+/// The first `count` entries that a description leaves out. `None` if that is a sketch, and too small.
+fn lacking(
+    holdings: &mut Holdings<impl Pool>,
+    salt: &Salt,
+    &Held { slice, ref description }: &Held,
+    count: usize,
+) -> Result<Option<Vec<Entry>>, Unreadable> {
+    holdings.afford(slice)?;
     let element = |entry: &Entry| salt.element(Key::of(&entry.id.hash));
     match description {
         Description::Filter(page, held) => {
-            entries.retain(|entry| page.contains(element(entry)) && held.binary_search(&element(entry)).is_err());
+            let is_lacking = |element| page.contains(element) && held.binary_search(&element).is_err();
+            earliest(holdings, slice, count, |entry| is_lacking(element(entry))).map(Some)
         }
         Description::Sketch(syndromes) => {
-            let mut sketch = Sketch::of(&entries.iter().map(element).collect::<Vec<_>>(), syndromes.len());
+            holdings.add_work(price::SYNDROME * syndromes.len() as u64);
+            let mut sketch = holdings.sketch(slice, salt, syndromes.len())?;
             sketch.merge(&Sketch::from_syndromes(syndromes.clone()));
             // An overfull sketch can decode to nonsense, but a spare syndrome catches all but one in 2^32 of those.
-            let difference = sketch.decode(syndromes.len() - 1).ok()?;
-            entries.retain(|entry| difference.binary_search(&element(entry)).is_ok());
+            let Ok(difference) = sketch.decode(syndromes.len() - 1) else { return Ok(None) };
+            earliest(holdings, slice, count, |entry| difference.binary_search(&element(entry)).is_ok()).map(Some)
         }
     }
-    Some(entries)
+}
+
+/// Of a slice's entries that are wanted, the `count` that were admitted first, so that parents go before their children.
+fn earliest(
+    holdings: &mut Holdings<impl Pool>,
+    slice: Slice,
+    count: usize,
+    is_wanted: impl Fn(&Entry) -> bool,
+) -> Result<Vec<Entry>, Unreadable> {
+    let mut entries = Vec::new();
+    holdings.for_each_entry(slice, |entry| {
+        entries.extend(Some(entry).filter(&is_wanted));
+        if entries.len() > 2 * count {
+            entries.select_nth_unstable_by_key(count, |entry| entry.position);
+            entries.truncate(count);
+        }
+    })?;
+    entries.sort_unstable_by_key(|entry| entry.position);
+    entries.truncate(count);
+    Ok(entries)
 }
