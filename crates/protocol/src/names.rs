@@ -53,9 +53,11 @@ impl Salt {
 pub struct ShortId {
     /// The slice of the transaction's stamp.
     pub slice: Slice,
-    /// The [tag](Naming::tag) of its long ID.
+    /// The [tag](Naming::tag) of its long ID. In an announcement it may be the [wide one](Naming::wide_tag).
     pub tag: u32,
 }
+
+const WIDE: u32 = 1 << 31;
 
 /// How one node wants transactions named to it. It asks the same of all its peers, so that it can see when two of them
 /// announce the same thing.
@@ -79,7 +81,22 @@ impl Naming {
     /// The top bits of a product. Were it plain bits of the long ID, the XOR of two that collide would look the same
     /// whichever they were, and a checksum could not point to the collision.
     pub fn tag(&self, long_id: u64) -> u32 {
-        (long_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - self.bits)) as u32
+        self.narrow(Self::wide_tag(long_id))
+    }
+
+    /// For a crowded slice: 31 bits of the same product, and a bit above them that no other tag has.
+    pub fn wide_tag(long_id: u64) -> u32 {
+        WIDE | (long_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33) as u32
+    }
+
+    /// The ordinary tag that a tag of either width stands for.
+    pub fn narrow(&self, tag: u32) -> u32 {
+        if tag < WIDE { tag } else { (tag - WIDE) >> (31 - self.bits) }
+    }
+
+    /// Whether a tag of either width is that of this long ID.
+    pub fn is_tag_of(&self, tag: u32, long_id: u64) -> bool {
+        tag == if tag < WIDE { self.tag(long_id) } else { Self::wide_tag(long_id) }
     }
 
     /// The short ID of a transaction.

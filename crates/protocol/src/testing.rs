@@ -127,7 +127,7 @@ pub fn twins(naming: Naming) -> impl Iterator<Item = Transaction> {
 pub fn items(count: usize) -> Vec<Item> {
     let item = |(position, transaction): (u64, Transaction)| {
         let entry = Entry { id: *transaction.id(), position, size: transaction.size() as u32 };
-        Item { entry, sighting: Sighting::default(), may_push: true }
+        Item { entry, sighting: Sighting::default(), may_push: true, is_crowded: false }
     };
     (0..).zip(transactions(slice_before(0), count)).map(item).collect()
 }

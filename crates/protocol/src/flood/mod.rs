@@ -309,6 +309,10 @@ impl Flood {
         self.stream.has_subscriber(link)
     }
 
+    pub fn is_crowded(&self, slice: Slice) -> bool {
+        self.seen.is_crowded(slice)
+    }
+
     pub fn is_owed_in(&self, slice: Slice) -> bool {
         self.requests.is_owed_in(slice)
     }

@@ -25,6 +25,8 @@ pub(crate) struct Item {
     pub sighting: Sighting,
     /// What the repair brought is only announced, since peers may have got it the same way.
     pub may_push: bool,
+    /// Whether it is announced by its wide tag.
+    pub is_crowded: bool,
 }
 
 /// Part of a batch, for one peer.
@@ -121,10 +123,11 @@ fn announce(batch: &Batch, places: &mut [u16], naming: Naming, receipt: Option<R
     let mut checksum = 0;
     // One number sorts faster than three fields.
     let pack = |&at: &u16| {
-        let id = &batch[usize::from(at)].entry.id;
+        let Item { entry: Entry { id, .. }, is_crowded, .. } = &batch[usize::from(at)];
         let long_id = naming.long_id(id);
         checksum ^= long_id;
-        u128::from(id.slice().0) << 64 | u128::from(naming.tag(long_id)) << 16 | u128::from(at)
+        let tag = if *is_crowded { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
+        u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
     };
     let mut packed: Vec<_> = places.iter().map(pack).collect();
     packed.sort_unstable();

@@ -122,7 +122,7 @@ impl Requests {
     ) {
         let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
         let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
-        let (holder, mut room) = (seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
+        let (naming, holder, mut room) = (seen.naming, seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
         // The time for which an announcement waited for what another peer owed is not this one's lag.
         let starved_since = source.starved_since.take().unwrap_or(context.now);
         source.waiting.retain_mut(|waiting| {
@@ -136,7 +136,9 @@ impl Requests {
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {
-                    Check::Repeats if !waiting.repeated.iter().all(|&at| self.owed.is_free(waiting.short_id(at))) => {
+                    Check::Repeats
+                        if !waiting.repeated.iter().all(|&at| self.owed.is_free(waiting.short_id(naming, at))) =>
+                    {
                         false
                     }
                     Check::Repeats if room < waiting.repeated.len() => false,
@@ -144,11 +146,11 @@ impl Requests {
                         room -= waiting.repeated.len();
                         places = std::mem::take(&mut waiting.repeated);
                         places.sort_unstable();
-                        places.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(at)));
+                        places.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(naming, at)));
                         (context.count(Event::Collision, places.len()), true).1
                     }
                     Check::Sound => (source.receipts.extend(waiting.announcement.receipt), true).1,
-                    Check::Collision(at) if room == 0 || !self.owed.take(waiting.announcement.short_ids[at]) => false,
+                    Check::Collision(at) if room == 0 || !self.owed.take(waiting.short_id(naming, at as u16)) => false,
                     Check::Collision(at) => {
                         context.count(Event::Collision, 1);
                         (places, receipt) = (waiting.twins_of(at), waiting.announcement.receipt);
@@ -160,7 +162,7 @@ impl Requests {
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();
-                source.open.push_back(waiting.request(context, link, &places, receipt));
+                source.open.push_back(waiting.request(context, (link, naming), &places, receipt));
             }
             source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
             !is_done
@@ -280,6 +282,7 @@ impl Waiting {
             if *is_asked || !verdict.get_or_insert_with(|| (short_id.slice, is_wanted(short_id.slice))).1 {
                 return true;
             }
+            let short_id = ShortId { tag: seen.naming.narrow(short_id.tag), ..short_id };
             if *room == 0 {
                 is_starved = is_starved || !owed.short_ids.contains(&short_id);
             } else if owed.take(short_id) {
@@ -300,15 +303,18 @@ impl Waiting {
         if self.repeated.len() > 1 {
             return Check::Repeats;
         }
-        match (0..short_ids.len()).find(|&at| seen.naming.tag(self.long_ids[at] ^ difference) == short_ids[at].tag) {
+        match (0..short_ids.len()).find(|&at| seen.naming.is_tag_of(short_ids[at].tag, self.long_ids[at] ^ difference))
+        {
             Some(at) if seen.contains(short_ids[at], self.long_ids[at] ^ difference) => Check::Sound,
             Some(at) => Check::Collision(at),
             None => Check::Unsolved,
         }
     }
 
-    fn short_id(&self, at: u16) -> ShortId {
-        self.announcement.short_ids[usize::from(at)]
+    /// It is owed under its ordinary tag, since another peer may have announced it by that.
+    fn short_id(&self, naming: Naming, at: u16) -> ShortId {
+        let ShortId { slice, tag } = self.announcement.short_ids[usize::from(at)];
+        ShortId { slice, tag: naming.narrow(tag) }
     }
 
     /// The places with the same short ID as this one, which is the first of them.
@@ -317,10 +323,17 @@ impl Waiting {
         (at..short_ids.len()).take_while(|&other| short_ids[other] == short_ids[at]).map(|at| at as u16).collect()
     }
 
-    fn request(&self, context: &mut Context, link: LinkId, places: &[u16], receipt: Option<Receipt>) -> Request {
+    fn request(
+        &self,
+        context: &mut Context,
+        (link, naming): (LinkId, Naming),
+        places: &[u16],
+        receipt: Option<Receipt>,
+    ) -> Request {
         let selection = Selection::of_places(places, self.long_ids.len());
         context.send(link, Message::Request { announcement: self.number, selection });
-        let mut short_ids: Vec<_> = places.iter().map(|&at| self.short_id(at)).collect();
+        let mut short_ids: Vec<_> = places.iter().map(|&at| self.short_id(naming, at)).collect();
+        short_ids.sort_unstable();
         short_ids.dedup();
         let (asked_at, unanswered) = (context.now, places.len());
         Request { asked_at, short_ids, unanswered, is_holding: true, receipt }

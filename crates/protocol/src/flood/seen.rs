@@ -3,6 +3,7 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
@@ -17,6 +18,8 @@ const RECORDS_MAX: usize = 1 << 20;
 /// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
 /// beyond so many are left out of it, and to the checksum.
 const TWINS_MAX: usize = 4;
+/// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
+const CROWDED_FROM: usize = 4096;
 
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +50,8 @@ pub(super) struct Seen {
     /// When the records up to each sighting had come.
     marks: VecDeque<(Instant, u32)>,
     holders: Vec<Option<LinkId>>,
+    /// How many of the records each slice has.
+    counts: BTreeMap<Slice, usize>,
 }
 
 struct Record {
@@ -57,8 +62,8 @@ struct Record {
 
 impl Seen {
     pub fn new(naming: Naming, hasher: FixedState) -> Self {
-        let (records, table, marks, holders) = Default::default();
-        Self { naming, records, first: 0, table, hasher, marks, holders }
+        let (records, table, marks, holders, counts) = Default::default();
+        Self { naming, records, first: 0, table, hasher, marks, holders, counts }
     }
 
     /// A repeat makes no second record.
@@ -74,6 +79,7 @@ impl Seen {
             self.records[at].holders |= holder.0;
             return Sighting(self.first.wrapping_add(at as u32));
         }
+        *self.counts.entry(record.slice).or_default() += 1;
         let Self { naming, records, first, table, hasher, .. } = self;
         let number = first.wrapping_add(records.len() as u32);
         records.push_back(record);
@@ -96,6 +102,11 @@ impl Seen {
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
         self.twins(short_id).any(|at| self.records[at].long_id == long_id)
+    }
+
+    /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
+    pub fn is_crowded(&self, slice: Slice) -> bool {
+        self.counts.get(&slice).is_some_and(|&count| count > CROWDED_FROM)
     }
 
     pub fn is_held_by(&self, sighting: Sighting, holder: Holder) -> bool {
@@ -138,8 +149,10 @@ impl Seen {
     }
 
     fn twins(&self, short_id: ShortId) -> impl Iterator<Item = usize> {
-        let candidates = self.table.iter_hash(self.hasher.hash_one(short_id)).map(|&number| self.place(number));
-        candidates.filter(move |&at| self.records[at].short_id(&self.naming) == short_id)
+        let ShortId { slice, tag } = short_id;
+        let candidates = self.table.iter_hash(self.hasher.hash_one(ShortId { slice, tag: self.naming.narrow(tag) }));
+        let is_named = move |record: &Record| record.slice == slice && self.naming.is_tag_of(tag, record.long_id);
+        candidates.map(|&number| self.place(number)).filter(move |&at| is_named(&self.records[at]))
     }
 
     fn place(&self, number: u32) -> usize {
@@ -151,6 +164,10 @@ impl Seen {
         let (hash, number) = (self.hasher.hash_one(oldest.short_id(&self.naming)), self.first);
         if let Ok(entry) = self.table.find_entry(hash, |&it| it == number) {
             entry.remove();
+        }
+        match self.counts.entry(oldest.slice) {
+            Entry::Occupied(count) if *count.get() == 1 => _ = count.remove(),
+            count => _ = count.and_modify(|count| *count -= 1),
         }
         self.first = number.wrapping_add(1);
     }

@@ -84,16 +84,17 @@ impl<P: Pool> Relay<P> {
             if source.is_none_or(|source| !source.is_pulled) {
                 self.repair.flooded(now, entry.id.slice());
             }
+            let is_crowded = self.flood.is_crowded(entry.id.slice());
             match source {
                 None => {
                     let sighting = self.flood.sight(&entry.id, None, false);
-                    self.flood.submitted(Item { entry, sighting, may_push: true });
+                    self.flood.submitted(Item { entry, sighting, may_push: true, is_crowded });
                     self.admission.accepted(now);
                 }
                 Some(Source { is_flooded: true, sighting: Some(sighting), is_pulled, .. })
                     if self.context.config.listens =>
                 {
-                    self.flood.pass_on(Item { entry, sighting, may_push: !is_pulled });
+                    self.flood.pass_on(Item { entry, sighting, may_push: !is_pulled, is_crowded });
                 }
                 Some(_) => {}
             }
