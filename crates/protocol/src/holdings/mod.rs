@@ -6,7 +6,6 @@ mod tree;
 mod waiting;
 
 use std::time::Duration;
-use tidewire_sketch::Sketch;
 use tidewire_transaction::{Entry, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::clock::Clock;
@@ -23,7 +22,6 @@ pub(crate) use waiting::Waiting;
 /// A slice with more than this has been stuffed. Its digest stands in for its keys, so that it costs no more than any
 /// other to compare.
 pub(crate) const STUFFED_FROM: u64 = 1 << 15;
-const SKETCHED_AT_ONCE: usize = 1024;
 /// Twice as long as a heal may take. An orphan gets the greatest clock error on top, since its parent may have expired
 /// everywhere else, and then all that helps is to wait until it does here.
 const ORPHAN_AGE_MAX: Duration = Duration::from_secs(60);
@@ -171,20 +169,6 @@ impl<P: Pool> Holdings<P> {
             _ => self.for_each_entry(slice, |entry| visit(Key::of(&entry.id.hash)))?,
         }
         Ok(())
-    }
-
-    /// The sketch of the same.
-    pub fn sketch(&mut self, slice: Slice, salt: &Salt, capacity: usize) -> Result<Sketch, Unreadable> {
-        let (mut sketch, mut elements) = (Sketch::of(&[], capacity), Vec::new());
-        self.for_each_key(slice, |key| {
-            elements.push(salt.element(key));
-            if elements.len() == SKETCHED_AT_ONCE {
-                sketch.merge(&Sketch::of(&elements, capacity));
-                elements.clear();
-            }
-        })?;
-        sketch.merge(&Sketch::of(&elements, capacity));
-        Ok(sketch)
     }
 
     /// The hashes of all that the node has in a slice that is not stuffed: what is admitted, in that order, and then

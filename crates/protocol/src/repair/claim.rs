@@ -3,17 +3,26 @@
 //! The difference is estimated from the two counts and one sampled transaction. If the sample is held, the difference
 //! is about the gap between the counts, and a sketch of that size finds it. If not, the sets have little in common, and a
 //! filter is cheaper. A sketch that does not decode is followed by a filter, which cannot fail.
+//!
+//! A stuffed slice is different, since every pull reads all of it, and a filter takes a pull for each page. So it gets a
+//! generous sketch, and then the largest there is, before it comes to that.
 
+use rand::Rng;
 use std::time::Duration;
-use tidewire_sketch::Sketch;
 use tidewire_transaction::Slice;
 
-use crate::holdings::{self, Holdings};
+use super::sketcher::Sketcher;
+use crate::holdings::{self, Holdings, STUFFED_FROM};
 use crate::wire::{Description, Outcome, Page, SliceFingerprint};
 use crate::{Instant, Key, Pool, Salt, Unreadable};
 
 /// Syndromes beyond the gap between the counts: for two more differences on each side, and one to spare.
 const SYNDROMES_EXTRA: u64 = 5;
+/// The differences that each part of a stuffed slice's sketch is meant for. Chance deals some parts more.
+const DIFFERENCES_PER_PART: usize = Description::SYNDROMES_MAX / 2;
+const PARTS_EXTRA: usize = 4;
+/// What a pull of a stuffed slice may bring, whatever the window: all that one sketch can find, or one page.
+pub(super) const STUFFED_LIMIT: usize = DIFFERENCES_PER_PART * Description::PARTS_MAX;
 
 #[derive(Debug, Clone)]
 pub(super) struct Claim {
@@ -26,7 +35,8 @@ pub(super) struct Claim {
     /// At least how many it would bring, when that was last worked out.
     pub gain: u64,
     pub was_refused: bool,
-    needs_filter: bool,
+    was_sketched: bool,
+    failed_sketches: u8,
     was_doubtful: bool,
     /// A doubtful pull has been cut short, so the sets differ by more than their counts show.
     is_proven: bool,
@@ -61,7 +71,7 @@ impl Prospect {
 
 impl Claim {
     pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
-        let (waited, was_refused, needs_filter, was_doubtful, is_proven, paging) = Default::default();
+        let (waited, was_refused, was_sketched, failed_sketches, was_doubtful, is_proven, paging) = Default::default();
         Self {
             theirs,
             renewed_at: now,
@@ -69,7 +79,8 @@ impl Claim {
             waited,
             gain,
             was_refused,
-            needs_filter,
+            was_sketched,
+            failed_sketches,
             was_doubtful,
             is_proven,
             paging,
@@ -83,10 +94,10 @@ impl Claim {
         slice: Slice,
         salt: &Salt,
     ) -> Result<Prospect, Unreadable> {
-        let SliceFingerprint { whole, sample, is_in_flight } = self.theirs;
+        let SliceFingerprint { whole, sample, .. } = self.theirs;
         let (held, has_sample) = if holdings.is_stuffed(slice) {
             let ours = holdings.slice_fingerprint(slice, salt, false)?.whole;
-            if ours == whole || is_in_flight && ours.count >= whole.count {
+            if ours == whole {
                 return Ok(Prospect::Nothing);
             }
             (ours.count, true)
@@ -104,6 +115,18 @@ impl Claim {
         })
     }
 
+    /// Whether to follow up a doubt about a slice in which the node holds so many.
+    ///
+    /// A stuffed slice that keeps gaining never agrees, and only reading it shows whether that hides a miss. The odds
+    /// make a doubt cost the same on average, however large the slice.
+    pub fn is_worth_a_look(&self, held: u64, random: &mut impl Rng) -> bool {
+        match self.failed_sketches {
+            _ if held <= STUFFED_FROM || !self.theirs.is_in_flight => true,
+            0 => random.random_range(0..held) < STUFFED_FROM,
+            failed => failed == 1,
+        }
+    }
+
     /// What the node has in the slice, in the cheapest form that is likely to do. `salt` is the pull's.
     pub fn describe(
         &mut self,
@@ -113,19 +136,20 @@ impl Claim {
         prospect: Prospect,
     ) -> Result<Description, Unreadable> {
         self.was_doubtful = matches!(prospect, Prospect::Doubtful { .. });
-        if holdings.is_stuffed(slice) {
+        let is_stuffed = holdings.is_stuffed(slice);
+        if is_stuffed {
             holdings.afford(slice)?;
         }
         let mut elements: Vec<_> = holdings.orphans.ids_in(slice).map(|id| salt.element(Key::of(&id.hash))).collect();
         let held = holdings.pool.count(slice) as usize + elements.len();
-        if let Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } = prospect
-            && let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize
-            && capacity <= Description::SYNDROMES_MAX.min(held * 2 / 3)
-            && !self.needs_filter
-        {
-            let mut sketch = holdings.sketch(slice, salt, capacity)?;
-            sketch.merge(&Sketch::of(&elements, capacity));
-            return Ok(Description::Sketch(sketch.syndromes().to_vec()));
+        let capacity = if is_stuffed { self.stuffed_capacity(prospect) } else { self.capacity(prospect, held) };
+        self.was_sketched = capacity.is_some();
+        if let Some(capacity) = capacity {
+            let mut sketcher = Sketcher::new(&vec![0; capacity]);
+            elements.into_iter().for_each(|element| sketcher.add(element));
+            holdings.for_each_key(slice, |key| sketcher.add(salt.element(key)))?;
+            self.paging = None;
+            return Ok(Description::Sketch(sketcher.finish()));
         }
         let page = self.paging.filter(|(_, cut_by)| cut_by == salt).map(|(page, _)| page).unwrap_or_else(|| {
             let pages = (2 * held).div_ceil(Description::ELEMENTS_MAX).next_power_of_two();
@@ -142,16 +166,41 @@ impl Claim {
     /// Returns whether there is more to ask.
     pub fn conclude(&mut self, outcome: Outcome, retry_at: Instant) -> bool {
         match (outcome, &mut self.paging) {
-            (Outcome::Done, Some((page, _))) if u32::from(page.number) + 1 < 1 << page.bits => page.number += 1,
+            (Outcome::Done, Some((page, _))) if u32::from(page.number) + 1 < 1 << page.bits => {
+                (page.number, self.was_refused) = (page.number + 1, false)
+            }
             (Outcome::Done, _) => return false,
             (Outcome::Truncated, _) => self.is_proven |= self.was_doubtful,
-            (Outcome::Undecodable, _) => return !std::mem::replace(&mut self.needs_filter, true),
+            (Outcome::Undecodable, _) if self.was_sketched => self.failed_sketches += 1,
+            (Outcome::Undecodable, _) => return false,
             (Outcome::Refused, _) => {
                 self.ripe_at = retry_at;
                 return !std::mem::replace(&mut self.was_refused, true);
             }
         }
         true
+    }
+
+    /// How many syndromes to send, or `None` for a filter.
+    fn capacity(&self, prospect: Prospect, held: usize) -> Option<usize> {
+        let (Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap }) = prospect else { return None };
+        let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize;
+        (self.failed_sketches == 0 && capacity <= Description::SYNDROMES_MAX.min(held * 2 / 3)).then_some(capacity)
+    }
+
+    fn stuffed_capacity(&self, prospect: Prospect) -> Option<usize> {
+        let gap = match prospect {
+            // Most of that has come since the peer spoke, and it has those too by now.
+            Prospect::Doubtful { surplus } if self.theirs.is_in_flight => surplus as usize,
+            Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } if gap <= STUFFED_LIMIT as u64 => gap as usize,
+            _ => return None,
+        };
+        let parts = match self.failed_sketches {
+            0 => (gap / DIFFERENCES_PER_PART + PARTS_EXTRA).min(Description::PARTS_MAX),
+            1 => Description::PARTS_MAX,
+            _ => return None,
+        };
+        Some(parts * Description::SYNDROMES_MAX)
     }
 }
 

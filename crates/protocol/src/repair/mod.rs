@@ -9,6 +9,7 @@
 //! | `claim`      | what one of those is worth, and how it is asked for      |
 //! | `pulls`      | which are pulled when, and from whom                     |
 //! | `responder`  | what a peer's comparisons and pulls are answered with    |
+//! | `sketcher`   | nothing: it builds and decodes the sketches of both      |
 //! | `readiness`  | whether the node has caught up                           |
 //!
 //! This file only passes values between them, and has each peer pay for the [work](crate::work) that it causes.
@@ -19,6 +20,7 @@ mod prober;
 mod pulls;
 mod readiness;
 mod responder;
+mod sketcher;
 mod zones;
 
 use std::collections::BTreeMap;

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::claim::{Claim, Prospect};
+use super::claim::{Claim, Prospect, STUFFED_LIMIT};
 use super::zones::FLIGHT_TIME;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
@@ -297,7 +297,11 @@ impl Source {
             let mut claim = self.claims.remove(&slice)?;
             let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else { continue };
             let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
-            if prospect == Prospect::Nothing || is_doubtful && self.doubt.level(context.now) <= 0.0 {
+            let mut is_worth_it = || {
+                self.doubt.level(context.now) > 0.0
+                    && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
+            };
+            if prospect == Prospect::Nothing || is_doubtful && !is_worth_it() {
                 continue;
             }
             claim.gain = prospect.size() as u64;
@@ -311,11 +315,16 @@ impl Source {
             let paging_salt = claim.paging.map(|(_, salt)| salt);
             let (salt, _) =
                 *terms.get_or_insert_with(|| (paging_salt.unwrap_or_else(|| context.new_salt()), claim.was_refused));
-            let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else { continue };
+            let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else {
+                // It may be half way through its pages.
+                self.claims.extend(claim.paging.map(|_| (slice, claim)));
+                continue;
+            };
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
-            (limit, bytes) = (room.min(limit + prospect.size()), bytes + 8 + 4 * words.len());
+            let least = if holdings.is_stuffed(slice) { STUFFED_LIMIT } else { 0 };
+            (limit, bytes) = (room.min(limit + prospect.size()).max(least), bytes + 8 + 4 * words.len());
             is_promising |= !is_doubtful;
             chosen.push((Held { slice, description }, (slice, claim)));
         }

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_sketch::Sketch;
 use tidewire_transaction::{Entry, Slice};
 
+use super::sketcher::Sketcher;
 use super::zones::Zones;
 use crate::context::Context;
 use crate::holdings::Holdings;
@@ -100,12 +100,16 @@ fn lacking(
             let is_lacking = |element| page.contains(element) && held.binary_search(&element).is_err();
             earliest(holdings, slice, count, |entry| is_lacking(element(entry))).map(Some)
         }
+        Description::Sketch(syndromes)
+            if syndromes.len() > Description::SYNDROMES_MAX && !holdings.is_stuffed(slice) =>
+        {
+            Ok(None)
+        }
         Description::Sketch(syndromes) => {
             holdings.add_work(price::SYNDROME * syndromes.len() as u64);
-            let mut sketch = holdings.sketch(slice, salt, syndromes.len())?;
-            sketch.merge(&Sketch::from_syndromes(syndromes.clone()));
-            // An overfull sketch can decode to nonsense, but a spare syndrome catches all but one in 2^32 of those.
-            let Ok(difference) = sketch.decode(syndromes.len() - 1) else { return Ok(None) };
+            let mut sketcher = Sketcher::new(syndromes);
+            holdings.for_each_key(slice, |key| sketcher.add(salt.element(key)))?;
+            let Some(difference) = sketcher.decode() else { return Ok(None) };
             earliest(holdings, slice, count, |entry| difference.binary_search(&element(entry)).is_ok()).map(Some)
         }
     }

@@ -266,7 +266,8 @@ impl Reader {
     fn held(&mut self, previous: &mut Slice) -> Result<Held> {
         let (slice, (count, is_filter)) = (self.next_slice(previous)?, self.flagged_count()?);
         if !is_filter {
-            require((1..=Description::SYNDROMES_MAX as u64).contains(&count), "size of sketch")?;
+            let (part, parts_max) = (Description::SYNDROMES_MAX as u64, Description::PARTS_MAX as u64);
+            require((1..=part * parts_max).contains(&count) && (count < part || count % part == 0), "size of sketch")?;
             let syndromes = (0..count).map(|_| self.word()).collect::<Result<_>>()?;
             return Ok(Held { slice, description: Description::Sketch(syndromes) });
         }

@@ -157,8 +157,10 @@ pub enum Description {
 }
 
 impl Description {
-    /// The most syndromes in a sketch. Decoding is quadratic, and so many take 100 µs.
+    /// The most syndromes in a sketch of one part. Decoding is quadratic, and so many take 100 µs.
     pub const SYNDROMES_MAX: usize = 64;
+    /// The most parts in a longer one, each of that size. They take as much room as the largest filter.
+    pub const PARTS_MAX: usize = 256;
     /// The most elements in a filter.
     pub const ELEMENTS_MAX: usize = 16_384;
 }

@@ -1,6 +1,7 @@
 use rand::{Rng, SeedableRng};
 use tidewire_protocol::wire::Description;
 use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
+use tidewire_transaction::Transaction;
 
 use crate::meddlers::{never_announce, withhold_bodies};
 use crate::network::Network;
@@ -217,12 +218,49 @@ fn a_backlog_does_not_queue_ahead_of_the_flood() {
     network.assert_everywhere(&backlog);
 }
 
+/// Alice and Bob share a stuffed slice, and each has so many more in it. Returns its stamp, and those.
+fn stuff(network: &mut Network, more: [usize; 2]) -> (u64, Vec<Transaction>) {
+    let (created_ms, mut differing) = (network.now_ms() - 60_000, Vec::new());
+    for _ in 0..33_000 {
+        let stuffing = network.stamped(created_ms, &[]);
+        [ALICE, BOB].into_iter().for_each(|node| _ = network.pool(node).insert(&stuffing, 0));
+    }
+    for node in [ALICE, BOB].into_iter().flat_map(|node| vec![node; more[node]]) {
+        let transaction = network.stamped(created_ms, &[]);
+        network.pool(node).insert(&transaction, 0);
+        differing.push(transaction);
+    }
+    [ALICE, BOB].into_iter().for_each(|node| network.restart(node));
+    (created_ms, differing)
+}
+
+#[test]
+fn a_stuffed_slice_that_differs_by_thousands_is_mended_by_a_few_sketches() {
+    let mut network = Network::line(2);
+    let (_, differing) = stuff(&mut network, [2000, 1990]);
+    network.run_for(seconds(10));
+    network.assert_everywhere(&differing);
+    assert_eq!(network.duplicates(), 0);
+    for node in [ALICE, BOB] {
+        assert_eq!(network.events(node, Event::FilterSent), 0);
+        assert!(network.events(node, Event::Pull) <= 4, "{} pulls", network.events(node, Event::Pull));
+    }
+}
+
+#[test]
+fn a_trickle_into_a_stuffed_slice_does_not_hide_a_miss() {
+    let mut network = Network::line(2);
+    let (created_ms, missed) = stuff(&mut network, [1, 0]);
+    network.load_with(&[ALICE], 12, seconds(10), |network| network.stamped(created_ms, &[]));
+    network.assert_everywhere(&missed);
+}
+
 #[test]
 fn a_slice_too_large_for_one_filter_is_pulled_page_by_page_with_no_body_sent_twice() {
     let mut network = Network::line(2);
-    let stuffing: Vec<_> = (0..40_000).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
+    let stuffing: Vec<_> = (0..32_000).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
     for (number, transaction) in stuffing.iter().enumerate() {
-        // Each lacks 500 that the other has.
+        // Each lacks 400 that the other has.
         for node in [ALICE, BOB].into_iter().filter(|&node| number % 80 != node) {
             network.pool(node).insert(transaction, 0);
         }
@@ -234,9 +272,9 @@ fn a_slice_too_large_for_one_filter_is_pulled_page_by_page_with_no_body_sent_twi
     assert_eq!(network.duplicates(), 0);
     let is_paged = |(_, message): &(usize, Message)| matches!(message, Message::Pull(it) if matches!(it.slices[0].description, Description::Filter(page, _) if page.number > 0));
     assert!(pulls.borrow().iter().any(is_paged));
-    // One filter of it all takes 160 kB.
+    // One filter of it all takes 128 kB.
     assert!(
-        network.received(ALICE, Traffic::Sketches) < 2 * 160_000,
+        network.received(ALICE, Traffic::Sketches) < 2 * 128_000,
         "{} B",
         network.received(ALICE, Traffic::Sketches)
     );
