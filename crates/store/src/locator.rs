@@ -39,9 +39,9 @@ pub(crate) struct Locator {
 impl Locator {
     const SEGMENT_MASK: u64 = Position::SEGMENT_LIMIT;
 
-    /// `list` goes through all of the slice's entries in some of the oldest segments.
-    pub fn build<E>(list: impl FnOnce(&mut dyn FnMut(Entry)) -> Result<(), E>) -> Result<Self, E> {
-        let mut locator = Self { end: 0, hasher: RandomState::default(), rows: Vec::new() };
+    /// `list` goes through all of the slice's entries in some of the oldest segments, which are at most `rows_max`.
+    pub fn build<E>(rows_max: usize, list: impl FnOnce(&mut dyn FnMut(Entry)) -> Result<(), E>) -> Result<Self, E> {
+        let mut locator = Self { end: 0, hasher: RandomState::default(), rows: Vec::with_capacity(rows_max) };
         list(&mut |entry| {
             let segment = Position(entry.position).segment();
             locator.end = locator.end.max(segment + 1);

@@ -225,9 +225,11 @@ impl Shared {
         slice: Slice,
         mut visit: impl FnMut(Entry),
     ) -> Result<(), ReadError> {
-        let cache = (segments.len() > ORDINARY_HOLDERS_MAX).then_some(&self.blocks);
-        // A stuffed slice can fill whole segments, so their shares are read a sixteenth at a time.
-        let step = if self.catalog().count(slice) > READ_WHOLE_MAX { 16 } else { 256 };
+        // A stuffed slice can fill whole segments. So their shares are read a sixteenth at a time, and past the cache,
+        // which they would only fill.
+        let is_stuffed = self.catalog().count(slice) > READ_WHOLE_MAX;
+        let cache = (segments.len() > ORDINARY_HOLDERS_MAX && !is_stuffed).then_some(&self.blocks);
+        let step = if is_stuffed { 16 } else { 256 };
         let pieces = (0..=u8::MAX).step_by(step).map(|first| first..=first + (step - 1) as u8);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
@@ -241,7 +243,8 @@ impl Shared {
 
     fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
         let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
-        let locator = Locator::build(|visit| self.visit_entries(&segments, slice, visit))?;
+        let rows_max = self.catalog().count(slice) as usize;
+        let locator = Locator::build(rows_max, |visit| self.visit_entries(&segments, slice, visit))?;
         self.catalog().set_locator(slice, locator);
         Ok(true)
     }

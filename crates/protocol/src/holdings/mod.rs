@@ -165,7 +165,7 @@ impl<P: Pool> Holdings<P> {
     pub fn for_each_key(&mut self, slice: Slice, mut visit: impl FnMut(Key)) -> Result<(), Unreadable> {
         match self.pool.count(slice) {
             0 => {}
-            ..=STUFFED_FROM => self.keys(slice)?.iter().copied().for_each(visit),
+            1..=STUFFED_FROM => self.keys(slice)?.iter().copied().for_each(visit),
             _ => self.for_each_entry(slice, |entry| visit(Key::of(&entry.id.hash)))?,
         }
         Ok(())
