@@ -291,7 +291,7 @@ impl Source {
         room: usize,
     ) -> Option<(Pull, Open)> {
         let (mut chosen, mut limit, mut bytes, mut terms) = (Vec::new(), 0, 0, None::<(Salt, bool)>);
-        let mut is_promising = false;
+        let (mut is_promising, mut has_stuffed) = (false, false);
         let doubt_price = if peer.is_outbound() { self.outbound_count.clamp(1, 32) as f64 / 32.0 } else { 1.0 };
         for slice in candidates {
             let mut claim = self.claims.remove(&slice)?;
@@ -323,7 +323,8 @@ impl Source {
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
-            let least = if holdings.is_stuffed(slice) { STUFFED_LIMIT } else { 0 };
+            has_stuffed |= holdings.is_stuffed(slice);
+            let least = if has_stuffed { STUFFED_LIMIT } else { 0 };
             (limit, bytes) = (room.min(limit + prospect.size()).max(least), bytes + 8 + 4 * words.len());
             is_promising |= !is_doubtful;
             chosen.push((Held { slice, description }, (slice, claim)));
@@ -331,21 +332,26 @@ impl Source {
         let (salt, insists) = terms.filter(|_| !chosen.is_empty())?;
         chosen.sort_unstable_by_key(|(held, _)| held.slice);
         let (slices, claims) = chosen.into_iter().unzip();
-        let keeps_flood_out_until = context.now
-            + match self.failed_at {
-                _ if peer.repair.earned(context.now) > 0 => CLAIM_LIFE,
-                None => peer.round_trip().timeout().min(PATIENCE / 3),
-                Some(_) => Duration::ZERO,
-            };
+        // Pulls of a stuffed slice follow each other, so the flood would miss there as much as they bring.
+        let head_start = if has_stuffed { Duration::ZERO } else { self.head_start(context.now, peer) };
         let open = Open {
             asked_at: context.now,
             claims,
             unanswered: limit,
             is_promising,
             is_holding: true,
-            keeps_flood_out_until,
+            keeps_flood_out_until: context.now + head_start,
         };
         Some((Pull { limit: limit as u64, insists, salt, slices }, open))
+    }
+
+    /// For how long a pull from this peer [keeps the flood out](Pulls::is_pulling) of its slices.
+    fn head_start(&self, now: Instant, peer: &Peer) -> Duration {
+        match self.failed_at {
+            _ if peer.repair.earned(now) > 0 => CLAIM_LIFE,
+            None => peer.round_trip().timeout().min(PATIENCE / 3),
+            Some(_) => Duration::ZERO,
+        }
     }
 }
 

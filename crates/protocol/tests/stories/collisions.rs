@@ -97,7 +97,7 @@ fn the_flood_misses_nothing_of_a_slice_that_is_being_stuffed() {
     let mut network = Network::line(4);
     (0..4).for_each(|node| network.meddle(node, never_pull));
     let created_ms = network.now_ms();
-    let mut stuff = |duration| network.load_with(&[ALICE, 3], 10_000, duration, |it| it.stamped(created_ms, &[]));
+    let mut stuff = |duration| network.load_with(&[0, 3], 10_000, duration, |it| it.stamped(created_ms, &[]));
     let (_, stuffing) = (stuff(seconds(1)), stuff(seconds(2)));
     network.run_for(seconds(1));
     network.assert_everywhere(&stuffing);
