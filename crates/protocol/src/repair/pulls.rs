@@ -307,7 +307,9 @@ impl Source {
             claim.gain = prospect.size() as u64;
             // Part of a slice costs as large a filter as the whole, so it is asked for only of a peer that owes nothing.
             let fits = limit + prospect.size() <= room || limit == 0 && peer.repair.owed == 0;
-            let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && claim.paging.is_none());
+            let is_stuffed = holdings.is_stuffed(slice);
+            let goes_alone = is_stuffed || has_stuffed || claim.paging.is_some();
+            let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && !goes_alone);
             if !fits || !is_alike || chosen.len() == Pull::SLICES_MAX || bytes > MESSAGE_SIZE_MAX / 2 {
                 self.claims.insert(slice, claim);
                 break;
@@ -323,7 +325,7 @@ impl Source {
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
-            has_stuffed |= holdings.is_stuffed(slice);
+            has_stuffed = is_stuffed;
             let least = if has_stuffed { STUFFED_LIMIT } else { 0 };
             (limit, bytes) = (room.min(limit + prospect.size()).max(least), bytes + 8 + 4 * words.len());
             is_promising |= !is_doubtful;
