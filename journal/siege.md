@@ -35,6 +35,10 @@ something that the carriers are not, so it is told of the last 6 s.
 A claim from a peer that has delivered nothing also no longer keeps the flood out of a slice. Otherwise attackers that
 had swallowed a batch could claim it everywhere, and block its second announcement.
 
+Nor does a pull keep the flood out of an old slice that the flood is filling. With attackers that stuff one millisecond, what the
+flood left out was pulled next, with a filter, and so on for ever: 34 B of overhead at 2,000 tx/s, and 27 B since. Doing so in
+young slices too gave 18 B, but duplicates in a heal.
+
 ## What failed
 
 - **Not waiting for a peer that has just let a pull stall.** We took the victim's remaining tail for patience spent at each

@@ -356,8 +356,9 @@ impl Repair {
     // What others may know.
 
     /// Whether the flood must keep out of a slice. It never has to out of its own, which a false claim could block.
+    /// Nor of an old one that it is filling: what it left out would be pulled next, and so on for as long as more comes.
     pub fn is_pulling(&self, slice: Slice) -> bool {
-        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice)
+        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice) && !self.zones.is_being_filled(slice)
     }
 
     pub fn is_caught_up(&self) -> bool {

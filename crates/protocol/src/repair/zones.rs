@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
+use crate::flood::SEEN_FOR;
 use crate::range::BUCKET;
 use crate::wire::{Method, Query};
 use crate::{Instant, SliceRange};
@@ -64,6 +65,11 @@ impl Zones {
     /// How many of a slice's transactions may still be on their way to other nodes.
     pub fn in_flight(&self, slice: Slice) -> u64 {
         self.in_flight.get(&slice).copied().unwrap_or(0)
+    }
+
+    /// Whether the flood is bringing transactions to a slice that is too old for them to be ones that a peer has pulled.
+    pub fn is_being_filled(&self, slice: Slice) -> bool {
+        slice.start_ms() + (SEEN_FOR.as_millis() as u64) < self.now_ms && self.in_flight(slice) > 0
     }
 
     /// Whether late stamps are in flight beyond the newest zone.
