@@ -19,7 +19,8 @@ const RECORDS_MAX: usize = 1 << 20;
 /// beyond so many are left out of it, and to the checksum.
 const TWINS_MAX: usize = 4;
 /// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
-const CROWDED_FROM: usize = 4096;
+/// Ten times the peak stays below it.
+const CROWDED_FROM: usize = 8192;
 
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

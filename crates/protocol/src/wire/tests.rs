@@ -183,7 +183,13 @@ fn no_list_is_longer_than_an_honest_peer_could_need() {
     let parts = |count| Message::Parts(vec![Parts::Ranges(vec![Fingerprint::default(); 128]); count]);
     let tiny = Transaction::new(0, &[], b"").unwrap();
     let bodies = |count| Message::Bodies { reason: Reason::Pulled, transactions: vec![tiny.clone(); count] };
-    let lists: [(&dyn Fn(usize) -> Message, usize); 2] = [(&parts, 128), (&bodies, 2048)];
+    let sketch = |size| {
+        let slices = vec![Held { slice: Slice(0), description: Description::Sketch(vec![0; size]) }];
+        Message::Pull(Pull { limit: 1, insists: false, salt: SALT, slices })
+    };
+    let long_sketch = |parts| sketch(64 * parts);
+    let lists: [(&dyn Fn(usize) -> Message, usize); 4] =
+        [(&parts, 128), (&bodies, 2048), (&sketch, 64), (&long_sketch, 256)];
     for (list, most) in lists {
         assert_eq!(decoded(list(most)), Ok(()));
         assert!(matches!(decoded(list(most + 1)), Err(WireError::OutOfRange(_))), "more than {most}");
