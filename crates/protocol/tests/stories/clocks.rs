@@ -125,6 +125,23 @@ fn a_start_hours_ahead_hides_what_was_accepted_only_until_a_peer_refutes_the_clo
 }
 
 #[test]
+fn a_right_clock_brings_it_back_too() {
+    let mut network = Network::line(2);
+    network.cut_off([BOB]);
+    let transactions = network.load(&[BOB], 10, seconds(5));
+    network.set_clock_error(BOB, 8 * HOUR_MS);
+    network.restart(BOB);
+    network.run_for(seconds(60));
+    assert!(network.pool(BOB).admitted().is_empty());
+    network.set_clock_error(BOB, 0);
+    network.run_for(seconds(1));
+    assert!(network.holds_all(BOB, &transactions));
+    network.heal();
+    network.run_for(seconds(30));
+    network.assert_everywhere(&transactions);
+}
+
+#[test]
 fn what_expired_during_a_downtime_is_deleted_once_the_peers_confirm_the_time() {
     let mut network = Network::new(&[&[], &[ALICE]], short_lived);
     let transaction = network.transaction();

@@ -45,7 +45,7 @@ fn an_even_split_heals_with_each_body_sent_once() {
     network.assert_everywhere(&transactions);
     let per_gain = (network.overhead() - before) / (12 * transactions.len() as u64 / 2);
     assert!(per_gain < 24, "{per_gain} B for each transaction gained");
-    network.assert_no_duplicates_but_twins();
+    assert!((0..12).all(|node| network.received(node, Traffic::Duplicates) == 0));
 }
 
 #[test]
