@@ -56,7 +56,6 @@ pub(crate) struct FirstHop {
     /// When the first batch was sent since the last prompt receipt, and the bytes since.
     unanswered: Option<(Instant, usize)>,
     answered_at: Instant,
-    cut_off_at: Instant,
     /// The peer that a search last tried.
     tried: Option<LinkId>,
     left: Rate,
@@ -177,7 +176,7 @@ impl FirstHop {
             }
         }
         if now - self.answered_at > CUT_OFF_AFTER {
-            (self.unanswered, self.cut_off_at) = (None, now);
+            self.unanswered = None;
         } else if self.is_bottleneck(now, links) {
             self.window_until = now + WINDOW_LIFE;
         }
@@ -232,14 +231,9 @@ impl FirstHop {
         self.stranded + self.pending.len() + unconfirmed.map(|sent| sent.batch.len()).sum::<usize>()
     }
 
-    /// No receipt is prompt, or a few are, as small batches slip past the others, while most stay unbroadcast.
     fn is_bottleneck(&self, now: Instant, links: &Links) -> bool {
         let is_stuck = |(since, bytes)| now - since > BOTTLENECK_AFTER && bytes >= BOTTLENECK_BYTES;
-        let unconfirmed = || self.batches.iter().filter(|sent| !sent.is_confirmed && sent.at > self.cut_off_at);
-        let is_piling_up = unconfirmed().next().is_some_and(|oldest| now - oldest.at > 2 * BOTTLENECK_AFTER)
-            && unconfirmed().map(|sent| size_of(&sent.batch)).sum::<usize>() as f64
-                > BOTTLENECK_BYTES as f64 + BOTTLENECK_AFTER.as_secs_f64() * self.left.per_second(now);
-        self.unanswered.is_some_and(is_stuck) && self.is_late(now, links) || is_piling_up && !self.is_limited(now)
+        self.unanswered.is_some_and(is_stuck) && self.is_late(now, links)
     }
 
     /// Whether no receipt has been prompt for longer than most peers need for one.

@@ -9,6 +9,7 @@
 //! | `claim`      | what one of those is worth, and how it is asked for      |
 //! | `pulls`      | which are pulled when, and from whom                     |
 //! | `responder`  | what a peer's comparisons and pulls are answered with    |
+//! | `sketcher`   | nothing: it builds and decodes the sketches of both      |
 //! | `readiness`  | whether the node has caught up                           |
 //!
 //! This file only passes values between them, and has each peer pay for the [work](crate::work) that it causes.
@@ -19,6 +20,7 @@ mod prober;
 mod pulls;
 mod readiness;
 mod responder;
+mod sketcher;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -358,8 +360,9 @@ impl Repair {
     // What others may know.
 
     /// Whether the flood must keep out of a slice. It never has to out of its own, which a false claim could block.
+    /// Nor of an old one that it is filling: what it left out would be pulled next, and so on for as long as more comes.
     pub fn is_pulling(&self, slice: Slice) -> bool {
-        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice)
+        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice) && !self.zones.is_being_filled(slice)
     }
 
     pub fn is_caught_up(&self) -> bool {

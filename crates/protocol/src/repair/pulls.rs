@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::claim::{Claim, Prospect};
+use super::claim::{Claim, Prospect, STUFFED_LIMIT};
 use super::zones::FLIGHT_TIME;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
@@ -110,13 +110,8 @@ impl Pulls {
                 Some(claim) if theirs.is_in_flight => claim.renewed_at = now,
                 Some(claim) => (claim.theirs, claim.renewed_at, claim.gain) = (theirs, now, gain),
                 None => {
-                    _ = claims.insert(
-                        slice,
-                        Claim {
-                            is_newest: slice >= newest && slice.0 < newest.0 + Query::SLICES_MAX,
-                            ..Claim::new(theirs, now, ripe_at, gain)
-                        },
-                    )
+                    let claim = claims.entry(slice).or_insert(Claim::new(theirs, now, ripe_at, gain));
+                    claim.is_newest = slice >= newest && slice.0 < newest.0 + Query::SLICES_MAX;
                 }
             }
         }
@@ -303,24 +298,31 @@ impl Source {
         room: usize,
     ) -> Option<(Pull, Open)> {
         let (mut chosen, mut limit, mut bytes, mut terms) = (Vec::new(), 0, 0, None::<(Salt, bool)>);
-        let mut is_promising = false;
+        let (mut is_promising, mut has_stuffed) = (false, false);
         let doubt_price = if peer.is_outbound() { self.outbound_count.clamp(1, 32) as f64 / 32.0 } else { 1.0 };
         for slice in candidates {
             let mut claim = self.claims.remove(&slice)?;
             let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else {
-                self.claims.insert(slice, Claim { ripe_at: context.now + FLIGHT_TIME, ..claim });
+                claim.ripe_at = context.now + FLIGHT_TIME;
+                self.claims.insert(slice, claim);
                 continue;
             };
             let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
             // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
             let is_premature = claim.is_newest && claim.theirs.is_in_flight;
-            if prospect == Prospect::Nothing || is_doubtful && (is_premature || self.doubt.level(context.now) <= 0.0) {
+            let mut is_worth_it = || {
+                !is_premature && self.doubt.level(context.now) > 0.0
+                    && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
+            };
+            if prospect == Prospect::Nothing || is_doubtful && !is_worth_it() {
                 continue;
             }
             claim.gain = prospect.size() as u64;
             // Part of a slice costs as large a filter as the whole, so it is asked for only of a peer that owes nothing.
             let fits = limit + prospect.size() <= room || limit == 0 && peer.repair.owed == 0;
-            let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && claim.paging.is_none());
+            let is_stuffed = holdings.is_stuffed(slice);
+            let goes_alone = is_stuffed || has_stuffed || claim.paging.is_some();
+            let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && !goes_alone);
             if !fits || !is_alike || chosen.len() == Pull::SLICES_MAX || bytes > MESSAGE_SIZE_MAX / 2 {
                 self.claims.insert(slice, claim);
                 break;
@@ -328,32 +330,43 @@ impl Source {
             let paging_salt = claim.paging.map(|(_, salt)| salt);
             let (salt, _) =
                 *terms.get_or_insert_with(|| (paging_salt.unwrap_or_else(|| context.new_salt()), claim.was_refused));
-            let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else { continue };
+            let Ok(description) = claim.describe(holdings, slice, &salt, prospect) else {
+                // It may be half way through its pages.
+                self.claims.extend(claim.paging.map(|_| (slice, claim)));
+                continue;
+            };
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
-            (limit, bytes) = (room.min(limit + prospect.size()), bytes + 8 + 4 * words.len());
+            has_stuffed = is_stuffed;
+            let least = if has_stuffed { STUFFED_LIMIT } else { 0 };
+            (limit, bytes) = (room.min(limit + prospect.size()).max(least), bytes + 8 + 4 * words.len());
             is_promising |= !is_doubtful;
             chosen.push((Held { slice, description }, (slice, claim)));
         }
         let (salt, insists) = terms.filter(|_| !chosen.is_empty())?;
         chosen.sort_unstable_by_key(|(held, _)| held.slice);
         let (slices, claims) = chosen.into_iter().unzip();
-        let keeps_flood_out_until = context.now
-            + match self.failed_at {
-                _ if peer.repair.earned(context.now) > 0 => CLAIM_LIFE,
-                None => peer.round_trip().timeout().min(PATIENCE / 3),
-                Some(_) => Duration::ZERO,
-            };
+        // Pulls of a stuffed slice follow each other, so the flood would miss there as much as they bring.
+        let head_start = if has_stuffed { Duration::ZERO } else { self.head_start(context.now, peer) };
         let open = Open {
             asked_at: context.now,
             claims,
             unanswered: limit,
             is_promising,
             is_holding: true,
-            keeps_flood_out_until,
+            keeps_flood_out_until: context.now + head_start,
         };
         Some((Pull { limit: limit as u64, insists, salt, slices }, open))
+    }
+
+    /// For how long a pull from this peer [keeps the flood out](Pulls::is_pulling) of its slices.
+    fn head_start(&self, now: Instant, peer: &Peer) -> Duration {
+        match self.failed_at {
+            _ if peer.repair.earned(now) > 0 => CLAIM_LIFE,
+            None => peer.round_trip().timeout().min(PATIENCE / 3),
+            Some(_) => Duration::ZERO,
+        }
     }
 }
 
