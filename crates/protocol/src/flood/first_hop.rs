@@ -30,7 +30,7 @@ const SEARCH_WIDTH: usize = 4;
 /// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.
 pub(super) const QUEUED_FOR: Duration = Duration::from_secs(20);
 /// So long without a prompt receipt, in which so much was accepted, shows a thin uplink.
-const BOTTLENECK_AFTER: Duration = Duration::from_millis(2200);
+const BOTTLENECK_AFTER: Duration = Duration::from_millis(1500);
 const BOTTLENECK_BYTES: usize = 192 << 10;
 /// With no answer from any peer for so long, the node is cut off.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1200);
@@ -109,7 +109,9 @@ impl FirstHop {
             self.choose_carriers(now, links, upstream, fanout);
             let receipt = Receipt(self.next_receipt);
             self.next_receipt = self.next_receipt.wrapping_add(1);
-            self.unanswered.get_or_insert((now, 0)).1 += size_of(&batch);
+            if !self.carriers.is_empty() {
+                self.unanswered.get_or_insert((now, 0)).1 += size_of(&batch);
+            }
             let mut sent = Sent { receipt, batch, at: now, told: Vec::new(), is_confirmed: false };
             dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
             self.batches.push_back(sent);
@@ -209,8 +211,8 @@ impl FirstHop {
     }
 
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.
-    pub fn is_sole_holder(&self) -> bool {
-        self.stranded > 0
+    pub fn is_sole_holder(&self, now: Instant) -> bool {
+        self.stranded > 0 || self.is_limited(now)
     }
 
     /// Whether a submission would be beyond the clients' window.

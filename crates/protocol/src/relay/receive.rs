@@ -7,7 +7,7 @@ use super::Relay;
 use crate::context::Violation;
 use crate::flood::Sender;
 use crate::repair::Parties;
-use crate::wire::{Echo, Parts, Strain};
+use crate::wire::{Echo, Parts, Pull, Strain};
 use crate::{LinkId, Message, Pool};
 
 impl<P: Pool> Relay<P> {
@@ -78,9 +78,9 @@ impl<P: Pool> Relay<P> {
                 self.pull(link);
             }
             Message::Pull(pull) => {
-                // What a thin uplink holds alone is on its way by the first hop, and all else is to be had elsewhere.
-                let is_serving = !self.flood.first_hop().is_limited(parties.context.now);
-                self.repair.serve(parties, &mut self.uploads, link, &pull, is_serving)?;
+                // Over a thin uplink, insisting would only have a slice sent twice.
+                let insists = pull.insists && !self.flood.first_hop().is_limited(parties.context.now);
+                self.repair.serve(parties, &mut self.uploads, link, &Pull { insists, ..pull })?;
             }
             Message::PullEnd(outcomes) => {
                 self.repair.pull_ended(self.context.now, &mut self.links, link, &outcomes)?;

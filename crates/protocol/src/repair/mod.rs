@@ -191,7 +191,7 @@ impl Repair {
         if is_echo && comparison.is_deep && peer.is_outbound() {
             self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
         }
-        if !findings.offers.is_empty() && !self.prober.is_uplink_thin {
+        if !findings.offers.is_empty() {
             context.send(link, Message::Offer(findings.offers));
         }
         if !comparison.queries.is_empty() {
@@ -301,12 +301,11 @@ impl Repair {
         uploads: &mut Uploads,
         link: LinkId,
         pull: &Pull,
-        is_serving: bool,
     ) -> Result<(), Violation> {
         let Parties { context, holdings, .. } = parties;
         let (mut entries, limit) = (Vec::new(), uploads.room_for_pull(link).min(pull.limit as usize));
         let serve = |held| {
-            if !is_serving || !self.work.allows(link, context.now) {
+            if !self.work.allows(link, context.now) {
                 return Outcome::Refused;
             }
             let before = entries.len();
