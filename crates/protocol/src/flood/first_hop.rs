@@ -5,8 +5,8 @@
 //! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If peers answer, and still no receipt is prompt, the uplink is the bottleneck. Then clients get a window too: the
-//!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers cannot stage that
-//!    while one outbound peer is honest, and a node that is cut off never sees it, since nobody answers.
+//!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers can stage that
+//!    only until the search finds an honest peer, and a node that is cut off never sees it, since nobody answers.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
 //!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
 
@@ -53,8 +53,10 @@ pub(crate) struct FirstHop {
     bytes: usize,
     /// The transactions that were left to the repair.
     stranded: usize,
-    /// When the first batch was sent since the last prompt receipt, and the bytes since.
-    unanswered: Option<(Instant, usize)>,
+    /// When the first batch was sent since the last prompt receipt.
+    unanswered_since: Option<Instant>,
+    /// When the newest whole batch was sent whose receipt was prompt. A piece slips through the thinnest line.
+    flowed_at: Instant,
     answered_at: Instant,
     /// The peer that a search last tried.
     tried: Option<LinkId>,
@@ -73,6 +75,7 @@ struct Sent {
     batch: Batch,
     at: Instant,
     told: Vec<(LinkId, Instant)>,
+    is_piece: bool,
     is_confirmed: bool,
 }
 
@@ -110,9 +113,10 @@ impl FirstHop {
             let receipt = Receipt(self.next_receipt);
             self.next_receipt = self.next_receipt.wrapping_add(1);
             if !self.carriers.is_empty() {
-                self.unanswered.get_or_insert((now, 0)).1 += size_of(&batch);
+                self.unanswered_since.get_or_insert(now);
             }
-            let mut sent = Sent { receipt, batch, at: now, told: Vec::new(), is_confirmed: false };
+            let mut sent =
+                Sent { receipt, batch, at: now, told: Vec::new(), is_piece: pieces > 1, is_confirmed: false };
             dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
             self.batches.push_back(sent);
         }
@@ -130,7 +134,8 @@ impl FirstHop {
             self.left.add(now, size_of(&sent.batch));
         }
         if now - told_at <= patience(peer) {
-            self.unanswered = None;
+            self.unanswered_since = None;
+            self.flowed_at = if sent.is_piece { self.flowed_at } else { self.flowed_at.max(sent.at) };
             let is_searching = self.carriers.len() <= 1;
             match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
                 Some(carrier) => carrier.owes_since = None,
@@ -178,7 +183,7 @@ impl FirstHop {
             }
         }
         if now - self.answered_at > CUT_OFF_AFTER {
-            self.unanswered = None;
+            (self.unanswered_since, self.flowed_at) = (None, now);
         } else if self.is_bottleneck(now, links) {
             self.window_until = now + WINDOW_LIFE;
         }
@@ -234,14 +239,14 @@ impl FirstHop {
     }
 
     fn is_bottleneck(&self, now: Instant, links: &Links) -> bool {
-        let is_stuck = |(since, bytes)| now - since > BOTTLENECK_AFTER && bytes >= BOTTLENECK_BYTES;
-        self.unanswered.is_some_and(is_stuck) && self.is_late(now, links)
+        let since =
+            self.batches.iter().rev().take_while(|sent| sent.at > self.flowed_at).filter(|it| !it.told.is_empty());
+        since.clone().last().is_some_and(|oldest| now - oldest.at > BOTTLENECK_AFTER && is_long(now - oldest.at, links))
+            && since.map(|sent| size_of(&sent.batch)).sum::<usize>() >= BOTTLENECK_BYTES
     }
 
-    /// Whether no receipt has been prompt for longer than most peers need for one.
     fn is_late(&self, now: Instant, links: &Links) -> bool {
-        let Some((since, _)) = self.unanswered else { return false };
-        2 * links.iter().filter(|(_, peer)| now - since > patience(peer)).count() > links.iter().count()
+        self.unanswered_since.is_some_and(|since| is_long(now - since, links))
     }
 
     fn choose_carriers(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
@@ -283,6 +288,11 @@ impl Sent {
 /// How long a peer may take over a receipt, which waits for others to share its frame.
 fn patience(peer: &Peer) -> Duration {
     peer.round_trip().timeout() + QUIET_INTERVAL
+}
+
+/// Whether this is longer than most peers need for a receipt.
+fn is_long(wait: Duration, links: &Links) -> bool {
+    2 * links.iter().filter(|(_, peer)| wait > patience(peer)).count() > links.iter().count()
 }
 
 fn size_of(batch: &Batch) -> usize {

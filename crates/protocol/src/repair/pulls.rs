@@ -311,7 +311,8 @@ impl Source {
             // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
             let is_premature = claim.is_newest && claim.theirs.is_in_flight;
             let mut is_worth_it = || {
-                !is_premature && self.doubt.level(context.now) > 0.0
+                !is_premature
+                    && self.doubt.level(context.now) > 0.0
                     && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
             };
             if prospect == Prospect::Nothing || is_doubtful && !is_worth_it() {
