@@ -104,7 +104,7 @@ fn children_that_set_out_late_in_a_slow_network_cost_few_exchanges() {
     let report = tidewire_sim::run(plan, machines, None, |_| ());
     assert_eq!(report.outcome, Outcome::Pass, "{report}");
     assert!(report.time_to_ok_with_parents.p99 > 2.5, "no child was late\n{report}");
-    assert!(["range_splits", "pulls"].iter().filter_map(|&it| report.counters.get(it)).sum::<u64>() < 8000, "{report}");
+    assert!(report.counters["range_splits"] + report.counters["pulls"] < 8000, "{report}");
 }
 
 #[test]
