@@ -10,8 +10,8 @@ use std::time::Duration;
 use super::{Rate, RoundTrip};
 use crate::Instant;
 
-/// How long deliveries are remembered on a short path. A third of the round trip is added, which lets the window open
-/// on paths of up to 1.5 s, and yet does not let a standing queue, which lengthens the round trip, feed itself.
+/// How long deliveries are remembered on a short path. A third of the least round trip is added, which lets the window
+/// open on paths of up to 1.5 s. The usual round trip would not do: a standing queue lengthens that, and would feed itself.
 const MEMORY_BASE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy)]
@@ -27,14 +27,13 @@ impl Window {
 
     pub fn delivered(&mut self, now: Instant, first_copies: usize, round_trip: &RoundTrip) {
         self.delivered.add(now, first_copies);
-        self.delivered.memory = MEMORY_BASE + round_trip.smoothed() / 3;
+        self.delivered.memory = memory(round_trip);
     }
 
     /// The same for a pull, which comes all at once. Counted in full, that would double the window however long it took.
     pub fn pulled(&mut self, now: Instant, first_copies: usize, round_trip: &RoundTrip, took: Duration) {
-        self.delivered.memory = MEMORY_BASE + round_trip.least() / 3;
-        let promptness = (2 * self.delivered.memory).div_duration_f64(took).min(1.0);
-        self.delivered.add(now, (first_copies as f64 * promptness.powi(2)).ceil() as usize);
+        let promptness = (2 * memory(round_trip)).div_duration_f64(took).min(1.0);
+        self.delivered(now, (first_copies as f64 * promptness.powi(2)).ceil() as usize, round_trip);
     }
 
     /// First copies a second.
@@ -51,6 +50,10 @@ impl Window {
     pub fn room(&self, now: Instant, floor: usize) -> usize {
         (floor + self.earned(now)).min(Self::SIZE_MAX).saturating_sub(self.owed)
     }
+}
+
+fn memory(round_trip: &RoundTrip) -> Duration {
+    MEMORY_BASE + round_trip.least() / 3
 }
 
 impl Default for Window {
