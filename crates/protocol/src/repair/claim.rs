@@ -154,13 +154,18 @@ impl Claim {
             self.paging = None;
             return Ok(Description::Sketch(sketcher.finish()));
         }
-        let page = self.paging.filter(|(_, cut_by)| cut_by == salt).map(|(page, _)| page).unwrap_or_else(|| {
+        let mut page = self.paging.filter(|(_, cut_by)| cut_by == salt).map(|(page, _)| page).unwrap_or_else(|| {
             let pages = (2 * held).div_ceil(Description::ELEMENTS_MAX).next_power_of_two();
             Page { bits: pages.ilog2().min(16) as u8, number: 0 }
         });
-        self.paging = (page.bits > 0).then_some((page, *salt));
         elements.retain(|&element| page.contains(element));
         holdings.for_each_key(slice, |key| elements.extend(Some(salt.element(key)).filter(|&it| page.contains(it))))?;
+        // A node that lacked most of the slice began with pages too large for all that it has gained.
+        while elements.len() > Description::ELEMENTS_MAX && page.bits < 16 {
+            page = Page { bits: page.bits + 1, number: page.number << 1 };
+            elements.retain(|&element| page.contains(element));
+        }
+        self.paging = (page.bits > 0).then_some((page, *salt));
         elements.sort_unstable();
         elements.truncate(Description::ELEMENTS_MAX);
         Ok(Description::Filter(page, elements))

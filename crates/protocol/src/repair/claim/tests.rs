@@ -62,6 +62,22 @@ fn a_slice_too_large_for_one_filter_is_described_page_by_page() {
 }
 
 #[test]
+fn a_page_that_fills_up_while_it_is_pulled_is_halved() {
+    let (mut claim, most) = (claim_of(0..1), Description::ELEMENTS_MAX);
+    describe(&mut claim, &mut holding(0..most), Prospect::Unlike(1));
+    assert!(claim.conclude(Outcome::Truncated, at(0)));
+    let (mut ours, mut described) = (holding(0..3 * most), 0);
+    loop {
+        let description = describe(&mut claim, &mut ours, Prospect::Unlike(1));
+        let Description::Filter(_, elements) = description else { panic!("{description:?}") };
+        described += elements.len();
+        if !claim.conclude(Outcome::Done, at(0)) {
+            return assert_eq!(described, 3 * most);
+        }
+    }
+}
+
+#[test]
 fn a_stuffed_slice_is_judged_without_reading_it() {
     let mut ours = holding(0..holdings::STUFFED_FROM as usize + 1);
     let mut claim = Claim::new(ours.slice_fingerprint(slice_before(100), &SALT, false).unwrap(), at(0), at(0), 0);
