@@ -8,7 +8,17 @@ One entry for each decision that shaped Tidewire: the problem, what was tried, t
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
 [docs/results.md](../docs/results.md).
 
-| The protocol | |
+| The protocol as it is | |
+|---|---|
+| [second-design](second-design.md) | Why the first design was replaced, by what, and what that has and has not gained |
+| [windows](windows.md) | How much a peer may owe, and a queue that fed itself |
+| [saying-busy](saying-busy.md) | One definition of lateness, and whose word shuts the door |
+| [thin-uplinks](thin-uplinks.md) | Telling a thin line from a cut and from a siege |
+| [siege](siege.md) | The attackers against the second design: a hidden gap, a starved budget, and forged receipts |
+
+The entries below were written of the first design. Their findings led to the second, but many of their rules are gone.
+
+| The first design | |
 |---|---|
 | [flood](flood.md) | Two feeds, how they are chosen, batches, and the settling delay |
 | [gaps-in-the-flood](gaps-in-the-flood.md) | A network that grew node by node flooded only one way; and feeds that fall silent |
@@ -23,7 +33,6 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [healing](healing.md) | Noticing a partition, and meeting again after it |
 | [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
 | [hostile-peers](hostile-peers.md) | Seventeen attackers, what they broke, one rule against most of them, and making the limits hold |
-| [siege](siege.md) | The attackers against the second design: a hidden gap, a starved budget, and forged receipts |
 | [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, how they are dated, and the last look |
 | [wiped-nodes](wiped-nodes.md) | Nodes that had lost everything vouched for each other |
 | [censorship](censorship.md) | A ground twin, and a claim that could be renewed for ever |

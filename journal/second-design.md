@@ -1,0 +1,72 @@
+# The second design
+
+**Decision:** replace everything between the wire and the pool that decides *whom to ask, and how much*. The first design's
+last commit is `d40050c`, and the second's first is `794c62e`. The store, the transport and the API stayed.
+
+## The problem
+
+The first design was cheap when all was well, and guessed whose fault it was when things were slow. A late peer was marked,
+demoted or raced. But a node that is slow itself finds every peer late, so each such rule needed another to excuse the peers,
+and each excuse could be claimed by an attacker. [The sweep](sweep.md) put a figure on it: 155 of 244 runs passed, and the
+failures were nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
+
+## What replaced it
+
+One measurement, in place of the verdicts: **a peer may owe twice the first copies that it has delivered lately**, and a small
+floor. Whoever is slow, little waits on that link, so a wrong choice of peer is cheap and need not be explained.
+
+| Concern | First design | Second | Entry |
+|---|---|---|---|
+| How much to ask of a peer | Fixed limits, and marks for letting the node down | A window | [windows](windows.md) |
+| Bodies | Always announced, then requested | Pushed on credit where no duplicate can result | below |
+| A collision of short IDs | Left to the repair | Solved on the spot, by a checksum | below |
+| Finding a miss | Exchanges, each with its own state | Probe, split, claim, pull; the responder keeps nothing | below |
+| Being late | Several notions | One: the lag behind the promptest upstream peer | [saying-busy](saying-busy.md) |
+| A thin uplink | Inferred from queues | Receipts from the first hop | [thin-uplinks](thin-uplinks.md) |
+
+**Pushes.** [The first try](push.md) dropped them, since a node with two feeds got everything twice. A dial-only node now has
+one upstream peer, so a push to it cannot be a duplicate, and needs no short ID and no request. Listeners have several
+neighbours, and are announced to. At the peak, in the simulator, dial-only nodes pay 1.6 B and listeners 9.3 B.
+
+**Collisions.** An announcement carries the XOR of its members' long IDs. If one short ID was matched with the wrong
+transaction, the difference shows which, and that one is requested after all. So a ground twin delays nothing.
+
+**Sketches are salted, and made when they are needed.** The alternative was one unsalted 64-bit sketch for each slice, kept
+up to date and shared by all links, which costs less processor time. But sketches are linear: anyone who can choose
+transactions can make a set that sums to nothing, and hide a chosen payment behind it. We rejected it on that argument, and
+**did not build it**, so its saving is not measured. The node caches a 128-bit key for each transaction, and salts that.
+
+**Nobody is asked for a parent.** The flood is bringing it, or the repair will, oldest first. That removed a message and its timers.
+
+## The figures
+
+Simulated, in the sweep's shrunk networks, on one to three seeds. They are p99 to the last node, or the time to heal.
+
+| Scenario | First design | Second |
+|---|---|---|
+| Long paths for some nodes | 8 to 12 s | 2.1 to 3.2 s |
+| Long paths for all, at 8 links | 23 s | 3.6 to 4.5 s |
+| A mild overload | 44 to 70 s | 8 to 14 s |
+| A sole holder of a backlog, to heal | 45 s, or never | 14 to 18 s |
+| An even partition, to heal | 8.8 s | 4 to 6 s |
+| Nearly all peers turn hostile, at 32 links | 21 s | 7 to 9 s |
+| **A fivefold overload** (`overload.toml`) | **14 s** | **19 to 34 s** |
+
+The protocol crate, without its tests, went from 11,400 lines and 313 constants to 10,300 and 225. That is far less than we hoped.
+
+## What failed
+
+- **"Do not race a late flood"** (`654d426`). When a slice differed and the flood was known to be late, the repair waited. It
+  then pulled just as the flood arrived, and duplicates rose to 110 to 150 B for each transaction. What works is mutual exclusion:
+  the flood and the repair keep out of the slices in which the other is owed something.
+- **Overdue claims first.** Pulling a claim as soon as its patience ran out cost 36 to 67 B of duplicates in a heal, since the
+  slice was usually on its way. It is now pulled once its peer has nothing else to send.
+- **Any backed-up link means congestion.** One slow reader then had a node refuse pulls to all the others.
+- **A witness that answers a pull with nothing is a liar.** An outside audit had the only holder's disk fail for 10 s, and three
+  wiped nodes became ready while they lacked 31,160 of 36,392. Such a witness is now compared with again.
+
+## Not yet shown
+
+Each scenario has been run on a few seeds, not on twenty, and these still miss a limit on some or all: the thin uplinks, a
+fivefold overload, an overload of processors, long paths for all at 32 links, the bytes of a heal in crowded or capped
+networks, and the besieged node's own submissions. No rule has been taken out again to see whether it earns its place.

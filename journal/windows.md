@@ -1,0 +1,32 @@
+# How much a peer may owe
+
+**Decision:** twice the first copies that it has delivered in the last quarter of a second, plus a third of the path's *least*
+round trip, and a floor. Pulls count only as far as they were prompt. The code is `measure/window.rs`.
+
+## The problem
+
+A fixed limit is too small for a long path and too large for a thin line. Over the thin line, requests queue until they look
+stalled, are asked of another peer, and then both copies come, which makes the line thinner still.
+
+## What was tried
+
+**Which round trip.** A window must outlast the path's round trip to grow at all. We first added a third of the *smoothed* round
+trip, and argued that a third was too little for a queue to feed on. It was not. In the story of a node whose line carries 80%
+of the load, its round trips climbed from 0.1 to 1 s, it came to be owed two seconds of traffic, and those requests stalled.
+
+| The memory grows with | Duplicates, where the limit is 120 kB |
+|---|---|
+| The smoothed round trip | 231 kB |
+| The same, with twice the allowance for queues before a request stalls | 192 kB |
+| The mean of the smoothed and the least | 150 kB |
+| The least (chosen) | within the limit |
+
+BBR sizes its window by the least round trip for the same reason.
+
+**Pulls arrive in one piece.** A pull's answer comes all at once, so the count of recent deliveries jumps by the whole window,
+and the window doubles however long the answer took. In `overload.toml` at 32 links, that cost 117 B of duplicates for each
+transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 24 s. That is still the worst figure that we have:
+with 32 windows open over one full line, their floors alone make a queue. One window for the node's line, shared among its
+peers, is what we would try next.
+
+**A least round trip that is never forgotten** had nodes swap upstream peers for one that had once been near. It now lives for 10 s.
