@@ -36,7 +36,7 @@ The entries below were written of the first design. Their findings led to the se
 | [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, how they are dated, and the last look |
 | [wiped-nodes](wiped-nodes.md) | Nodes that had lost everything vouched for each other |
 | [censorship](censorship.md) | A ground twin, and a claim that could be renewed for ever |
-| [stuffed-slices](stuffed-slices.md) | A digest that can be added to, and the three costs that hid behind it |
+| [stuffed-slices](stuffed-slices.md) | A digest that can be added to, and the costs in the flood and the repair that hid behind it |
 | [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |
 | [overload](overload.md) | When to say `busy`: a vote, a door that reopens by degrees, and telling a thin uplink from a cut |
 | [pinsketch](pinsketch.md) | Sketches twenty times as fast to build |

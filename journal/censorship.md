@@ -45,3 +45,9 @@ The table of claims was keyed by 64 bits that left out the top of the slice, so 
 ## The attacker
 
 `tidewire-lab testnet scenarios/twins.toml --seed 1` gave the 21 s and the 7 s, in one run each, on a machine that was overloaded.
+
+## In version 3
+
+All the above is about version 2 of the protocol. In version 3 a pull names transactions under a new salt, and never defers to a short ID. It waits for what others owe in its slice, but
+for 3 s in all, however often they renew their claims. The stories are the same, with a second attacker whose checksums hide the collision, and the children are fetched within the same limit.
+The same command gave 6.05 s for the slowest of 65 chosen payments at `f1d6aa0`, and 5.38 s of 63 at `47a7e20`, both on an overloaded machine.

@@ -25,6 +25,7 @@ Percent of a core at the node that relays, and in brackets at its twin with an e
 
 In the last row the node that takes the submissions used 9.2% (7.0%), nothing was refused, and the OK took 27 ms (25 ms) at p99.
 Before, it used 94%, and the OK took 46 s at the median.
+On version 3 of the protocol (`f1d6aa0`), with none ahead, the node that relays used 6.8% (4.3%) and 58 MB (37). The harder variants were not run again.
 
 ## The options
 

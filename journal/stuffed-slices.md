@@ -2,9 +2,10 @@
 
 **The problem.** A client chooses its stamp, so anyone can put a million tiny transactions into one slice. Each one more then had every node read and hash the
 whole slice again, which nobody paid for.
-**The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. Three other costs that grew with the slice had to go too.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 14 to 17% and 91 MB. Without the attack it takes 13% and 42 MB,
-so the aim of at most twice the usual is met for CPU and narrowly missed for memory.
+**The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
+the repair streams such a slice into a sketch of many parts.
+**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 17% and 94 MB, or 125 MB with three million. Without the attack it
+takes 15% and 46 MB. So the aim of at most twice the usual is met for CPU, and missed for memory: narrowly with one million, and plainly with three.
 
 ## The digest
 
@@ -23,6 +24,7 @@ restart the first addition reads the slice once. In `store/tests/store/stuffed.r
 
 ## I had thought that the digest was all of it
 
+This section is about version 2 of the protocol, whose repair *traded* a slice.
 `tidewire-lab testnet scenarios/rehashing.toml --seed 1`, one run each of a development build, on a machine that was overloaded in every run. CPU is that of the 30 s after the stuffing, and memory is the peak of the worst node.
 The attacker and the pace of its stuffing changed along the way, so only the rows in one group can be compared.
 
@@ -44,7 +46,41 @@ The attacker and the pace of its stuffing changed along the way, so only the row
 - **The `busy` came from the stuffing itself.** The store gave [no locator](store-time-bomb.md) to so large a slice, so each new transaction was looked for in every segment: 220,000 reads for 20,000 in the test.
   Now one such slice at a time has one.
 
+## Version 3 had to learn it again
+
+The same command and seed, one run each of a development build, again on an overloaded machine. For no attack add `--set hostile.share=0`, and for three million
+`--set hostile.stuffed=3000000 --set 'warm_up="400s"'`.
+
+| | CPU, % of a core | MB | `busy` |
+|---|---|---|---|
+| No attack (`f1d6aa0`) | 15.3 | 46 | 0 |
+| As first written (`47a7e20`) | 28.0 | 183 | 0.16% |
+| Entries streamed, and wide tags | 19.9 | 93 | 0 |
+| And sketches of many parts | 15.6 | 103 | 0 |
+| And the flood goes on during a pull | 13.1 | 102 | 0.05% |
+| **And such a pull goes alone (`f1d6aa0`)** | **16.9** | **94** | **0** |
+| *Three million*, up to the sketches of many parts | 17.4 | 128 | 0.03% |
+| ***Three million* (`f1d6aa0`)** | **16.9** | **125** | **0** |
+
+The last three steps differ by less than runs do. They are there for what the stories show, and for the repairs that I saw in the nodes' counters.
+
+- **The flood missed thousands.** At 13,000 a second into one slice, an eighth of all 20-bit tags have been seen in the last 10 s, and a checksum finds only one false match.
+  When the stuffing ended, two nodes were 12,000 apart. So the announcer uses 31 bits in a slice that has gained over 8,192. The format already allowed any width.
+  In `the_flood_misses_nothing_of_a_slice_that_is_being_stuffed`, a node lacked 215 of 20,000, and now lacks none. The runs above had the limit at 4,096, which ten times the
+  peak exceeds: that cost ten simulated nodes 7.1 B for each transaction, against 4.7.
+- **The repair crawled.** A difference of over 64 needed a filter, which for a million is 128 pages, and each page had both ends collect the slice at 56 B a member. A node
+  got through four pages in 12 s. Now nothing is collected, and a sketch can have 256 parts, each for a share of the elements. It takes no longer to build than one part does,
+  and finds 8,192 differences in one read.
+- **A trickle hid a real miss for as long as it lasted.** A stuffed slice is compared by count and digest, and a node that had since reached the peer's count took the
+  difference for transactions in flight. No run showed this; `a_trickle_into_a_stuffed_slice_does_not_hide_a_miss` does. Looking every time would read the slice several times a second. A timer for
+  each peer would cost more with more links, and attackers could use up one for the whole node. So each such claim is followed with odds of 32,768 to the slice's size, which needs no state.
+  The price is that a miss among a million waits for some 30 comparisons.
+- **A wiped node hardly caught up.** It chose the size of a page by the little that it held. The page then outgrew its filter, and what did not fit was sent again and again.
+  I wiped one node after the stuffing, at 1,000 tx/s. It had about a quarter of the slice after a minute, was not ready when the run ended at 77 s, and took 38 s to get the ordinary backlog. Now a page that fills up
+  is halved (`073fdc4`). The node had 97% after half a minute and all within 77 s, and the ordinary backlog took 25 s. Duplicates fell from 36 B for each transaction to 1.
+
 ## What is left
 
-A trade still goes through the whole slice, with 12 B for each transaction, and the locator takes 8 more. So memory still grows with the slice, and at three million the node stalls for long enough to turn a few clients
-away. The cure is a repair that can split a slice by prefix of hash, or a sketch that is kept up like the digest.
+- **Memory.** Stuffing is also load, here twice the usual on top of it, and 20,000 ordinary transactions a second take 73 MB. The store's locator adds 8 B for each member of the slice.
+- **Catching up.** A node that lacks most of the slice still takes it a page at a time, and reads all that it has for each. The last few tens of thousands come slowly, since so few for each page do not pay for the read. Three million were not tried.
+- **Pulls by strangers.** Each link can ask for one read of the slice every 8 s. One ration for all would bound that, but would let attackers keep the slice from honest peers.

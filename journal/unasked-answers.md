@@ -19,3 +19,8 @@ An honest answer can come after the asker has given up. Remembering which exchan
 
 An announcement beyond a peer's allowance is still decoded before it is dropped, and the link stays open, since an honest peer can be over its allowance too. That costs processor time and no memory.
 Reading each link at a limited pace would end it, and was not built.
+
+## In version 3
+
+All the above is about version 2 of the protocol. Version 3 keeps the three remedies, and needs no count, since answers come in order and a question stays open until it is answered.
+At `7ea11af` the same command gave the besieged node 42 MB and 9.3 s of CPU, and every promise was kept. With `--set hostile.siege=false` it took 42 MB and 5.0 s. That is within twice the usual, but not by much.
