@@ -49,7 +49,7 @@ pub(crate) struct FirstHop {
     carriers: Vec<Carrier>,
     /// Those of the last few seconds, oldest first.
     batches: VecDeque<Sent>,
-    /// Of what is pending or unbroadcast.
+    /// Of what is pending, or may still be waiting for the uplink.
     bytes: usize,
     /// The transactions that were left to the repair.
     stranded: usize,
@@ -76,6 +76,7 @@ struct Sent {
     at: Instant,
     told: Vec<(LinkId, Instant)>,
     is_piece: bool,
+    has_left: bool,
     is_confirmed: bool,
 }
 
@@ -115,8 +116,15 @@ impl FirstHop {
             if !self.carriers.is_empty() {
                 self.unanswered_since.get_or_insert(now);
             }
-            let mut sent =
-                Sent { receipt, batch, at: now, told: Vec::new(), is_piece: pieces > 1, is_confirmed: false };
+            let mut sent = Sent {
+                receipt,
+                batch,
+                at: now,
+                told: Vec::new(),
+                is_piece: pieces > 1,
+                has_left: false,
+                is_confirmed: false,
+            };
             dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
             self.batches.push_back(sent);
         }
@@ -127,15 +135,20 @@ impl FirstHop {
     /// A peer holds a batch.
     pub fn confirmed(&mut self, now: Instant, link: LinkId, peer: &Peer, receipt: Receipt) {
         let Some(first) = self.batches.front().map(|sent| sent.receipt) else { return };
-        let Some(sent) = self.batches.get_mut(receipt.0.wrapping_sub(first.0).into()) else { return };
+        let at = usize::from(receipt.0.wrapping_sub(first.0));
+        let Some(sent) = self.batches.get_mut(at) else { return };
         let Some(&(_, told_at)) = sent.told.iter().find(|(told, _)| *told == link) else { return };
-        if !std::mem::replace(&mut sent.is_confirmed, true) {
+        sent.is_confirmed = true;
+        let flowed_at = if sent.is_piece { self.flowed_at } else { self.flowed_at.max(sent.at) };
+        // A link keeps its order, so what went before is not waiting for the uplink either, even if it gets no receipt.
+        let is_ahead = |&(told, at): &(LinkId, Instant)| told == link && at <= told_at;
+        for sent in self.batches.range_mut(..=at).filter(|sent| !sent.has_left && sent.told.iter().any(is_ahead)) {
+            sent.has_left = true;
             self.bytes -= size_of(&sent.batch);
             self.left.add(now, size_of(&sent.batch));
         }
         if now - told_at <= patience(peer) {
-            self.unanswered_since = None;
-            self.flowed_at = if sent.is_piece { self.flowed_at } else { self.flowed_at.max(sent.at) };
+            (self.unanswered_since, self.flowed_at) = (None, flowed_at);
             let is_searching = self.carriers.len() <= 1;
             match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
                 Some(carrier) => carrier.owes_since = None,
@@ -174,13 +187,12 @@ impl FirstHop {
         fanout: usize,
     ) -> Vec<Dispatch> {
         let is_limited = self.is_limited(now);
-        let is_queued = |sent: &Sent| is_limited && !sent.is_confirmed;
+        let is_queued = |sent: &Sent| is_limited && !sent.has_left;
         while let Some(old) =
             self.batches.pop_front_if(|sent| now - sent.at > if is_queued(sent) { QUEUED_FOR } else { REBROADCAST_FOR })
         {
-            if !old.is_confirmed {
-                (self.bytes, self.stranded) = (self.bytes - size_of(&old.batch), self.stranded + old.batch.len());
-            }
+            self.bytes -= if old.has_left { 0 } else { size_of(&old.batch) };
+            self.stranded += if old.is_confirmed { 0 } else { old.batch.len() };
         }
         if now - self.answered_at > CUT_OFF_AFTER {
             (self.unanswered_since, self.flowed_at) = (None, now);

@@ -8,7 +8,8 @@
 //! 4. **A collision is solved where it happens.** Once every short ID of an announcement has been matched, the XOR of
 //!    the long IDs must equal its checksum. If one match was false, the difference turns the long ID that was assumed
 //!    into another with the same short ID. That shows which it was, and it is asked for after all. If several were
-//!    false, those are asked for that the peer seems to have named twice.
+//!    false, those are asked for that the peer seems to have named twice. If it waits for a receipt, all are asked for,
+//!    and it sends those that it has not.
 //!
 //! So a peer that announces and withholds can delay one window's floor of transactions, until the repair brings them.
 //! One that answers with a twin of its own making delays nothing.
@@ -137,6 +138,15 @@ impl Requests {
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
                 && match waiting.check(seen) {
+                    Check::Repeats | Check::Unsolved if waiting.announcement.receipt.is_some() => {
+                        let Some(rest) = room.checked_sub(waiting.long_ids.len()) else { return true };
+                        let all: Vec<_> = (0..waiting.long_ids.len() as u16).collect();
+                        let request = waiting.request(context, (link, naming), &all, waiting.announcement.receipt);
+                        context.count(Event::CollisionUnsolved, 1);
+                        source.open.push_back(Request { is_holding: false, ..request });
+                        (room, peer.flood.owed) = (rest, peer.flood.owed + all.len());
+                        true
+                    }
                     Check::Repeats
                         if !waiting.repeated.iter().all(|&at| self.owed.is_free(waiting.short_id(naming, at))) =>
                     {
