@@ -67,6 +67,6 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 
 ## Not yet shown
 
-Each scenario has been run on a few seeds, not on twenty, and these still miss a limit on some or all: the thin uplinks, a
-fivefold overload, an overload of processors, long paths for all at 32 links, the bytes of a heal in crowded or capped
+Each scenario has been run on a few seeds, not on twenty, and these still miss a limit on some or all: half of all submitters on thin
+uplinks, a fivefold overload, an overload of processors, long paths for all at 32 links, the bytes of a heal in crowded or capped
 networks, and the besieged node's own submissions. No rule has been taken out again to see whether it earns its place.

@@ -24,10 +24,18 @@ differ only in that, in a siege, *some* peer would answer promptly. So the node 
   wrong: the search over seeds found nodes that got no receipts at all, and kept their payments for ever. **The repair must never
   be switched off**, since it is what makes every other rule safe to get wrong.
 
-Late receipts were also being lost, because a peer gave up an announcement while its bodies were still coming. The window then
-stayed shut on batches that had long arrived.
+**Every lost receipt looks like a thin line.** A peer gave up an announcement while its bodies were still coming, or could not solve
+its collisions, and the window stayed shut on batches that had long arrived: up to 85% of `busy` in the search over seeds. Now
+such an announcement is kept, an unsolved one is asked for whole, and a receipt also clears all that went before it on that link.
 
-## What is left
+## The figures
 
-The node still sends about twice what is needed while it drains, so `thin-uplink.toml` misses its limit of 10 s. With a long overload,
-a few transactions stay behind until the load ends.
+In the sweep, at 8 links and two seeds, p99 to the last node:
+
+| | First design | Second |
+|---|---|---|
+| `thin-uplink` | 18 s | 6.3 to 6.4 s |
+| `thin-uplink-half` | 18 s | 7.9 s, and 15 s, which fails |
+| `thin-uplink-long`, the slowest | 140 to 160 s | 20 to 30 s |
+
+While its queue drains, the node still gets only about 40% of its line for first copies.

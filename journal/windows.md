@@ -29,4 +29,8 @@ transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 2
 with 32 windows open over one full line, their floors alone make a queue. One window for the node's line, shared among its
 peers, is what we would try next.
 
+**Oldest first can chase the edge of expiry.** In the search over seeds, wiped nodes on long paths stood still for 40 s with a backlog of 72,000.
+Each pull was for the oldest slice, which had expired by the time that it was answered, so the window never opened. Claims within
+a second of expiry at either end are now dropped.
+
 **A least round trip that is never forgotten** had nodes swap upstream peers for one that had once been near. It now lives for 10 s.

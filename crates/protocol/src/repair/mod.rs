@@ -402,7 +402,7 @@ impl Repair {
     fn probe(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>, link: LinkId, is_deep: bool) {
         let (Some(peer), now, lifetime) = (links.get(link), context.now, context.config.lifetime) else { return };
         // What is about to expire at either end would differ for no reason.
-        let margin = (peer.clock_lead.as_millis() as u64).min(lifetime.ttl_ms / 2) / Slice::MS + 2 * BUCKET;
+        let margin = pulls::expiry_margin(context, peer) + BUCKET;
         let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
         let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), is_deep);
         // What differed a moment ago is still in flight, so another look would tell nothing. The probe is then only a ping.

@@ -31,6 +31,7 @@ use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::TokenBucket;
+use crate::range::BUCKET;
 use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Outcome, Pull, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, Salt, SliceRange};
 
@@ -137,6 +138,8 @@ impl Pulls {
         if room == 0 {
             return;
         }
+        // What would expire on the way earns no window, so a node that began there would chase the edge for ever.
+        source.claims = source.claims.split_off(&Slice(holdings.span().start.0 + expiry_margin(context, peer)));
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
@@ -369,6 +372,11 @@ impl Source {
             Some(_) => Duration::ZERO,
         }
     }
+}
+
+/// How many of the oldest slices have expired at a peer, or will have at either end before an answer has come.
+pub(super) fn expiry_margin(context: &Context, peer: &Peer) -> u64 {
+    (peer.clock_lead.as_millis() as u64).min(context.config.lifetime.ttl_ms / 2) / Slice::MS + BUCKET
 }
 
 /// If the node is slow itself, every peer's round trip shows it, and those that owe are given longer.

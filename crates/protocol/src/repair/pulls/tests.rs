@@ -58,6 +58,14 @@ fn peers_share_a_backlog_oldest_first_and_leave_the_floods_slices_alone() {
 }
 
 #[test]
+fn what_is_about_to_expire_is_not_pulled() {
+    let mut node = Node::new();
+    let oldest = slice_before(0).0 - node.bench.holdings.span().start.0;
+    node.claim(ALICE, [oldest, oldest - BUCKET], 20);
+    assert_eq!(node.pull(ALICE), [oldest - BUCKET]);
+}
+
+#[test]
 fn a_peer_owes_no_more_than_its_window_whatever_it_claims() {
     let mut node = Node::new();
     node.claim(ALICE, 1..100, 1 << 48);
