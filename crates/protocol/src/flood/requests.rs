@@ -142,7 +142,7 @@ impl Requests {
                         let Some(rest) = room.checked_sub(waiting.long_ids.len()) else { return true };
                         let all: Vec<_> = (0..waiting.long_ids.len() as u16).collect();
                         let request = waiting.request(context, (link, naming), &all, waiting.announcement.receipt);
-                        context.count(Event::CollisionUnsolved, 1);
+                        context.count(Event::Collision, waiting.repeated.len().max(2));
                         source.open.push_back(Request { is_holding: false, ..request });
                         (room, peer.flood.owed) = (rest, peer.flood.owed + all.len());
                         true
