@@ -147,7 +147,10 @@ impl Queue {
             return false;
         }
         let (mut entries, mut size) = (Vec::new(), 0);
-        while size < PARCEL_SIZE
+        // A cap is overdrawn by up to a parcel.
+        let size_max =
+            context.config.max_upload.map_or(PARCEL_SIZE, |cap| (cap.get() as usize / 20).clamp(1, PARCEL_SIZE));
+        while size < size_max
             && entries.len() < TRANSACTIONS_MAX
             && let Some(entry) = job.entries.next()
         {

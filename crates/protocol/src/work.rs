@@ -17,7 +17,7 @@ const OWN_PER_SECOND: f64 = 1_000_000.0;
 const SHARED_PER_SECOND: f64 = 10_000_000.0;
 /// How many seconds of income each bucket holds.
 const OWN_SECONDS: f64 = 8.0;
-const SHARED_SECONDS: f64 = 4.0;
+const SHARED_SECONDS: f64 = 3.0;
 /// The rate that the incomes are made for. Comparing costs in proportion to the traffic, so beyond it they grow too.
 const PEAK_RATE: f64 = 7000.0;
 
@@ -103,7 +103,7 @@ mod tests {
         let (mut work, now) = (Work::new(start), start + Duration::from_secs(1));
         [modest, hog].into_iter().for_each(|link| work.link_up(link, start));
         let served = (0..1000).take_while(|_| (work.allows(hog, now), work.charge(hog, now, 1_000_000)).0).count();
-        assert_eq!(served, 41);
+        assert_eq!(served, 31);
         work.link_up(reborn, now);
         assert_eq!([modest, hog, reborn].map(|link| work.allows(link, now)), [true, false, false]);
         work.refund(hog, 2000);

@@ -163,9 +163,11 @@ impl Upstream {
         let worth = |at: &usize| links.get(self.chosen[*at].link).map_or(0, |peer| peer.worth(now) as u64);
         // A draw goes against the challenger.
         let loser = std::iter::once(challenger).chain(0..self.chosen.len()).min_by_key(worth)?;
+        // One that brings nothing at all, while the challenger does, needs no long look.
+        let length = if loser != challenger && worth(&loser) == 0 { TRIAL / 2 } else { TRIAL };
         let (role, loser) = match self.vacancy() {
             Some(role) => (role, None),
-            None if now - self.chosen[challenger].since < TRIAL => return None,
+            None if now - self.chosen[challenger].since < length => return None,
             None => (self.chosen[loser].role, Some(self.chosen[loser].link)),
         };
         (self.chosen[challenger].role, self.chosen[challenger].has_won) = (role, loser.is_some());

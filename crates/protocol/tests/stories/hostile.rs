@@ -106,8 +106,7 @@ fn a_flood_of_probes_is_refused_and_a_burst_after_a_stall_is_not() {
     };
     assert_eq!(refused_after(12), 0);
     let refused = refused_after(1000);
-    // Each is priced at 2 ms, so she gets a tenth of a second at the most.
-    assert!(1000 - refused <= 50, "{refused}");
+    assert!(1000 - refused <= 20, "{refused}");
 }
 
 #[test]
@@ -155,7 +154,7 @@ fn pulls_of_everything_do_not_use_up_the_cap_on_upload() {
         network.transaction()
     });
     assert!(network.holds_all(BOB, &transactions[..450]));
-    assert!((1..=5 * CAP + CAP / 4).contains(&size_of(&sent)), "{} B", size_of(&sent));
+    assert!((1..=5 * CAP).contains(&size_of(&sent)), "{} B", size_of(&sent));
 }
 
 #[test]

@@ -15,13 +15,11 @@ fn an_upstream_peer_that_stops_announcing_is_replaced_within_seconds() {
     network.meddle(silent, never_announce);
     let others: Vec<_> = (0..8).filter(|&node| node != silent).collect();
     let mut transactions = network.load(&others, 200, seconds(4));
-    assert!(network.upstream(follower).iter().any(|&peer| peer != silent));
+    let upstream = network.upstream(follower);
+    assert!(upstream.len() == 1 && !upstream.contains(&silent), "{silent} is still among {upstream:?}");
     let prompt = network.load(&others, 200, seconds(1));
     assert!(network.holds_all(follower, &prompt[..40]), "the flood has not resumed");
     transactions.extend(prompt);
-
-    let upstream = network.upstream(follower);
-    assert!(upstream.len() == 1 && !upstream.contains(&silent), "{silent} is still among {upstream:?}");
     network.run_for(seconds(8));
     network.assert_everywhere(&transactions);
 }
