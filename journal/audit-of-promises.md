@@ -318,3 +318,22 @@ No. The test of starved nodes now asks for every verdict but **delivery**, and w
 No story notices if the later outbidding is taken out, or if backlogs get the patience too.
 
 The change was taken back, so the node is again that of [the run before](#the-run-on-2ea222c). The first column is now in [the threat model](../docs/threat-model.md#what-is-not-defended).
+
+## The run on `5e1ee0e`, with the second design of the protocol
+
+By someone who had written none of the code, and who first added five trials: `wiped`, `retired`, `disks`, `clocks` and `overload`. Each fails on `b743d6d`.
+One run of `audit/run` with its default limits, on the dev build: **no promise broken, status 0**, 363 kept, with 379,052 OKs and 8,875 more by `submit`.
+Four OKs went with a destroyed folder. Two exceptions showed, both after damage: children listed before a parent, and an OK without a grandparent.
+Delivery took 0.2 s or less at p99, **but 8.4 s in `discovery`**, and 10.3 s there after a fault. Four runs on earlier commits that day had 0.3 to 0.4 s. The planted defects were not run again.
+
+The new trials had found two ways to a wrong `ready`, and with it a 404 for what had been accepted. Both were fixed before this run.
+
+- A node whose clock was hours behind was ready as soon as that was put right, lacking 2,598 of 3,716 (`a914b79`).
+- Three wiped nodes were ready while the only holder could not read for 10 s, one lacking 31,160 of 36,392 (`b1c31c3`).
+  **With 45 s, tried once on `107aaa9`, they still are**, since [a witness is believed for 30 s](../docs/promises.md#what-ready-means).
+
+| Change to the audit since `b743d6d` | As strict? |
+|---|---|
+| `db02f98`: `busy` from a stopping node is counted apart | Nearly. Nothing bounded the stop but a wait of 20 s. The stop and the excuse now end after 7 s |
+| `d90c543`: `partial=true`, and `not_ready` for the expired | No. Every listing and digest asked for a part, and a node whose readiness nobody polled was excused for ever. Both now end once it has been ready |
+| `93cbfa7`: the key is no longer compared | That promise was withdrawn. Its successor, that cloned folders both keep their links, is now checked |
