@@ -62,6 +62,9 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **Overdue claims first.** Pulling a claim as soon as its patience ran out cost 36 to 67 B of duplicates in a heal, since the
   slice was usually on its way. It is now pulled once its peer has nothing else to send.
 - **Any backed-up link means congestion.** One slow reader then had a node refuse pulls to all the others.
+- **Salted sums during a heal.** What a catch-up passes on looks like late stamps, so every probe summed two minutes of keys, and that was a
+  quarter of a healing node's processor time. A node that is catching up now keeps to the tree. On 16 real nodes, in one run each, a 40 s partition
+  cost 15.4 µs for each transaction in place of 17.0, and 22.9 in place of 27.2 with wrong clocks.
 - **A witness that answers a pull with nothing is a liar.** An outside audit had the only holder's disk fail for 10 s, and three
   wiped nodes became ready while they lacked 31,160 of 36,392. Such a witness is now compared with again.
 
