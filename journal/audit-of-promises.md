@@ -324,7 +324,9 @@ The change was taken back, so the node is again that of [the run before](#the-ru
 By someone who had written none of the code, and who first added five trials: `wiped`, `retired`, `disks`, `clocks` and `overload`. Each fails on `b743d6d`.
 One run of `audit/run` with its default limits, on the dev build: **no promise broken, status 0**, 363 kept, with 379,052 OKs and 8,875 more by `submit`.
 Four OKs went with a destroyed folder. Two exceptions showed, both after damage: children listed before a parent, and an OK without a grandparent.
-Delivery took 0.2 s or less at p99, **but 8.4 s in `discovery`**, and 10.3 s there after a fault. Four runs on earlier commits that day had 0.3 to 0.4 s. The planted defects were not run again.
+Delivery took 0.2 s or less at p99, **but 8.4 s in `discovery`**, and 10.3 s there after a fault. Four runs on earlier commits that day had 0.3 to 0.4 s.
+Three more of that trial, made to look into it, had 0.3, 2.4 and 8.2 s. In the last, the delay was within one side, in the partition's first 10 s, which is how long a dead link
+takes to notice. Whether that side, with three outbound links a node, was connected meanwhile is not known. The planted defects were not run again.
 
 The new trials had found two ways to a wrong `ready`, and with it a 404 for what had been accepted. Both were fixed before this run.
 
