@@ -62,21 +62,24 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **Overdue claims first.** Pulling a claim as soon as its patience ran out cost 36 to 67 B of duplicates in a heal, since the
   slice was usually on its way. It is now pulled once its peer has nothing else to send.
 - **Any backed-up link means congestion.** One slow reader then had a node refuse pulls to all the others.
-- **Salted sums during a heal.** What a catch-up passes on looks like late stamps, so every probe summed two minutes of keys, and that was a
-  quarter of a healing node's processor time. A node that is catching up now keeps to the tree. On 16 real nodes, in one run each, a 40 s partition
-  cost 15.4 µs for each transaction in place of 17.0, and 22.9 in place of 27.2 with wrong clocks.
+- **Keeping to the tree while catching up** (`98124a0`). What a catch-up passes on looks like late stamps, so every probe sums two minutes of keys:
+  a quarter of a healing node's processor time. Without sums, a 40 s partition of 16 real nodes cost 15.4 µs for each transaction in place of 17.0, in one run each.
+  But misses among wrong clocks then healed too late, so it was taken out. Telling a catch-up's own late stamps from those of clients should give both.
 - **A witness that answers a pull with nothing is a liar.** An outside audit had the only holder's disk fail for 10 s, and three
   wiped nodes became ready while they lacked 31,160 of 36,392. Such a witness is now compared with again.
 
 ## Not yet shown
 
-**Over the whole sweep it passes no more runs than the first design did**: 154 of 243, against 155 of 244, on the same two seeds. The
+**Over the whole sweep it passes hardly more runs than the first design did**: 160 of the 240 that finished, against 155 of 244, on the same two seeds. The
 failures have moved. The first design's were mostly in time, and some never healed. The second's are mostly in bytes, and in `busy`
 that lingers:
 
 - **Worse than before:** the bytes of a heal in capped, crowded and one-way partitions; the overhead with no upstream peer, among attackers,
-  and with wrong clocks; and one wrong `ready` in `churn.toml`.
+  and with wrong clocks; and one wrong `ready` in four runs of `churn.toml`.
 - **Better, and still failing:** overloads of processors and of five times the load, thin uplinks at 32 links, and a besieged node's own submissions.
+
+**A heal is short of processor time.** On 60 real nodes that shared 32 cores, at the peak and with 8 links, the last node healed a 90 s partition in 32.6 s, with the
+cores full. Twenty nodes healed one of 60 s in 13 s.
 
 No scenario has had its twenty seeds, and no rule has been taken out again to see whether it earns its place.
 

@@ -135,7 +135,6 @@ impl Repair {
     pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, rate: f64, is_uplink_thin: bool) {
         let now = parties.context.now;
         self.prober.is_uplink_thin = is_uplink_thin;
-        self.zones.is_catching_up = self.pulled.per_second(now) > BACKLOG_TOLERATED;
         let is_catching_up = self.pulled.per_second(now) > BACKLOG_TOLERATED.min(rate / 10.0).max(2.0);
         let (is_deep, rate) = (!self.zones.is_noisy() || is_catching_up, if is_catching_up { f64::MAX } else { rate });
         if !is_deep

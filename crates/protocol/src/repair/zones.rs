@@ -31,8 +31,6 @@ const _: () = assert!(NEWEST_SLICES + BUCKET <= Query::SLICES_MAX, "an echo must
 #[derive(Default)]
 pub(crate) struct Zones {
     pub now_ms: u64,
-    /// What a catch-up passes on, and the children that it frees, look like late stamps too.
-    pub is_catching_up: bool,
     /// The late stamps that the flood has just brought.
     arrivals: VecDeque<(Instant, Slice)>,
     in_flight: BTreeMap<Slice, u64>,
@@ -74,11 +72,11 @@ impl Zones {
         slice.start_ms() + (SEEN_FOR.as_millis() as u64) < self.now_ms && self.in_flight(slice) > 0
     }
 
-    /// Whether late stamps are in flight beyond the newest zone. In a catch-up, probes differ anyway, and are too many for sums.
+    /// Whether late stamps are in flight beyond the newest zone.
     pub fn is_noisy(&self) -> bool {
         let newest = self.newest();
         let beyond = self.in_flight.range(..newest.start).chain(self.in_flight.range(newest.end..));
-        !self.is_catching_up && beyond.take(NOISY_FROM).map(|(_, count)| *count as usize).sum::<usize>() >= NOISY_FROM
+        beyond.take(NOISY_FROM).map(|(_, count)| *count as usize).sum::<usize>() >= NOISY_FROM
     }
 
     /// What a probe covers, within the `span` that both ends hold. Unless it `is_deep`, that is the newest zone alone.
