@@ -155,7 +155,9 @@ impl Repair {
 
     /// The outbound peers that a partition seems to have taken, if that is nearly all.
     pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
-        self.prober.absentees(now, links, |link| self.comparisons.get(&link).map(|it| it.began_at))
+        self.prober.absentees(now, links, self.readiness.is_caught_up(), |link| {
+            self.comparisons.get(&link).map(|it| it.began_at)
+        })
     }
 
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.

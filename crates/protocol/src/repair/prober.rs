@@ -5,6 +5,7 @@
 //!
 //! A partition may leave a node with so few peers that they are an island, and it dials no others while its slots are
 //! full. So if three in four leave their probes unanswered while another goes on answering, they are given up at once.
+//! A node that is left with only a few, or none, gives up the others a little later.
 
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 1
 const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(3);
 /// After a stall of the node's own line, the answers that were held up come within this time of each other.
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
+/// With fewer peers that answer, a node may be on an island however many it had. It waits so long to be sure.
+const PEERS_ENOUGH: usize = 4;
+const CUT_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) struct Prober {
     /// Such a node keeps the quiet pace, whatever the traffic.
@@ -75,14 +79,18 @@ impl Prober {
         &mut self,
         now: Instant,
         links: &Links,
+        is_caught_up: bool,
         probed_at: impl Fn(LinkId) -> Option<Instant>,
     ) -> Vec<LinkId> {
         let absent = links.outbound().filter(|&(link, peer)| probed_at(link).is_some_and(|at| peer.is_silent(at, now)));
         let absent: Vec<_> = absent.map(|(link, _)| link).collect();
         let is_any_left = links.outbound().any(|(_, peer)| now - peer.answered_at < STRANDED_AFTER);
+        // Until then, a peer that is slow to answer may be the only witness of what the node lacks.
+        let is_cut = is_caught_up && !absent.is_empty() && links.outbound_count() - absent.len() < PEERS_ENOUGH;
         let is_stranded = is_any_left && 4 * absent.len() >= 3 * links.outbound_count();
-        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
-        if self.stranded_since.is_some_and(|since| now - since > STRANDED_AFTER) { absent } else { Vec::new() }
+        self.stranded_since = (is_stranded || is_cut).then(|| self.stranded_since.unwrap_or(now));
+        let patience = if is_stranded { STRANDED_AFTER } else { CUT_AFTER };
+        if self.stranded_since.is_some_and(|since| now - since > patience) { absent } else { Vec::new() }
     }
 }
 
