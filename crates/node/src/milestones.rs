@@ -10,22 +10,31 @@ pub(crate) struct Milestones {
     stops_by: OnceLock<Instant>,
 }
 
-/// How much damage the pool had found when the node last caught up, if it has since it started.
+/// How things stood when the node last caught up, if it has since it started.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct CaughtUp(Option<u64>);
+pub(crate) struct CaughtUp {
+    damage_found: Option<u64>,
+    /// It stopped waiting for a peer that may hold more from before this stamp.
+    whole_from_ms: u64,
+}
 
 impl CaughtUp {
-    /// Whether that still holds. Otherwise the pool may be any part of the whole.
+    /// Whether the pool is whole. Otherwise it may be any part of that.
     ///
     /// Ask after reading the pool, since reading is what finds damage.
     pub fn holds_for(self, pool: &Reader) -> bool {
-        self.0 == Some(pool.stats().damage_found)
+        self.holds_from(0, pool)
+    }
+
+    /// The same, for the stamps from this one on.
+    pub fn holds_from(self, created_ms: u64, pool: &Reader) -> bool {
+        created_ms >= self.whole_from_ms && self.damage_found == Some(pool.stats().damage_found)
     }
 }
 
 impl Milestones {
-    pub fn note_caught_up(&self, damage_found: u64) {
-        *self.caught_up.lock().expect("panics abort") = CaughtUp(Some(damage_found));
+    pub fn note_caught_up(&self, damage_found: u64, whole_from_ms: u64) {
+        *self.caught_up.lock().expect("panics abort") = CaughtUp { damage_found: Some(damage_found), whole_from_ms };
     }
 
     /// Ask before reading the pool, or the node could catch up between the two, and deny what it then holds.

@@ -15,6 +15,8 @@ pub struct Status {
     pub backlog: Option<u64>,
     /// Whether no peer that can be believed shows anything that it lacks, but for what is in flight.
     pub caught_up: bool,
+    /// If some peer shows more than it delivers, or will not say, the node may lack what was stamped before this.
+    pub doubted_before_ms: Option<u64>,
     /// Why a new submission would be refused.
     pub busy: Option<Busy>,
     /// The bytes of transactions that wait for a parent.
@@ -40,6 +42,8 @@ pub struct PeerStatus {
     pub is_upstream: bool,
     /// The peer has subscribed to this node.
     pub is_downstream: bool,
+    /// It has yet to show that it holds nothing from before the node's return that the node lacks.
+    pub is_doubter: bool,
 }
 
 /// What received bytes were for. All but [`Traffic::Transactions`] is overhead.

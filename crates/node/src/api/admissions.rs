@@ -84,7 +84,7 @@ pub(super) async fn stream(
     let (sample, follow) = (options.sample.unwrap_or(NonZeroU64::MIN), options.follow.unwrap_or(true));
     let caught_up = api.milestones.caught_up();
     if !follow {
-        api.require_whole_pool(caught_up, options.partial)?;
+        api.require_whole_pool(caught_up, 0, options.partial)?;
         // A stream that meets the trouble later can only wait.
         api.pool.check_readable().map_err(Problem::busy)?;
     }

@@ -106,8 +106,8 @@ impl Api {
     }
 
     /// Refuses to sum up a pool that may be incomplete, unless the client has asked for just that.
-    fn require_whole_pool(&self, caught_up: CaughtUp, partial: Option<bool>) -> Result<(), Problem> {
-        if partial == Some(true) || caught_up.holds_for(&self.pool) {
+    fn require_whole_pool(&self, caught_up: CaughtUp, from_ms: u64, partial: Option<bool>) -> Result<(), Problem> {
+        if partial == Some(true) || caught_up.holds_from(from_ms, &self.pool) {
             return Ok(());
         }
         Err(Problem::not_ready(format_args!("{NOT_CAUGHT_UP}; ask again later, elsewhere, or with partial=true")))

@@ -34,7 +34,7 @@ pub(super) async fn transaction(
     client.make_room(Purpose::Reading);
     let (pool, caught_up) = (api.pool.clone(), api.milestones.caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
-    let found = found.ok_or_else(|| match caught_up.holds_for(&api.pool) {
+    let found = found.ok_or_else(|| match caught_up.holds_from(id.created_ms, &api.pool) {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
     })?;
@@ -76,7 +76,7 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
         return Err(Problem::invalid("from_ms is later than to_ms"));
     }
     let caught_up = api.milestones.caught_up();
-    api.require_whole_pool(caught_up, stretch.partial)?;
+    api.require_whole_pool(caught_up, from_ms, stretch.partial)?;
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
         let step = move || {
@@ -91,7 +91,7 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
         (hashed, ids, hasher) = api.off_thread(step).await??;
         count += hashed;
         if hashed < DIGEST_STEP {
-            api.require_whole_pool(caught_up, stretch.partial)?;
+            api.require_whole_pool(caught_up, from_ms, stretch.partial)?;
             return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));
         }
     }

@@ -154,7 +154,7 @@ impl Api {
         let answers = verdicts.into_iter().map(|(id, verdict)| match verdict {
             Verdict::Held if unreadable.contains(&id) => Problem::busy("this node's copy cannot be read").into(),
             // `clock` would tell the wallet to pay again.
-            Verdict::Clock(time_ms) if id.created_ms < time_ms && !caught_up.holds_for(&self.pool) => {
+            Verdict::Clock(time_ms) if id.created_ms < time_ms && !caught_up.holds_from(id.created_ms, &self.pool) => {
                 Problem::busy(format_args!("{NOT_CAUGHT_UP}, so it cannot tell whether this is a repeat")).into()
             }
             verdict => self.answer(id, verdict, &durable),

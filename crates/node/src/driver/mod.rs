@@ -223,8 +223,10 @@ impl Driver {
         self.handle(now, Input::Tick);
         if let Some(damage_found) = mended {
             let status = self.relay.status();
-            if status.caught_up || self.vitals.knows_no_other(&status) {
-                self.vitals.milestones.note_caught_up(damage_found);
+            if self.vitals.knows_no_other(&status) {
+                self.vitals.milestones.note_caught_up(damage_found, 0);
+            } else if status.caught_up {
+                self.vitals.milestones.note_caught_up(damage_found, status.doubted_before_ms.unwrap_or(0));
             }
         }
     }

@@ -46,6 +46,7 @@ pub(crate) struct Vitals {
     was_ever_ready: bool,
     unreadiness: Complaint,
     wrong_clock: Complaint,
+    doubt: Complaint,
 }
 
 impl Vitals {
@@ -53,7 +54,7 @@ impl Vitals {
     pub fn new(is_first: bool, listens: bool, damage_found: u64) -> Self {
         let (milestones, stands_alone) = (Arc::<Milestones>::default(), is_first && !listens);
         if is_first {
-            milestones.note_caught_up(damage_found);
+            milestones.note_caught_up(damage_found, 0);
         }
         if stands_alone {
             warn!("this node has no seed and does not listen, so what it accepts will reach no other");
@@ -69,6 +70,7 @@ impl Vitals {
             was_ever_ready: false,
             unreadiness: Complaint::default(),
             wrong_clock: Complaint::default(),
+            doubt: Complaint::default(),
         }
     }
 
@@ -100,6 +102,15 @@ impl Vitals {
             Remark::Complain => warn!(reason, "not ready"),
             Remark::Nothing if !is_first => {}
             _ => info!(peers = status.peers.len(), "ready"),
+        }
+        match self.doubt.review(now, status.caught_up && status.doubted_before_ms.is_some()) {
+            Remark::Complain => {
+                let doubters = status.peers.iter().filter(|peer| peer.is_doubter);
+                let links: Vec<_> = doubters.map(|peer| peer.link.0).collect();
+                warn!(?links, "some peers show older transactions and do not send them, so none is called absent");
+            }
+            Remark::AllClear => info!("no peer shows any more that the node lacks"),
+            Remark::Nothing => {}
         }
         if let Some(ahead_ms) = status.clock_ahead_ms {
             match self.wrong_clock.review(now, ahead_ms.unsigned_abs() > CLOCK_TOLERANCE_MS) {

@@ -151,6 +151,7 @@ impl<P: Pool> Relay<P> {
             round_trip: peer.round_trip().smoothed(),
             is_upstream: self.flood.is_upstream(link),
             is_downstream: self.flood.is_subscriber(link),
+            is_doubter: self.repair.is_doubter(link),
         });
         Status {
             peers: peers.collect(),
@@ -158,6 +159,7 @@ impl<P: Pool> Relay<P> {
             backlog: self.repair.backlog(self.context.now, &self.links),
             // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.
             caught_up: self.repair.is_caught_up() && self.clock.refutation().is_none(),
+            doubted_before_ms: self.repair.doubted_before(&self.context).map(Slice::start_ms),
             busy: self.busy(),
             unbroadcast: self.flood.first_hop().unbroadcast(),
             orphan_bytes: self.holdings.orphans.size(),

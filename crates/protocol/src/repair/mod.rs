@@ -202,7 +202,9 @@ impl Repair {
             self.comparisons.insert(link, Comparison { is_probing: false, ..comparison });
             return Ok(false);
         }
-        if comparison.is_deep && !comparison.was_refused {
+        if comparison.was_refused {
+            self.readiness.fell_short(now, link);
+        } else if comparison.is_deep {
             self.readiness.compared(link, comparison.began_at, comparison.is_exact);
         }
         Ok(comparison.is_deep && !comparison.is_partial && !comparison.has_offered)
@@ -343,6 +345,9 @@ impl Repair {
         }
         let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
         self.readiness.tick(now, has_claims, is_far_behind);
+        if self.is_caught_up() && parties.holdings.span().start >= self.doubt_end(parties.context) {
+            self.readiness.settle();
+        }
         self.pulls.tick(parties.context, links, is_owed_in)
     }
 
@@ -370,6 +375,16 @@ impl Repair {
         self.readiness.is_caught_up()
     }
 
+    /// Where the stamps end of which the node may lack some without knowing, though it has stopped waiting for them.
+    pub fn doubted_before(&self, context: &Context) -> Option<Slice> {
+        self.readiness.is_in_doubt().then(|| self.doubt_end(context))
+    }
+
+    /// Whether it is for want of this peer's word that the node is in doubt.
+    pub fn is_doubter(&self, link: LinkId) -> bool {
+        self.readiness.doubters().any(|doubter| doubter == link)
+    }
+
     /// The transactions a second that pulls are bringing.
     pub fn rate(&self, now: Instant) -> f64 {
         self.pulled.per_second(now)
@@ -393,6 +408,11 @@ impl Repair {
         let flood_rate = (rate - self.pulled.per_second(now)).max(0.0);
         is_much(self.lacking())
             || self.pulled_lately.count(now) > BACKLOG_TOLERATED + flood_rate && is_much(self.backlog(now, links))
+    }
+
+    /// Clients may have stamped ahead while the node was away.
+    fn doubt_end(&self, context: &Context) -> Slice {
+        Slice(self.absent_until.0 + context.config.lifetime.max_clock_error_ms / Slice::MS)
     }
 
     fn lacking(&self) -> Option<u64> {

@@ -13,6 +13,8 @@
 //!    be the only holder, with a failing disk or many to serve. So liars can keep the node waiting, but only for
 //!    [`PATIENCE`]. That time is the node's and not theirs, so coming back under a new key renews nothing. Only a backlog
 //!    that really comes does.
+//! 4. Running out of patience makes the node fit for use, but proves nothing. Until every witness is done it stays
+//!    *in doubt*, and must not say that anything from before its return is absent. That is all that a liar can keep up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +27,9 @@ const INBOUND_WITNESSES_MAX: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Readiness {
-    /// When the node came back, unless it has caught up since.
+    /// When the node came back, unless every witness has been done since.
     returned_at: Option<Instant>,
+    is_caught_up: bool,
     witnesses: BTreeMap<LinkId, Witness>,
     /// No comparison counts that began earlier.
     counts_from: Instant,
@@ -50,12 +53,22 @@ enum State {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        let (witnesses, has_heard) = Default::default();
-        Self { returned_at: Some(now), witnesses, counts_from: now, patient_until: now + PATIENCE, has_heard }
+        let (is_caught_up, witnesses, has_heard) = Default::default();
+        let patient_until = now + PATIENCE;
+        Self { returned_at: Some(now), is_caught_up, witnesses, counts_from: now, patient_until, has_heard }
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.returned_at.is_none()
+        self.is_caught_up
+    }
+
+    /// The witnesses that still show something from before the node's return, or have yet to say.
+    pub fn doubters(&self) -> impl Iterator<Item = LinkId> {
+        self.witnesses.iter().filter(|(_, witness)| witness.state != State::Done).map(|(&link, _)| link)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.returned_at.is_some()
     }
 
     /// The node may have missed something until now. `peers` are its links, with whether each is outbound.
@@ -67,7 +80,7 @@ impl Readiness {
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
         let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
-        if !self.is_caught_up() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
+        if self.is_in_doubt() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
             self.witnesses.insert(link, Witness { is_outbound, state: State::Due(now) });
         }
     }
@@ -91,7 +104,7 @@ impl Readiness {
         self.postpone(self.counts_from);
     }
 
-    /// A peer has not delivered something that it claimed.
+    /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
         self.witnesses.entry(link).and_modify(|witness| witness.state = State::Due(now + FLOOD_TIME));
     }
@@ -116,10 +129,18 @@ impl Readiness {
             }
         }
         let are_done = !self.witnesses.is_empty() && self.witnesses.values().all(|it| it.state == State::Done);
-        if self.has_heard && !is_far_behind && (are_done || now >= self.patient_until) {
-            self.returned_at = None;
-            self.witnesses.clear();
+        if self.has_heard && !is_far_behind {
+            self.is_caught_up |= are_done || now >= self.patient_until;
+            if are_done {
+                self.settle();
+            }
         }
+    }
+
+    /// There is nothing left to doubt.
+    pub fn settle(&mut self) {
+        self.returned_at = None;
+        self.witnesses.clear();
     }
 
     fn postpone(&mut self, until: Instant) {

@@ -1,5 +1,6 @@
+use tidewire_protocol::wire::{Echo, Outcome, Parts};
 use tidewire_protocol::{Config, Message};
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::meddlers::{Kept, behave, false_offer, is_delivery, never_announce};
 use crate::network::Network;
@@ -357,4 +358,52 @@ fn liars_that_keep_dialling_in_under_new_keys_only_delay_readiness() {
         run_among_liars(&mut network, newcomer, &liars, milliseconds(2800));
     }
     assert!(network.status(newcomer).caught_up);
+}
+
+fn refuse_parts(_: usize, mut message: Message) -> Option<Message> {
+    if let Message::Echo(Echo { zones: parts, .. }) | Message::Parts(parts) = &mut message {
+        parts.fill(Parts::Refused);
+    }
+    Some(message)
+}
+
+fn refuse_pulls(_: usize, message: Message) -> Option<Message> {
+    match message {
+        Message::PullEnd(outcomes) => Some(Message::PullEnd(vec![Outcome::Refused; outcomes.len()])),
+        other => (!is_delivery(&other)).then_some(other),
+    }
+}
+
+#[test]
+fn a_node_stays_in_doubt_for_as_long_as_the_only_holder_cannot_read_and_no_longer() {
+    for fault in [refuse_parts, refuse_pulls] {
+        let (mut network, history) = full_node(100, 0);
+        network.meddle(ALICE, fault);
+        let wiped = join_wiped(&mut network);
+        wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
+        network.run_for(seconds(300));
+        for status in wiped.map(|node| network.status(node)) {
+            assert!(status.caught_up, "a liar could do the same, so the node must be fit for use");
+            assert!(history.iter().all(|it| Some(it.id().created_ms) < status.doubted_before_ms), "{status:?}");
+            assert!(status.doubted_before_ms < Some(network.now_ms()), "what is new is not in doubt");
+        }
+        network.meddle(ALICE, behave);
+        network.run_for(seconds(15));
+        network.assert_everywhere(&history);
+        assert_eq!(wiped.map(|node| network.status(node).doubted_before_ms), [None; 3]);
+    }
+}
+
+#[test]
+fn a_liar_keeps_up_a_doubt_only_until_all_that_is_doubted_has_expired() {
+    let shorten = |config: &mut Config| config.lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 1000 };
+    let mut network = Network::mesh(2, |_, config| shorten(config));
+    network.meddle(ALICE, refuse_parts);
+    let mut config = Config::default();
+    shorten(&mut config);
+    let newcomer = network.join(config, &[ALICE, BOB]);
+    network.run_for(seconds(50));
+    assert!(network.status(newcomer).caught_up && network.status(newcomer).doubted_before_ms.is_some());
+    network.run_for(seconds(20));
+    assert_eq!(network.status(newcomer).doubted_before_ms, None);
 }
