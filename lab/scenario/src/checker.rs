@@ -9,7 +9,6 @@
 //! the OK: it counts towards that fault's heal time. It is *fresh* if such a fault had ended before the OK and was
 //! still healing. All others are *ordinary*, and the latest of those is the transaction's delivery time.
 
-mod bits;
 mod comeback;
 mod delivery;
 mod index;
@@ -25,6 +24,7 @@ mod tests;
 mod traffic;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,7 +35,6 @@ use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use crate::report::{Answers, Backlog};
 use crate::{Answer, Episode, Plan, Submission};
-use bits::Bits;
 use comeback::Comeback;
 use index::Index;
 pub use merge::{MergeError, merge};
@@ -101,11 +100,11 @@ struct Freeing {
 
 #[derive(Default)]
 struct NodeRecord {
-    held: Bits,
+    held: FixedBitSet,
     /// Of those, the ones that had all but expired when it restarted without them. It may yet fetch each once more.
-    lapsed: Bits,
+    lapsed: FixedBitSet,
     /// And the ones that it admitted without some ancestor, which had expired.
-    orphans: Bits,
+    orphans: FixedBitSet,
     /// What it has said OK to, and when.
     promised: Vec<(usize, Duration)>,
     /// Its last, if it has not been ready since.
@@ -119,9 +118,9 @@ struct NodeRecord {
 #[derive(Default)]
 struct ClientRecord {
     /// Everything accepted.
-    owed: Bits,
+    owed: FixedBitSet,
     /// Those that no client waits for: their payloads were wrapped anew, or attackers made them.
-    superseded: Bits,
+    superseded: FixedBitSet,
     answers: Answers,
     service: Service,
     /// Seconds to each OK in the measured time: without parents, and with.
@@ -235,8 +234,8 @@ impl Checker {
     ///
     /// They must include all that it had been seen to admit.
     pub fn listed(&self, now: Duration, node: usize, sample: u32, ids: impl IntoIterator<Item = TransactionId>) {
-        let listed: Bits = ids.into_iter().filter_map(|id| self.serial(&id)).collect();
-        for entry in self.nodes[node].lock().held.without(&listed).map(|serial| &self.entries[serial]) {
+        let listed: FixedBitSet = ids.into_iter().filter_map(|id| self.serial(&id)).collect();
+        for entry in self.nodes[node].lock().held.difference(&listed).map(|serial| &self.entries[serial]) {
             let is_due = entry.id.sample_number().is_multiple_of(sample) && entry.accepted.get().is_some();
             if is_due && !self.has_expired(&entry.id, now) {
                 self.breach(Rule::Durable, now, node, format!("admitted {} and no longer has it", entry.id));
@@ -258,9 +257,10 @@ impl Checker {
         let mut owed = self.clients.lock().owed.clone();
         // Most runs end long before anything expires, and are spared the search.
         if now.as_millis() as u64 + CLOCK_SLACK_MS >= self.lifetime.ttl_ms {
-            owed.retain(|serial| !self.has_expired(&self.entries[serial].id, now));
+            owed = owed.ones().filter(|&serial| !self.has_expired(&self.entries[serial].id, now)).collect();
         }
-        let lacking: Vec<_> = self.nodes.iter().map(|record| owed.count_without(&record.lock().held)).collect();
+        let lacking: Vec<_> =
+            self.nodes.iter().map(|record| owed.difference_count(&record.lock().held) as u64).collect();
         let mean = lacking.iter().sum::<u64>() as f64 / lacking.len() as f64;
         let backlog = Backlog { seconds: now.as_secs_f64(), mean, worst: lacking.into_iter().max().unwrap_or(0) };
         self.samples.lock().push(Sample { at: now, totals, backlog });
@@ -292,7 +292,7 @@ impl Checker {
 
     /// No client cares whether this transaction is accepted.
     pub(crate) fn disowned(&self, id: &TransactionId) {
-        self.serial(id).into_iter().for_each(|serial| _ = self.clients.lock().superseded.insert(serial));
+        self.serial(id).into_iter().for_each(|serial| self.clients.lock().superseded.grow_and_insert(serial));
     }
 
     pub(crate) fn answered(&self, now: Duration, submission: &Submission, answer: Answer) {
@@ -329,7 +329,7 @@ impl Checker {
         drop(record);
 
         let mut clients = self.clients.lock();
-        clients.owed.insert(serial);
+        clients.owed.grow_and_insert(serial);
         if sent_at >= self.plan.scenario.warm_up && !self.plan.is_stopped(node, sent_at, now) {
             clients.waits[usize::from(!entry.parents.is_empty())].push(now.saturating_sub(sent_at).as_secs_f64());
         }
@@ -349,15 +349,17 @@ impl Checker {
                 self.breach(Rule::Order, now, node, format!("admitted {id} before its parent {parent}"));
             }
         }
-        if !held.insert(serial) {
+        if held.contains(serial) {
             let is_long_gone = self.lifetime.expires_at_ms(id.created_ms) + EXPIRY_GRACE_MS < self.unix_ms(now);
-            if !lapsed.remove(serial) || is_long_gone {
+            if !take(lapsed, serial) || is_long_gone {
                 self.breach(Rule::Order, now, node, format!("admitted {id} twice"));
             }
             return None;
         }
+        held.grow_and_insert(serial);
         let is_orphan = entry.parents.iter().any(|&parent| !held.contains(parent) || orphans.contains(parent));
-        Some((entry, is_orphan && orphans.insert(serial)))
+        orphans.grow(held.len());
+        Some((entry, is_orphan && !orphans.put(serial)))
     }
 
     fn breach(&self, rule: Rule, now: Duration, node: usize, what: String) {
@@ -397,4 +399,13 @@ impl Checker {
         let fastest_clock_ms = self.unix_ms(now).saturating_add_signed(self.plan.topology.clock_error_ms(0));
         self.lifetime.expires_at_ms(id.created_ms) <= fastest_clock_ms + CLOCK_SLACK_MS
     }
+}
+
+/// Removes a member from a set that may not have grown so far. Returns whether it was there.
+fn take(set: &mut FixedBitSet, serial: usize) -> bool {
+    let was_there = set.contains(serial);
+    if was_there {
+        set.remove(serial);
+    }
+    was_there
 }

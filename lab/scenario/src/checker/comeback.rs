@@ -1,10 +1,10 @@
 //! What a node holds when a fault is over, and when it says that it is ready again.
 
+use fixedbitset::FixedBitSet;
 use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
-use super::bits::Bits;
 use super::{Acceptance, CLOCK_SLACK_MS, Checker, Rule};
 use crate::{Episode, FaultKind};
 
@@ -15,7 +15,7 @@ const IN_FLIGHT: Duration = Duration::from_secs(3);
 pub(super) struct Comeback {
     at: Duration,
     /// What it has to catch up on.
-    due: Bits,
+    due: FixedBitSet,
 }
 
 impl Checker {
@@ -44,12 +44,12 @@ impl Checker {
         let now = listing.start.max(listing.end.saturating_sub(Duration::from_millis(CLOCK_SLACK_MS)));
         let record = &mut *self.nodes[node].lock();
         // What has expired need not be listed again, and keeps the standing that it had.
-        record.held.retain(|serial| self.has_expired(&self.entries[serial].id, now));
+        record.held = record.held.ones().filter(|&serial| self.has_expired(&self.entries[serial].id, now)).collect();
         record.lapsed = record.held.clone();
-        record.orphans.retain(|serial| record.held.contains(serial));
+        record.orphans.intersect_with(&record.held);
         for id in ids {
             if self.has_expired(&id, now) {
-                self.serial(&id).into_iter().for_each(|serial| _ = record.lapsed.remove(serial));
+                self.serial(&id).into_iter().for_each(|serial| _ = super::take(&mut record.lapsed, serial));
             } else {
                 self.hold(now, node, record, &id);
             }
@@ -83,10 +83,10 @@ impl Checker {
             return;
         }
         let missed = self.missed(node, fault);
-        let gained = missed.without(&due).filter(|&serial| !self.is_just_released(serial, node, now));
+        let gained = missed.difference(&due).filter(|&serial| !self.is_just_released(serial, node, now));
         let record = &mut *self.nodes[node].lock();
         record.comebacks += 1;
-        let lacking = due.without(&record.held).chain(gained).map(|serial| &self.entries[serial]);
+        let lacking = due.difference(&record.held).chain(gained).map(|serial| &self.entries[serial]);
         let mut lacking = lacking.filter(|entry| !self.has_expired(&entry.id, now));
         if let Some(&Acceptance { at, node: origin }) = lacking.next().and_then(|first| first.accepted.get()) {
             let (kind, missed, release) = (fault.kind.name(), 1 + lacking.count(), self.last_fault_end(origin, now));
@@ -105,12 +105,12 @@ impl Checker {
     }
 
     /// What a node lacks and most nodes hold, of all that was accepted well before the end of its fault.
-    fn missed(&self, node: usize, fault: &Episode) -> Bits {
+    fn missed(&self, node: usize, fault: &Episode) -> FixedBitSet {
         let owed = self.clients.lock().owed.clone();
         let held = self.nodes[node].lock().held.clone();
         let is_settled =
             |&serial: &usize| self.entries[serial].accepted.get().is_some_and(|it| it.at + IN_FLIGHT < fault.until);
-        let mut holders: Vec<_> = owed.without(&held).filter(is_settled).map(|serial| (serial, 0)).collect();
+        let mut holders: Vec<_> = owed.difference(&held).filter(is_settled).map(|serial| (serial, 0)).collect();
         for record in self.nodes.iter().map(|record| record.lock()) {
             holders.iter_mut().for_each(|(serial, count)| *count += usize::from(record.held.contains(*serial)));
         }
@@ -143,7 +143,7 @@ impl Checker {
     ///
     /// They must include all that it had said OK to and that have not expired by a clock that is right.
     pub fn listed_after_jump(&self, now: Duration, node: usize, sample: u32, ids: &[TransactionId]) {
-        let listed: Bits = ids.iter().filter_map(|id| self.serial(id)).collect();
+        let listed: FixedBitSet = ids.iter().filter_map(|id| self.serial(id)).collect();
         let mut record = self.nodes[node].lock();
         record.jumps += 1;
         for &(serial, at) in record.promised.iter().filter(|&&(serial, at)| at < now && !listed.contains(serial)) {

@@ -49,11 +49,13 @@ impl Checker {
         };
         let mut nowhere = owed.clone();
         for record in self.nodes.iter().map(|record| record.lock()) {
-            nowhere
-                .retain(|serial| !record.held.contains(serial) || (record.orphans.contains(serial) && !is_due(serial)));
+            let is_held = |serial| record.held.contains(serial) && (!record.orphans.contains(serial) || is_due(serial));
+            nowhere = nowhere.ones().filter(|&serial| !is_held(serial)).collect();
         }
         for (node, record) in self.nodes.iter().enumerate() {
-            for serial in owed.without(&record.lock().held) {
+            let mut lacking = owed.clone();
+            lacking.difference_with(&record.lock().held);
+            for serial in lacking.ones() {
                 let entry = &self.entries[serial];
                 let Some(&accepted) = entry.accepted.get() else { continue };
                 let was_wiped_out = nowhere.contains(serial) && self.was_wiped_after(accepted);

@@ -23,7 +23,7 @@ impl Checker {
         let backlog = self.samples.lock().iter().map(|sample| sample.backlog).collect();
         let (superseded, unexcused_answers) = {
             let clients = self.clients.lock();
-            (clients.superseded.count_without(&clients.owed), clients.service.unexcused)
+            (clients.superseded.difference_count(&clients.owed) as u64, clients.service.unexcused)
         };
         Report {
             outcome: Outcome::Fail,

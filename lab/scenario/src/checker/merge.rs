@@ -8,12 +8,12 @@ mod figures;
 #[cfg(test)]
 mod tests;
 
+use fixedbitset::FixedBitSet;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::bits::Bits;
 use super::{Acceptance, Checker, Entry, Latest, Rule};
 use crate::fleet::{self, Attempt, Fleet, Holding, Record};
 use crate::report::{Outcome, Report, Verdict};
@@ -73,7 +73,7 @@ struct Merge<'a> {
     machines: Vec<Option<&'a Record>>,
     checker: Arc<Checker>,
     /// What no client is known to have sent, since its machine was down or is missing, and its descendants.
-    unsent: Bits,
+    unsent: FixedBitSet,
 }
 
 impl<'a> Merge<'a> {
@@ -95,7 +95,7 @@ impl<'a> Merge<'a> {
         let checker = Arc::new(Checker::new(Arc::new(fleet.plan(outages)), fleet.epoch_ms));
         checker.adopt(records.iter().flat_map(|record| record.findings.iter().cloned()));
         checker.audited.store(records.iter().map(|record| record.ending.bodies).sum(), Relaxed);
-        Ok(Self { fleet, records, machines, checker, unsent: Bits::default() })
+        Ok(Self { fleet, records, machines, checker, unsent: FixedBitSet::default() })
     }
 
     /// Makes the load, and finds out what each client was told.
@@ -104,7 +104,7 @@ impl<'a> Merge<'a> {
         for record in self.records {
             record.attempts.iter().for_each(|it| attempts.entry((record.machine, it.number)).or_default().push(it));
         }
-        let (mut numbers, mut timed, mut sent) = (vec![0; self.machines.len()], Vec::new(), Bits::default());
+        let (mut numbers, mut timed, mut sent) = (vec![0; self.machines.len()], Vec::new(), FixedBitSet::default());
         let mut clients = Clients::new(self.checker.clone());
         while let Some(submission) = clients.poll(Duration::MAX) {
             let machine = self.fleet.machine_of(submission.node);
@@ -113,10 +113,10 @@ impl<'a> Merge<'a> {
             let Some(record) = self.machines[machine] else { continue };
             let serial = self.checker.serial(submission.transaction.id()).expect("clients record what they make");
             if record.was_accepted(number) {
-                self.checker.clients.lock().owed.insert(serial);
+                self.checker.clients.lock().owed.grow_and_insert(serial);
             }
             if !is_lost_in_outage(record, &submission) {
-                sent.insert(serial);
+                sent.grow_and_insert(serial);
             }
             timed.extend(attempts.get(&(machine, number)).into_iter().flatten().map(|&it| (it, submission.clone())));
         }
@@ -128,7 +128,7 @@ impl<'a> Merge<'a> {
         let owed = &self.checker.clients.lock().owed;
         for (serial, entry) in self.checker.entries.iter().filter(|(serial, _)| !owed.contains(*serial)) {
             if !sent.contains(serial) || entry.parents.iter().any(|&parent| self.unsent.contains(parent)) {
-                self.unsent.insert(serial);
+                self.unsent.grow_and_insert(serial);
             }
         }
     }
@@ -142,7 +142,7 @@ impl<'a> Merge<'a> {
             checker.breach(Rule::Complete, deadline, node, "gave no digest".into());
         }
         for Holding { nodes, count, lacking } in holdings.iter() {
-            let what = match (lacking, owed.count().saturating_sub(count)) {
+            let what = match (lacking, (owed.count_ones(..) as u64).saturating_sub(count)) {
                 (Some(lacking), _) => {
                     let mut lacking = lacking.into_iter().filter(|&serial| owed.contains(serial));
                     let Some(first) = lacking.next() else { continue };
@@ -160,7 +160,7 @@ impl<'a> Merge<'a> {
         let entries = self.checker.entries.iter().map(|(_, entry)| entry);
         let timed: Vec<&Entry> = entries.filter(|entry| self.fleet.is_sampled(&entry.id)).collect();
         let early = Duration::from_secs_f64(self.clock_error_ms().unwrap_or(0.0) / 1e3);
-        let (mut cut_off, mut crossed) = (Bits::default(), Bits::default());
+        let (mut cut_off, mut crossed) = (FixedBitSet::default(), FixedBitSet::default());
         for record in self.records {
             for (place, (entry, arrivals)) in timed.iter().zip(&record.ending.arrivals).enumerate() {
                 let Some(&Acceptance { at: accepted_at, node: origin }) = entry.accepted.get() else { continue };
@@ -169,13 +169,13 @@ impl<'a> Merge<'a> {
                     self.checker.time_arrival(at, node, entry);
                     let mut cuts = fleet::partitions(&self.checker.plan).filter(|it| it.cuts(origin, node));
                     if let Some(cut) = cuts.find(|it| it.from + CUT_SLACK <= entry.made_at && accepted_at < it.until) {
-                        cut_off.insert(place);
-                        _ = at + early < cut.until && crossed.insert(place);
+                        cut_off.grow_and_insert(place);
+                        crossed.extend((at + early < cut.until).then_some(place));
                     }
                 }
             }
         }
-        let (cut_off, crossed) = (cut_off.count(), crossed.count());
+        let (cut_off, crossed) = (cut_off.count_ones(..), crossed.count_ones(..));
         let detail = format!("{crossed} of {cut_off} timed transactions crossed a partition before its end");
         (cut_off > 0).then(|| Verdict { promise: "apart".into(), kept: crossed == 0, detail })
     }

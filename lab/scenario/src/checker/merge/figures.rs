@@ -33,8 +33,8 @@ impl Merge<'_> {
         *checker.samples.lock() = samples;
 
         let mut report = checker.figures(&measurements);
-        report.made -= self.unsent.count();
-        report.accepted = checker.clients.lock().owed.count();
+        report.made -= self.unsent.count_ones(..) as u64;
+        report.accepted = checker.clients.lock().owed.count_ones(..) as u64;
         report.answers = self.records.iter().map(|record| record.answers).fold(Answers::default(), Answers::plus);
         report.unexcused_answers = report.answers;
         report.backlog = self.backlog();
