@@ -35,7 +35,7 @@ impl AddressFile {
         let read = |file: File| BufReader::new(file.take(SIZE_MAX)).split(b'\n').collect::<io::Result<Vec<_>>>();
         let lines = File::open(&self.path).and_then(read).unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
-                warn!(path = %self.path.display(), %error, "cannot read the address book; starting from the seeds");
+                warn!(path = %self.path.display(), "starting from the seeds, since the address book cannot be read: {error}");
             }
             Vec::new()
         });
@@ -67,7 +67,7 @@ impl AddressFile {
 fn save(path: &Path, entries: &[Remembered]) {
     let text: String = entries.iter().map(|entry| format!("{entry}\n")).collect();
     if let Err(error) = small_file::replace(path, &text) {
-        warn!(path = %path.display(), %error, "cannot save the address book");
+        warn!(path = %path.display(), "cannot save the address book: {error}");
     }
 }
 

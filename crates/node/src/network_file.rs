@@ -46,7 +46,7 @@ pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
     }
     match record(config) {
         // A folder from an earlier release must open even on a full disk.
-        Err(error) if changes.0.is_empty() => warn!(%error, "cannot record which network the pool belongs to"),
+        Err(error) if changes.0.is_empty() => warn!("cannot record which network the pool belongs to: {error}"),
         outcome => outcome.map_err(|error| StartError::Record(path(config), error))?,
     }
     Ok(())

@@ -35,7 +35,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
-                warn!(%error, "cannot accept connections");
+                warn!("cannot accept connections: {error}");
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
         }

@@ -23,7 +23,7 @@ impl TimeFile {
         let path = data_dir.join("time");
         let parse = |text: String| text.trim().parse().map_err(std::io::Error::other);
         let time_ms = small_file::read(&path).and_then(|text| text.map(parse).transpose()).unwrap_or_else(|error| {
-            warn!(path = %path.display(), %error, "cannot read when the node last ran");
+            warn!(path = %path.display(), "cannot read when the node last ran: {error}");
             None
         });
         Self { path, lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000), time_ms, saved_ms: time_ms, saving: None }
@@ -53,6 +53,6 @@ impl TimeFile {
 
 fn save(path: &Path, time_ms: u64) {
     if let Err(error) = small_file::replace(path, &format!("{time_ms}\n")) {
-        warn!(path = %path.display(), %error, "cannot record the time");
+        warn!(path = %path.display(), "cannot record the time: {error}");
     }
 }

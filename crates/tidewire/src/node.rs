@@ -125,7 +125,7 @@ struct TuningFlags {
 /// Has `start` make a node from these settings, and runs it until it fails or a signal comes.
 pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
     use_one_heap();
-    flags.logs.start();
+    flags.logs.start()?;
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         // Listening starts first, so that a signal during a long recovery still ends in a clean stop.

@@ -4,6 +4,8 @@ mod follower;
 mod submit;
 mod tries;
 
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,7 +19,7 @@ use tries::{ANSWER_TIMEOUT, Tries, within};
 pub use tries::{Setback, Unavailable};
 
 /// How often one node's trouble is logged, however many calls run into it.
-const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+const WARNINGS: Quota = Quota::per_minute(NonZeroU32::new(12).unwrap()).allow_burst(NonZeroU32::MIN);
 
 /// The network, as reached through one or more of its nodes.
 ///
@@ -41,7 +43,7 @@ struct Node {
     client: Client,
     /// What its clock read when it was last checked and believed, and when that was.
     clock: Mutex<Option<(u64, Instant)>>,
-    warned_at: Mutex<Option<Instant>>,
+    warnings: DefaultDirectRateLimiter,
 }
 
 impl Network {
@@ -53,7 +55,7 @@ impl Network {
     /// # Panics
     /// If there is none.
     pub fn new(clients: impl IntoIterator<Item = Client>) -> Self {
-        let node = |client| Node { client, clock: Mutex::default(), warned_at: Mutex::default() };
+        let node = |client| Node { client, clock: Mutex::default(), warnings: RateLimiter::direct(WARNINGS) };
         let nodes: Vec<_> = clients.into_iter().map(node).collect();
         assert!(!nodes.is_empty(), "a network is reached through at least one node");
         Self { shared: Arc::new(Shared { nodes, preferred: AtomicUsize::new(0) }), patience: Self::PATIENCE_DEFAULT }
@@ -104,9 +106,7 @@ impl Network {
 
 impl Node {
     fn warn(&self, setback: &Setback) {
-        let mut warned_at = self.warned_at.lock().expect("no holder panics");
-        if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
-            *warned_at = Some(Instant::now());
+        if self.warnings.check().is_ok() {
             tracing::warn!("{}: {setback}", self.client.address());
         }
     }

@@ -284,11 +284,11 @@ impl Driver {
         match (dialled, reason) {
             // Anyone may dial in. But a listener that we chose, and cannot work with, may mean that we are misconfigured.
             (Some(address), CloseReason::Incompatible(_) | CloseReason::Violation(_)) => {
-                warn!(%address, %reason, "gave up a link");
+                warn!("gave up the link to {address}: {reason}");
                 self.vitals.last_failure = Some(format!("it gave up {address}: {reason}"));
             }
             (None, CloseReason::Incompatible(_)) => {
-                info!(from = facts.remote.map(tracing::field::display), %reason, "turned a peer away");
+                info!(from = facts.remote.map(tracing::field::display), "turned a peer away: {reason}");
                 self.vitals.last_failure = Some(format!("it turned one away: {reason}"));
             }
             _ => {}

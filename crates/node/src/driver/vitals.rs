@@ -99,7 +99,7 @@ impl Vitals {
         let reason = self.why_not_ready(status, shortage);
         let is_first = reason.is_none() && !std::mem::replace(&mut self.was_ever_ready, true);
         match self.unreadiness.review(now, reason.is_some()) {
-            Remark::Complain => warn!(reason, "not ready"),
+            Remark::Complain => warn!("not ready: {}", reason.unwrap_or_default()),
             Remark::Nothing if !is_first => {}
             _ => info!(peers = status.peers.len(), "ready"),
         }

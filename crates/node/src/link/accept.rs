@@ -4,15 +4,15 @@
 //! a few hundred idle sockets would close the node to everyone. So a newcomer always gets in, at the expense of the
 //! source that holds the most places.
 
+use governor::clock::MonotonicClock;
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
 use tracing::debug;
 
 use super::handshake::Role;
-use super::turnstile::Turnstile;
+use super::handshake_limit::HandshakeLimit;
 use super::{Network, News};
 use crate::socket;
 
@@ -23,18 +23,17 @@ impl Network {
     /// Reports [`News::Connected`] for everyone who completes a handshake. Whether they may stay is up to the protocol.
     pub async fn accept(self, listener: TcpListener) {
         let mut lobby: Vec<(IpAddr, AbortHandle)> = Vec::new();
-        let mut turnstile = Turnstile::new(Instant::now());
+        let limit = HandshakeLimit::new(MonotonicClock);
         loop {
             let (stream, source) = socket::accept(&listener).await;
-            let (owner, now) = (owner_of(source.ip()), Instant::now());
-            match turnstile.admit(owner, now) {
-                // Meanwhile the others wait in the kernel's backlog.
-                Some(at) if at > now => tokio::time::sleep_until(at).await,
-                Some(_) => {}
-                None => {
-                    tokio::task::yield_now().await;
-                    continue;
-                }
+            let owner = owner_of(source.ip());
+            if !limit.allows(owner) {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            // Meanwhile the others wait in the kernel's backlog.
+            while let Err(wait) = limit.take_turn() {
+                tokio::time::sleep(wait).await;
             }
             lobby.retain(|(_, handshake)| !handshake.is_finished());
             if lobby.len() >= LOBBY_SIZE {

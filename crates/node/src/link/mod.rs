@@ -8,9 +8,9 @@ mod accept;
 mod dial;
 mod frame;
 mod handshake;
+mod handshake_limit;
 mod incoming;
 mod outgoing;
-mod turnstile;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
