@@ -3,7 +3,7 @@
 Left alone it would send only random bytes, and so see no answer to a submission but 400.
 """
 
-import json, struct, time, zlib
+import json, re, struct, time, zlib
 
 import jsonschema_rs
 import schemathesis
@@ -19,6 +19,8 @@ def transaction(payload, age_ms=0, parent=b""):
 @schemathesis.hook
 def before_call(context, case, kwargs):
     """Turns some of the generated requests into ones that get further."""
+    if case.query and re.fullmatch(r"\d+ ?\w+", str(case.query.get("wait"))):
+        case.query["wait"] = "1ms"
     if case.path == "/v1/admissions":
         # Otherwise the answer never ends.
         case.query = case.query or {}
@@ -43,4 +45,5 @@ def each_line_conforms(context, response, case):
         line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
         validator = jsonschema_rs.validator_for(line)
         for text in response.content.splitlines():
-            assert validator.is_valid(json.loads(text)), text
+            is_heartbeat = "heartbeats" in case.query and list(json.loads(text)) == ["cursor"]
+            assert is_heartbeat or validator.is_valid(json.loads(text)), text

@@ -7,6 +7,8 @@
 //! - A client that waits for the node's answer is not quiet, and has a [`Reservation`]. Hanging up on it would waste the
 //!   work and bring it back as a newcomer, so that a storm of retries would never end. Only so many can have one: beyond
 //!   that, submitters hear `busy` and readers take their chances.
+//! - A client that waits for the network, for a payment or a peer's receipt, may do so for minutes. It has a reservation
+//!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
 //!   after a short grace. If that frees too little, submitters hear `busy` and streams slow down.
 
@@ -18,6 +20,10 @@ use tokio::sync::Notify;
 
 /// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
 const CONNECTIONS_MAX: usize = 2048;
+/// Seats for waiters, beyond those. Each costs as much.
+const WAITERS_MAX: usize = 16_000;
+/// Files that waiters must leave for other clients, links and the pool's segments.
+const OTHER_FILES_MAX: u64 = 4096;
 /// How long a client may take over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -26,6 +32,7 @@ const GRACE: Duration = Duration::from_secs(1);
 pub(crate) enum Purpose {
     Submitting,
     Reading,
+    Waiting,
 }
 
 impl Purpose {
@@ -33,7 +40,7 @@ impl Purpose {
         match self {
             // Six of the largest batches, or 37 of the usual 1,000 x 400 B.
             Self::Submitting => 24 << 20,
-            Self::Reading => 8 << 20,
+            Self::Reading | Self::Waiting => 8 << 20,
         }
     }
 
@@ -41,6 +48,7 @@ impl Purpose {
         match self {
             Self::Submitting => 1536,
             Self::Reading => 256,
+            Self::Waiting => WAITERS_MAX,
         }
     }
 }
@@ -61,14 +69,16 @@ struct Ledger {
     seats: BTreeMap<u64, Seat>,
     loans: BTreeMap<u64, Debt>,
     /// By purpose.
-    lent: [usize; 2],
+    lent: [usize; 3],
     /// By purpose.
-    reserved: [usize; 2],
+    reserved: [usize; 3],
+    /// How many of the seats for waiters there are no file descriptors for.
+    waiters_shortfall: usize,
 }
 
 struct Seat {
     last_active: u64,
-    is_reserved: bool,
+    reserved_for: Option<Purpose>,
     hang_up: Arc<Notify>,
 }
 
@@ -101,29 +111,43 @@ pub(crate) struct Reservation {
 }
 
 impl Crowd {
+    /// For a process that may have so many files open.
+    pub fn with_files_max(files_max: u64) -> Self {
+        let waiters_max = files_max.saturating_sub(OTHER_FILES_MAX).max(files_max / 8).min(WAITERS_MAX as u64);
+        Self(Arc::new(Mutex::new(Ledger {
+            waiters_shortfall: WAITERS_MAX - waiters_max as usize,
+            ..Ledger::default()
+        })))
+    }
+
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
     pub(crate) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
-        if ledger.seats.len() >= CONNECTIONS_MAX {
-            let unreserved = ledger.seats.iter().filter(|(_, seat)| !seat.is_reserved);
+        if ledger.seats.len() - ledger.reserved[Purpose::Waiting as usize] >= CONNECTIONS_MAX {
+            let unreserved = ledger.seats.iter().filter(|(_, seat)| seat.reserved_for.is_none());
             let quietest = unreserved.min_by_key(|(_, seat)| seat.last_active).map(|(&seat, _)| seat);
             quietest.into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
-        ledger.seats.insert(seat, Seat { last_active: seat, is_reserved: false, hang_up: hang_up.clone() });
+        ledger.seats.insert(seat, Seat { last_active: seat, reserved_for: None, hang_up: hang_up.clone() });
         let crowd = self.clone();
         async move {
             tokio::select! {
                 _ = serve(Client { crowd: crowd.clone(), seat }) => {}
                 () = hang_up.notified() => {}
             }
-            crowd.lock().seats.remove(&seat);
+            crowd.lock().hang_up(seat);
         }
     }
 
     pub fn is_submitter_waiting(&self) -> bool {
         self.lock().reserved[Purpose::Submitting as usize] > 0
+    }
+
+    /// How many clients wait for the network.
+    pub fn waiters(&self) -> usize {
+        self.lock().reserved[Purpose::Waiting as usize]
     }
 
     fn lock(&self) -> MutexGuard<'_, Ledger> {
@@ -137,7 +161,14 @@ impl Ledger {
         self.sequence
     }
 
+    fn reserve(&mut self, seat: u64, purpose: Option<Purpose>) {
+        let Some(seat) = self.seats.get_mut(&seat) else { return };
+        std::mem::replace(&mut seat.reserved_for, purpose).inspect(|old| self.reserved[*old as usize] -= 1);
+        purpose.inspect(|new| self.reserved[*new as usize] += 1);
+    }
+
     fn hang_up(&mut self, seat: u64) {
+        self.reserve(seat, None);
         if let Some(seat) = self.seats.remove(&seat) {
             seat.hang_up.notify_one();
         }
@@ -168,13 +199,16 @@ impl Client {
     }
 
     /// The client has done its part, and waits for an answer. `None` if too many others do.
+    ///
+    /// It takes the place of a reservation for another purpose.
     pub fn reserve_seat(&self, purpose: Purpose) -> Option<Reservation> {
-        let ledger = &mut *self.crowd.lock();
-        let reserved = &mut ledger.reserved[purpose as usize];
-        let seat = ledger.seats.get_mut(&self.seat).filter(|_| *reserved < purpose.reservations_max())?;
-        seat.is_reserved = true;
-        *reserved += 1;
-        Some(Reservation { client: self.clone(), purpose })
+        let mut ledger = self.crowd.lock();
+        let shortfall = if purpose == Purpose::Waiting { ledger.waiters_shortfall } else { 0 };
+        let is_free = ledger.reserved[purpose as usize] + shortfall < purpose.reservations_max();
+        (is_free && ledger.seats.contains_key(&self.seat)).then(|| {
+            ledger.reserve(self.seat, Some(purpose));
+            Reservation { client: self.clone(), purpose }
+        })
     }
 
     /// Accounts for memory that is held until the client has sent, or read, something more.
@@ -197,8 +231,9 @@ impl Drop for Reservation {
         // The time that it waited for the node is not held against it.
         self.client.note_activity();
         let mut ledger = self.client.crowd.lock();
-        ledger.reserved[self.purpose as usize] -= 1;
-        ledger.seats.entry(self.client.seat).and_modify(|seat| seat.is_reserved = false);
+        if ledger.seats.get(&self.client.seat).is_some_and(|seat| seat.reserved_for == Some(self.purpose)) {
+            ledger.reserve(self.client.seat, None);
+        }
     }
 }
 
@@ -245,7 +280,7 @@ impl AsRef<[u8]> for Unsent {
 
 #[cfg(test)]
 mod tests {
-    use super::Purpose::{Reading, Submitting};
+    use super::Purpose::{Reading, Submitting, Waiting};
     use super::*;
     use futures_util::FutureExt;
 
@@ -289,8 +324,23 @@ mod tests {
         let submitter = last.reserve_seat(Submitting).unwrap();
         assert!(crowd.is_submitter_waiting());
         drop((readers, submitter));
-        assert_eq!(crowd.lock().reserved, [0, 0]);
-        assert!(crowd.lock().seats.values().all(|seat| !seat.is_reserved));
+        assert_eq!(crowd.lock().reserved, [0; 3]);
+        assert!(crowd.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
+    }
+
+    #[test]
+    fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
+        let crowd = Crowd::with_files_max(OTHER_FILES_MAX + 3000);
+        let (mut connections, mut waiting) = (Vec::new(), Vec::new());
+        for _ in 0..3000 + CONNECTIONS_MAX {
+            connections.push(connect(&crowd));
+            let client = &connections[connections.len() - 1].0;
+            let _until_the_answer_begins = client.reserve_seat(Reading);
+            waiting.extend(client.reserve_seat(Waiting));
+        }
+        assert_eq!(crowd.lock().reserved, [0, 0, 3000]);
+        connections.push(connect(&crowd));
+        assert_eq!(hung_up_on(connections), [3000]);
     }
 
     #[test]
@@ -303,6 +353,6 @@ mod tests {
         assert!(crowd.lock().make_room(Submitting, Instant::now() + GRACE));
         assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
         drop(loans);
-        assert_eq!(crowd.lock().lent, [0, 0]);
+        assert_eq!(crowd.lock().lent, [0; 3]);
     }
 }

@@ -13,7 +13,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
-use crate::api::Api;
+use crate::api::{Api, Keys};
+use crate::crowd::Crowd;
 use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
 use crate::identity::Identity;
@@ -107,11 +108,15 @@ impl Node {
         let vitals = Vitals::new(known.is_empty(), relay.listens, store.reader().stats().damage_found);
         let api = Arc::new(Api {
             milestones: vitals.milestones.clone(),
-            crowd: Default::default(),
+            crowd: Crowd::with_files_max(rlimit::Resource::NOFILE.get_soft()?),
             driver: to_driver,
             pace: network.pace.clone(),
             pool: store.reader(),
             reads: Errands::at_most(READS_MAX),
+            searches: Errands::at_most(READERS_MAX / 2),
+            turn: Default::default(),
+            waiters: Default::default(),
+            keys: config.validator.clone().and_then(Keys::given_by),
             clock: clock.clone(),
             relay: relay.clone(),
             max_pool_size: config.max_pool_size,

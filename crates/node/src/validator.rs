@@ -45,6 +45,18 @@ pub trait Validator: Debug + Send + Sync {
     fn all_pass(&self, _transactions: &[Transaction]) -> bool {
         false
     }
+
+    /// How many bytes a [`key`](Self::key) has, if the rule gives any.
+    fn key_size(&self) -> Option<usize> {
+        None
+    }
+
+    /// What clients may wait for this transaction by, such as its payee's account. It has passed [`check`](Self::check).
+    ///
+    /// This is asked of every transaction while anyone waits, and on the API's thread, so it must be quick.
+    fn key<'a>(&self, _transaction: &'a Transaction) -> Option<Cow<'a, [u8]>> {
+        None
+    }
 }
 
 /// Why a [`Validator`] refuses a transaction. A client reads this as the `detail` of its `invalid`.

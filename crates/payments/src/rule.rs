@@ -3,6 +3,7 @@
 use data_encoding::HEXLOWER;
 use ed25519_zebra::batch;
 use sha2::{Digest, Sha256};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use tidewire::{Refusal, Transaction, Validator};
 
@@ -54,5 +55,14 @@ impl Validator for SponsoredPayments {
         }
         // Whoever could foresee these random numbers could make two wrong signatures cancel out.
         batch.verify(rand::thread_rng()).is_ok()
+    }
+
+    fn key_size(&self) -> Option<usize> {
+        Some(size_of::<PublicKey>())
+    }
+
+    /// The payee.
+    fn key<'a>(&self, transaction: &'a Transaction) -> Option<Cow<'a, [u8]>> {
+        transaction.payload().get(..size_of::<PublicKey>()).map(Cow::Borrowed)
     }
 }

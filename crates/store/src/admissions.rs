@@ -25,6 +25,7 @@ const RETRY_REST: Duration = Duration::from_millis(50);
 /// A stream of [`Admission`]s, read a step at a time. It holds nothing back in the store, however slowly it is read.
 ///
 /// To follow the log, call [`Admissions::read_recent`] on a timer: with nothing new it costs two uncontended locks.
+#[derive(Clone)]
 pub struct Admissions {
     shared: Arc<Shared>,
     sample: NonZeroU64,
@@ -58,10 +59,28 @@ pub enum Progress {
 
 impl Admissions {
     pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
-        let last = shared.tail().last();
-        let ours = after.filter(|cursor| cursor.run == shared.runs.tag_at(cursor.position) && cursor.position <= last);
+        let ours = after.filter(|cursor| cursor.belongs_to(&shared));
         let (after, last_hidden) = ours.map_or((Position(0), None), |cursor| (cursor.position, cursor.last_hidden));
         Self { shared, sample, last_hidden, after, bookmark: None }
+    }
+
+    /// Resumes the stream from where it is, which may be well past the last admission that it gave.
+    pub fn cursor(&mut self) -> Cursor {
+        self.follow_floor();
+        Cursor { last_hidden: self.last_hidden, ..Cursor::at(&self.shared, self.after) }
+    }
+
+    /// Goes forward to where another stream of this pool has been. It does not, and returns false, if that one passed
+    /// over something hidden that has since come back.
+    pub fn skip_to(&mut self, cursor: Cursor) -> bool {
+        if cursor.last_hidden >= Some(self.shared.catalog().floor()) {
+            return false;
+        }
+        if cursor.position > self.after {
+            (self.after, self.bookmark) = (cursor.position, None);
+            self.last_hidden = self.last_hidden.max(cursor.last_hidden);
+        }
+        true
     }
 
     /// Appends the next few admissions, about half a megabyte at most. May wait for the disk.
@@ -152,11 +171,7 @@ impl Admissions {
     fn select(&self, record: &Record, floor: Slice) -> Option<Admission> {
         let id = record.transaction.id();
         (u64::from(id.sample_number()) % self.sample == 0 && id.slice() >= floor).then(|| Admission {
-            cursor: Cursor {
-                run: self.shared.runs.tag_at(record.position),
-                position: record.position,
-                last_hidden: self.last_hidden,
-            },
+            cursor: Cursor { last_hidden: self.last_hidden, ..Cursor::at(&self.shared, record.position) },
             admitted_at_ms: record.admitted_at_ms,
             transaction: record.transaction.clone(),
         })
@@ -169,6 +184,26 @@ pub struct Cursor {
     run: u32,
     position: Position,
     last_hidden: Option<Slice>,
+}
+
+impl Cursor {
+    pub(crate) fn at(shared: &Shared, position: Position) -> Self {
+        Self { run: shared.runs.tag_at(position), position, last_hidden: None }
+    }
+
+    pub(crate) fn belongs_to(self, shared: &Shared) -> bool {
+        self.run == shared.runs.tag_at(self.position) && self.position <= shared.tail().last()
+    }
+
+    /// Rises in the order of admission, among the cursors of one pool.
+    pub fn position(self) -> u64 {
+        self.position.0
+    }
+
+    /// The same place, for a reader that does not want to start anew if something hidden before it comes back.
+    pub fn without_hidden(self) -> Self {
+        Self { last_hidden: None, ..self }
+    }
 }
 
 /// Text that is not a cursor.

@@ -28,6 +28,7 @@ mod record;
 mod recovery;
 mod rows;
 mod runs;
+mod seek;
 mod segment;
 mod shared;
 mod store;

@@ -94,6 +94,16 @@ impl Reader {
         Admissions::new(self.shared.clone(), after, sample)
     }
 
+    /// The cursor after which comes what is admitted from now on. Never waits.
+    pub fn end(&self) -> Cursor {
+        Cursor::at(&self.shared, self.shared.last_indexed())
+    }
+
+    /// The cursor after which comes all that was admitted since the clock last reached this time.
+    pub fn before_time(&self, admitted_at_ms: u64) -> Result<Cursor, ReadError> {
+        crate::seek::before_time(&self.shared, admitted_at_ms)
+    }
+
     /// Counts and sizes. Never waits.
     pub fn stats(&self) -> Stats {
         let stats = self.shared.catalog().stats();

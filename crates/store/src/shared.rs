@@ -49,7 +49,7 @@ impl Shared {
             runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
-            indexed: 0.into(),
+            indexed: Position::new(active, 0).previous().0.into(),
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             janitor_bell: Condvar::new(),
@@ -151,8 +151,12 @@ impl Shared {
         self.indexed.store(position.0, Ordering::Release);
     }
 
+    pub fn last_indexed(&self) -> Position {
+        Position(self.indexed.load(Ordering::Acquire))
+    }
+
     pub fn is_indexed(&self, position: Position) -> bool {
-        position.0 <= self.indexed.load(Ordering::Acquire)
+        position <= self.last_indexed()
     }
 
     /// Makes an empty segment the active one. The writer will give it a file.

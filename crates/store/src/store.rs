@@ -69,6 +69,12 @@ impl Store {
         Ok(self.shared.find(id)?.is_some())
     }
 
+    /// Where the transaction is, if it is held.
+    pub fn entry(&self, id: &TransactionId) -> Result<Option<Entry>, ReadError> {
+        let found = self.shared.find(id)?;
+        Ok(found.map(|(segment, place)| Entry { id: *id, position: segment.position(place).0, size: place.size }))
+    }
+
     /// Admits a transaction that is not yet held. Call it only while [`Store::room`] is not [`Room::Full`].
     pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         let (id, size) = (*transaction.id(), transaction.size() as u32);

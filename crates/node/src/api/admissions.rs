@@ -1,174 +1,198 @@
-//! `GET /v1/admissions`: the log as lines of JSON, at the pace of whoever reads it.
-//!
-//! A stream is only a position in the log. One that is not being read is not polled, and costs its last chunk.
+//! What the node admits, at the pace of whoever reads it: as lines of JSON, as server-sent events, or by pages.
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Extension};
 use bytes::Bytes;
-use data_encoding::BASE64;
 use serde::Deserialize;
-use std::fmt::Write;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_store::{Admission, Admissions, Progress};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::answer::{Hex, Problem};
+use super::answer::{JSON, Problem, respond};
+use super::feed::{Feed, Selection};
+use super::lines::{Framing, Line, Style};
+use super::query::Wait;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared};
 use crate::crowd::{Client, Purpose};
 use crate::milestones::CaughtUp;
 
-/// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
-/// More than one step through the log makes of ordinary traffic, with its bodies.
-const CHUNK_SIZE: usize = 1 << 20;
-/// When memory is short, streams go on in smaller chunks. If they waited instead, those that read would queue behind
-/// those that never will.
-const FRUGAL_CHUNK_SIZE: usize = 16 << 10;
-/// A line without a body.
-const LINE_SIZE: usize = 160;
+/// Well within the minute after which proxies close a quiet connection.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
+const PAGE_LENGTH_MAX: usize = 1000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Options {
-    /// Resume after the line with this cursor. Another node's cursor starts from the beginning.
-    after: Option<String>,
+pub(super) struct StreamOptions {
     /// Go on with new admissions as they come.
     #[param(default = true)]
     follow: Option<bool>,
     /// With `follow=false`: answer even if the node has not caught up since it started.
     #[param(default = false)]
     partial: Option<bool>,
-    /// Add each transaction's bytes.
+    /// Add lines that have only a `cursor`: at the start, and after every 10 s without another.
     #[param(default = false)]
-    bodies: Option<bool>,
-    /// Keep only the IDs whose last 4 bytes, as a big-endian number, divide by this.
-    #[param(value_type = Option<u64>, minimum = 1)]
-    sample: Option<NonZeroU64>,
-}
-
-/// One line of the stream of admissions.
-#[derive(ToSchema)]
-#[schema(as = Admission)]
-#[expect(dead_code, reason = "it only describes what `write_line` writes")]
-struct Line {
-    /// Opaque, and good only at this node.
-    cursor: String,
-    id: Hex,
-    /// By this node's clock.
-    admitted_at_ms: u64,
-    /// With `bodies=true`: the whole transaction.
-    #[schema(nullable = false, content_encoding = "base64")]
-    body: Option<String>,
+    heartbeats: Option<bool>,
 }
 
 /// Follow what the node admits
 ///
 /// A line of JSON for each transaction held, in the order admitted and so parents first, and then for each new one.
-/// Resuming skips none, but after a crash it may repeat some. The answer never ends unless `follow=false`.
-#[utoipa::path(get, path = "/v1/admissions", operation_id = "admissions", tag = "Reading", params(Options), responses(
-    (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
-    (status = 400, description = "`invalid`: a parameter is malformed"),
-    (status = 503, description = "With `follow=false`. `not_ready`: the node has not caught up. `busy`: reads fail"),
-))]
+/// Resuming skips none, but after a crash it may repeat some. The answer never ends unless `follow=false`, so a client
+/// that reads whole answers should use pages.
+#[utoipa::path(get, path = "/v1/admissions", operation_id = "admissions", tag = "Reading",
+    params(Selection, StreamOptions),
+    responses(
+        (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
+        (status = 400, description = "`invalid`: a parameter is wrong"),
+        (status = 503, description = "`not_ready`, with `follow=false`: the node has not caught up. `busy`: reads fail, \
+            or too many wait"),
+    )
+)]
 pub(super) async fn stream(
     State(api): Shared,
     Extension(client): Extension<Client>,
-    Query(options): Query<Options>,
+    Query(selection): Query<Selection>,
+    Query(options): Query<StreamOptions>,
 ) -> Result<Response, Problem> {
-    let after = options.after.map(|cursor| cursor.parse()).transpose().map_err(Problem::invalid)?;
-    let (sample, follow) = (options.sample.unwrap_or(NonZeroU64::MIN), options.follow.unwrap_or(true));
-    let caught_up = api.milestones.caught_up();
+    let (follow, caught_up) = (options.follow.unwrap_or(true), api.milestones.caught_up());
+    let feed = Feed::open(api.clone(), &client, &selection, follow).await?;
     if !follow {
         api.require_whole_pool(caught_up, 0, options.partial)?;
         // A stream that meets the trouble later can only wait.
         api.pool.check_readable().map_err(Problem::busy)?;
     }
-    let stream = Stream {
-        log: api.pool.admissions(after, sample),
-        api,
-        sample,
-        progress: Progress::More,
-        follow,
-        whole_since: (options.partial != Some(true)).then_some(caught_up),
-        bodies: options.bodies.unwrap_or(false),
-        client,
-    };
-    let body = Body::from_stream(futures_util::stream::try_unfold(stream, Stream::next_chunk));
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response())
+    let style = Style { framing: Framing::Lines, bodies: selection.bodies == Some(true), limit: usize::MAX };
+    let whole_since = (options.partial != Some(true)).then_some(caught_up);
+    let heartbeat_at = (options.heartbeats == Some(true)).then(Instant::now);
+    Ok(Stream { api, client, feed, style, whole_since, heartbeat_at }.respond("application/x-ndjson"))
 }
 
+/// Follow what the node admits, as server-sent events
+///
+/// For a browser's `EventSource`. Each message's data is an `Admission`, and its ID is a cursor, so a browser that
+/// reconnects resumes by itself. An event of the type `heartbeat` comes at the start, and after every 10 s of quiet.
+#[utoipa::path(get, path = "/v1/admissions/events", operation_id = "admission_events", tag = "Reading",
+    params(Selection, ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Overrules `after`")),
+    responses(
+        (status = 200, description = "Events without end", body = String, content_type = "text/event-stream"),
+        (status = 400, description = "`invalid`: a parameter is wrong"),
+        (status = 503, description = "`busy`: reads fail, or too many wait"),
+    )
+)]
+pub(super) async fn events(
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    Query(mut selection): Query<Selection>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    if let Some(cursor) = headers.get("last-event-id") {
+        selection.after = Some(String::from_utf8_lossy(cursor.as_bytes()).into_owned());
+    }
+    let feed = Feed::open(api.clone(), &client, &selection, true).await?;
+    let style = Style { framing: Framing::Events, bodies: selection.bodies == Some(true), limit: usize::MAX };
+    let stream = Stream { api, client, feed, style, whole_since: None, heartbeat_at: Some(Instant::now()) };
+    Ok(stream.respond("text/event-stream"))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageOptions {
+    /// The most admissions in the page.
+    #[param(minimum = 1, maximum = 1000, default = 1000)]
+    limit: Option<usize>,
+    /// If there is none yet, answer as soon as there is one, or else after this long. At most 5m.
+    #[param(value_type = Option<String>, example = "10s")]
+    wait: Option<Wait>,
+}
+
+/// Some of what the node has admitted.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes what `page` writes")]
+struct Page {
+    /// In the order admitted. There may be few or none, and yet more to come.
+    admissions: Vec<Line>,
+    /// Pass it as `after` for the next page. It moves on even if this one is empty.
+    next: String,
+    /// False if the page reaches the end of what the node has admitted so far.
+    more: bool,
+    /// Whether the node has yet to catch up, so that it may lack what its peers have long had.
+    partial: bool,
+}
+
+/// Read what the node admits, a page at a time
+///
+/// The same admissions as the stream has, in answers that end. Ask again with `after` set to each page's `next`, and
+/// with `wait` so that a quiet node is not asked in vain.
+#[utoipa::path(get, path = "/v1/admissions/page", operation_id = "admissions_page", tag = "Reading",
+    params(Selection, PageOptions),
+    responses(
+        (status = 200, description = "The next page", body = Page),
+        (status = 400, description = "`invalid`: a parameter is wrong"),
+        (status = 503, description = "`busy`: reads fail, or too many wait"),
+    )
+)]
+pub(super) async fn page(
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    Query(selection): Query<Selection>,
+    Query(options): Query<PageOptions>,
+) -> Result<Response, Problem> {
+    let limit = Some(options.limit.unwrap_or(PAGE_LENGTH_MAX)).filter(|limit| (1..=PAGE_LENGTH_MAX).contains(limit));
+    let limit = limit.ok_or_else(|| Problem::invalid(format_args!("limit must be from 1 to {PAGE_LENGTH_MAX}")))?;
+    let (deadline, caught_up) = (Wait::deadline(options.wait), api.milestones.caught_up());
+    let mut feed = Feed::open(api.clone(), &client, &selection, deadline.is_some()).await?;
+    let found = feed.next(deadline.unwrap_or_else(Instant::now)).await?;
+    if found.is_empty() && !feed.is_at_end() {
+        api.pool.check_readable().map_err(Problem::busy)?;
+    }
+    let style = Style { framing: Framing::Array, bodies: selection.bodies == Some(true), limit };
+    let admissions = style.chunk(&client, &mut feed, &found);
+    let (next, more, partial) = (feed.cursor(), !feed.is_at_end(), !caught_up.holds_for(&api.pool));
+    let page = format!(r#"{{"admissions":[{admissions}],"next":"{next}","more":{more},"partial":{partial}}}"#) + "\n";
+    Ok(respond(JSON, client.lend_until_sent(Purpose::Reading, page.into_bytes())))
+}
+
+/// An answer that is written as the client reads it. One that is not being read costs its last chunk.
 struct Stream {
-    log: Admissions,
     api: Arc<Api>,
-    sample: NonZeroU64,
-    progress: Progress,
-    follow: bool,
+    client: Client,
+    feed: Feed,
+    style: Style,
     /// Unless a part will do. A listing that has met damage is broken off, since its end would say that there is no more.
     whole_since: Option<CaughtUp>,
-    bodies: bool,
-    client: Client,
+    /// When the next is due, if they are wanted.
+    heartbeat_at: Option<Instant>,
 }
 
 impl Stream {
+    fn respond(self, content_type: &'static str) -> Response {
+        let body = Body::from_stream(futures_util::stream::try_unfold(self, Self::next_chunk));
+        let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
+        // Otherwise nginx holds the stream back until it has a buffer's worth.
+        (headers, [("x-accel-buffering", "no")], body).into_response()
+    }
+
     /// One or more lines, or `None` at the end.
     async fn next_chunk(mut self) -> Result<Option<(Bytes, Self)>, BoxError> {
-        let mut chunk = String::new();
-        while chunk.is_empty() {
-            match self.progress {
-                Progress::More => tokio::task::yield_now().await,
-                Progress::CaughtUp if self.follow => tokio::time::sleep(FOLLOW_INTERVAL).await,
-                Progress::CaughtUp if self.whole_since.is_none_or(|it| it.holds_for(&self.api.pool)) => {
-                    return Ok(None);
-                }
-                Progress::CaughtUp => return Err(NOT_CAUGHT_UP.into()),
+        let chunk = loop {
+            if self.feed.has_ended() {
+                let is_whole = self.whole_since.is_none_or(|it| it.holds_for(&self.api.pool));
+                return if is_whole { Ok(None) } else { Err(NOT_CAUGHT_UP.into()) };
             }
-            let size_max = if self.client.make_room(Purpose::Reading) { CHUNK_SIZE } else { FRUGAL_CHUNK_SIZE };
-            let mut found = Vec::new();
-            if let Some(progress) = self.log.read_recent(&mut found) {
-                self.progress = progress;
-                chunk = self.write_lines(&found, size_max);
-            } else {
-                let _loan = self.client.lend(Purpose::Reading, size_max).secure();
-                let reads = self.api.reads.clone();
-                let step = move || {
-                    self.progress = self.log.read(&mut found);
-                    (self.write_lines(&found, size_max), self)
-                };
-                (chunk, self) = reads.run(step).await?;
+            let deadline = self.heartbeat_at.unwrap_or_else(|| Instant::now() + HEARTBEAT_INTERVAL);
+            let found = self.feed.next(deadline).await.or(Err(crate::driver::STOPPING))?;
+            if !found.is_empty() {
+                break self.style.chunk(&self.client, &mut self.feed, &found);
+            } else if self.heartbeat_at.is_some() {
+                break self.style.heartbeat(&mut self.feed);
             }
-        }
+        };
+        self.heartbeat_at = self.heartbeat_at.map(|_| Instant::now() + HEARTBEAT_INTERVAL);
         self.client.note_activity();
         Ok(Some((self.client.lend_until_sent(Purpose::Reading, chunk.into_bytes()), self)))
     }
-
-    /// Stops at the line that reaches `size_max`, and winds the log back to there.
-    fn write_lines(&mut self, found: &[Admission], size_max: usize) -> String {
-        let mut text = String::with_capacity(size_max.min(found.len() * LINE_SIZE));
-        for admission in found {
-            write_line(&mut text, admission, self.bodies);
-            if text.len() >= size_max {
-                self.log = self.api.pool.admissions(Some(admission.cursor), self.sample);
-                self.progress = Progress::More;
-                break;
-            }
-        }
-        text
-    }
-}
-
-/// Nothing in a line needs escaping, and a follower gets one for every transaction, so it is written directly.
-fn write_line(text: &mut String, Admission { cursor, admitted_at_ms, transaction }: &Admission, with_body: bool) {
-    let id = transaction.id();
-    write!(text, r#"{{"cursor":"{cursor}","id":"{id}","admitted_at_ms":{admitted_at_ms}"#).expect("strings grow");
-    if with_body {
-        text.push_str(r#","body":""#);
-        BASE64.encode_append(transaction.bytes(), text);
-        text.push('"');
-    }
-    text.push_str("}\n");
 }

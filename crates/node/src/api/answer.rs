@@ -25,6 +25,10 @@ pub(super) struct Accepted {
     id: Hex,
     /// When every node will drop it.
     expires_at_ms: u64,
+    /// With `until=relayed`: whether a peer has said that it received it. A peer can lie.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub relayed: Option<bool>,
 }
 
 /// A request that failed, and what a person can do about it.
@@ -66,7 +70,7 @@ pub(super) struct Hex(TransactionId);
 
 impl Answer {
     pub fn accepted(id: TransactionId, expires_at_ms: u64) -> Self {
-        Self::Accepted(Accepted { code: Code::Accepted, id: Hex(id), expires_at_ms })
+        Self::Accepted(Accepted { code: Code::Accepted, id: Hex(id), expires_at_ms, relayed: None })
     }
 
     pub fn code(&self) -> Code {
@@ -74,6 +78,12 @@ impl Answer {
             Self::Accepted(accepted) => accepted.code,
             Self::Refused(problem) => problem.code,
         }
+    }
+}
+
+impl Accepted {
+    pub fn id(&self) -> TransactionId {
+        self.id.0
     }
 }
 

@@ -79,6 +79,11 @@ impl Metrics {
         let answers = Code::OF_SUBMISSIONS.iter().zip(answers).map(|(&code, n)| (code.into(), n.load(Relaxed)));
         self.counters("submissions", "Answers to submissions. A batch refused whole counts once", "code", answers);
         self.histogram("submission_duration_seconds", "How long a submission or a batch took to answer", durations);
+        self.gauge(
+            "api_waiters",
+            "Clients that wait for a transaction, or for a peer's receipt",
+            api.crowd.waiters() as u64,
+        );
         self.counter("admitted_transactions", "Transactions admitted, from anyone", snapshot.totals.admitted);
     }
 

@@ -5,23 +5,27 @@ mod answer;
 mod batch;
 mod browsers;
 mod exposition;
+mod feed;
 mod health;
+mod keys;
+mod lines;
 mod metrics;
 mod openapi;
+mod query;
 mod read;
 mod stopping;
 mod submit;
 mod token;
+mod waiters;
 
 use axum::Router;
-use axum::extract::FromRequestParts;
-use axum::http::{Method, StatusCode, Uri, request::Parts};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use futures_util::FutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +44,8 @@ use crate::pace::Pace;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
+pub(crate) use keys::Keys;
+use query::Query;
 pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -59,6 +65,13 @@ pub(crate) struct Api {
     pub crowd: Crowd,
     pub pool: Reader,
     pub reads: Errands,
+    /// Reads that a few bytes of a request can make long. They have fewer threads, so that other reads always find one.
+    pub searches: Errands,
+    /// Whoever reads the log on the API's thread holds this, so that all of them together delay others by one step.
+    pub turn: tokio::sync::Mutex<()>,
+    pub waiters: waiters::Waiters,
+    /// If the network's rule gives keys.
+    pub keys: Option<Keys>,
     pub clock: Arc<dyn WallClock>,
     pub relay: RelayConfig,
     pub max_pool_size: u64,
@@ -84,6 +97,7 @@ impl Api {
             Some(token) => routes.layer(from_fn_with_state(token, token::require)),
             None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
         };
+        tokio::spawn(self.clone().watch());
         loop {
             let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
             tokio::spawn(self.crowd.seat(|client| converse(stream, client, routes)));
@@ -120,6 +134,8 @@ impl Api {
 }
 
 async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
+    // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         client.note_activity();
@@ -141,13 +157,6 @@ fn stopping() -> Problem {
     Problem::busy(STOPPING)
 }
 
-/// A query string. One that does not parse gets a problem document.
-struct Query<T>(T);
-
-impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
-    type Rejection = Problem;
-
-    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
-        axum::extract::Query::try_from_uri(&request.uri).map(|query| Self(query.0)).map_err(Problem::invalid)
-    }
+fn too_many_waiters() -> Problem {
+    Problem::busy("too many clients are waiting")
 }

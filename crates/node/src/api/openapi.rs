@@ -4,6 +4,7 @@
 //! is serialised. The doc comments of those handlers and types are therefore read by clients' authors.
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
+use super::query::{Parameters, refuse_unknown};
 use super::{Api, admissions, health, metrics, read, submit};
 
 const TOKEN_SCHEME: &str = "token";
@@ -34,6 +36,8 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(read::transaction))
         .routes(routes!(read::digest))
         .routes(routes!(admissions::stream))
+        .routes(routes!(admissions::events))
+        .routes(routes!(admissions::page))
         .routes(routes!(health::status))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
@@ -48,9 +52,12 @@ pub(super) fn routes() -> Router<Arc<Api>> {
             }
             let refusal = Response::new("`forbidden`: this node has no token, and the request may be a web page's");
             operation.responses.responses.insert("403".into(), refusal.into());
+            let unknown = || Response::new("`invalid`: there is no such parameter").into();
+            operation.responses.responses.entry("400".into()).or_insert_with(unknown);
             describe_problems(operation);
         }
     }
+    let routes = routes.route_layer(from_fn_with_state(Parameters::of(&document), refuse_unknown));
     let document = Bytes::from(to_json(&document));
     routes.route("/openapi.json", get(async || respond(JSON, document)))
 }

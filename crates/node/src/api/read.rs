@@ -7,38 +7,70 @@ use axum::response::Response;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Binary, Hex, JSON, Problem, respond, to_json};
-use super::{NOT_CAUGHT_UP, Query, Shared};
+use super::query::Wait;
+use super::waiters::Topic;
+use super::{Api, NOT_CAUGHT_UP, Query, Shared, too_many_waiters};
 use crate::crowd::{Client, Purpose};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;
 
-/// Get a transaction
-#[utoipa::path(get, path = "/v1/transactions/{id}", tag = "Reading", params(("id" = Hex, Path)), responses(
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// If it is not held, answer as soon as it is admitted, or as usual after this long. At most 5m.
+    #[param(value_type = Option<String>, example = "10s")]
+    wait: Option<Wait>,
+}
+
+/// Get a transaction, or wait for it
+#[utoipa::path(get, path = "/v1/transactions/{id}", tag = "Reading", params(("id" = Hex, Path), Options), responses(
     (status = 200, description = "Its bytes", body = inline(Binary), content_type = "application/octet-stream"),
-    (status = 400, description = "`invalid`: that is not an ID"),
+    (status = 400, description = "`invalid`: that is not an ID, or a parameter is wrong"),
     (status = 404, description = "`not_found`: it has not reached this node, or has expired"),
-    (status = 503, description = "`not_ready`: it may yet come, as the node has not caught up. `busy`: reads fail"),
+    (status = 503, description = "`not_ready`: it may yet come, as the node has not caught up. `busy`: reads fail, or too many wait"),
 ))]
 pub(super) async fn transaction(
     State(api): Shared,
     Extension(client): Extension<Client>,
     id: Result<Path<String>, PathRejection>,
+    Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
     let id: TransactionId = id.map_err(Problem::invalid)?.parse().map_err(Problem::invalid)?;
+    let found = match Wait::deadline(options.wait) {
+        Some(deadline) => wait_for(&api, &client, id, deadline).await?,
+        None => look_up(&api, id).await?,
+    };
     // One transaction is small enough to serve whether or not this frees anything.
     client.make_room(Purpose::Reading);
+    Ok(respond("application/octet-stream", client.lend_until_sent(Purpose::Reading, found.bytes().to_vec())))
+}
+
+async fn wait_for(api: &Api, client: &Client, id: TransactionId, deadline: Instant) -> Result<Transaction, Problem> {
+    // In this order, it is either found or heard of.
+    let (reservation, waiter) = (client.reserve_seat(Purpose::Waiting), api.waiters.enlist(&api.pool, Topic::Id(id)));
+    if let Ok(found) = look_up(api, id).await {
+        return Ok(found);
+    }
+    let _reservation = reservation.ok_or_else(too_many_waiters)?;
+    match waiter.news(deadline).await.and_then(|news| news.admissions.first().cloned()) {
+        Some(admission) => Ok(admission.transaction),
+        None => look_up(api, id).await,
+    }
+}
+
+async fn look_up(api: &Api, id: TransactionId) -> Result<Transaction, Problem> {
     let (pool, caught_up) = (api.pool.clone(), api.milestones.caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
-    let found = found.ok_or_else(|| match caught_up.holds_from(id.created_ms, &api.pool) {
+    found.ok_or_else(|| match caught_up.holds_from(id.created_ms, &api.pool) {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
-    })?;
-    Ok(respond("application/octet-stream", client.lend_until_sent(Purpose::Reading, found.bytes().to_vec())))
+    })
 }
 
 #[derive(Deserialize, IntoParams)]

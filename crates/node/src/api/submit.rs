@@ -6,21 +6,22 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 use tidewire_protocol::Verdict;
 use tidewire_store::Shortage;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
-use utoipa::ToSchema;
+use tokio::time::{Instant, timeout};
+use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Accepted, Answer, Binary, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
-use super::{Api, NOT_CAUGHT_UP, Shared, stopping};
+use super::{Api, NOT_CAUGHT_UP, Query, Shared, stopping};
 use crate::crowd::{Client, Loan, Purpose};
-use crate::driver::{Judgement, Request, SYNC_PATIENCE, Submission, Synced};
+use crate::driver::{AwaitReceipts, Judgement, Request, SYNC_PATIENCE, Submission, Synced};
 use crate::milestones::CaughtUp;
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
@@ -30,31 +31,56 @@ const MEMBER_COST: usize = 256;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the relay's thread may take to come to a submission, so that a starved node says `busy` within a second.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(900);
+/// How long a client that asks for it waits for a peer's receipt.
+const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// With `relayed`: after the sync, also wait up to 10 s for a peer to say that it has received what was accepted.
+    #[param(inline)]
+    until: Option<Until>,
+}
+
+#[derive(PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Until {
+    Relayed,
+}
 
 /// Submit a transaction
 ///
 /// The body is a version byte (1), the stamp in milliseconds since 1970 (8 bytes, big-endian), the number of parents
 /// (1 byte, at most 64), their IDs (40 bytes each), and the payload: at most 65,536 bytes in all. Only `accepted` is a
 /// promise. Sending the same bytes again, to any node, is always safe.
-#[utoipa::path(post, path = "/v1/transactions", operation_id = "submit", tag = "Submitting",
+#[utoipa::path(post, path = "/v1/transactions", operation_id = "submit", tag = "Submitting", params(Options),
     request_body(content = inline(Binary), content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "`accepted`, now or before", body = Accepted),
-        (status = 400, description = "`invalid`: no node will ever take these bytes"),
+        (status = 400, description = "`invalid`: no node will ever take these bytes, or a parameter is wrong"),
         (status = 409, description = "`missing_parents`: submit those, and then this again"),
         (status = 413, description = "`invalid`: too long"),
         (status = 422, description = "`clock`: the stamp is too far from the node's clock"),
         (status = 503, description = "`busy`: send the same bytes later, or elsewhere"),
     )
 )]
-pub(super) async fn one(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
-    let _timer = api.submissions.time();
+pub(super) async fn one(
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    Query(options): Query<Options>,
+    body: Body,
+) -> Response {
+    let timer = api.submissions.time();
     let answer = match receive(&client, body, "transaction", Transaction::SIZE_MAX).await {
         Ok((bytes, loan)) => api.submit(&client, vec![bytes], loan).await.map(|mut answers| answers.remove(0)),
         Err(problem) => Err(problem),
     };
-    let answer = answer.unwrap_or_else(Answer::from);
+    let mut answer = answer.unwrap_or_else(Answer::from);
     api.submissions.count(answer.code());
+    drop(timer);
+    if options.until == Some(Until::Relayed) {
+        api.await_receipts(&client, std::slice::from_mut(&mut answer)).await;
+    }
     match answer {
         Answer::Refused(problem) => problem.into_response(),
         accepted => respond(JSON, to_json(&accepted)),
@@ -70,24 +96,33 @@ struct Results {
 /// Submit a batch
 ///
 /// Up to 1,000 transactions in any order, each behind its length (4 bytes, big-endian), and at most 4 MiB in all.
-#[utoipa::path(post, path = "/v1/batches", operation_id = "submit_batch", tag = "Submitting",
+#[utoipa::path(post, path = "/v1/batches", operation_id = "submit_batch", tag = "Submitting", params(Options),
     request_body(content = inline(Binary), content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "Each has been judged, which is not to say accepted", body = Results),
-        (status = 400, description = "`invalid`: the framing is broken, and none is taken"),
+        (status = 400, description = "`invalid`: the framing or a parameter is wrong, and none is taken"),
         (status = 413, description = "`invalid`: too many or too long, and none is taken"),
         (status = 503, description = "`busy`: none is taken"),
     )
 )]
-pub(super) async fn batch(State(api): Shared, Extension(client): Extension<Client>, body: Body) -> Response {
-    let _timer = api.submissions.time();
+pub(super) async fn batch(
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    Query(options): Query<Options>,
+    body: Body,
+) -> Response {
+    let timer = api.submissions.time();
     let answers = async {
         let (bytes, loan) = receive(&client, body, "batch", BATCH_SIZE_MAX).await?;
         api.submit(&client, split_batch(bytes)?, loan).await
     };
     match answers.await {
-        Ok(results) => {
+        Ok(mut results) => {
             results.iter().for_each(|answer| api.submissions.count(answer.code()));
+            drop(timer);
+            if options.until == Some(Until::Relayed) {
+                api.await_receipts(&client, &mut results).await;
+            }
             respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Results { results })))
         }
         Err(problem) => {
@@ -121,6 +156,27 @@ impl Api {
         // A driver that stopped before it answered may have taken some, so the batch cannot be refused as a whole.
         let mut answers = answers.into_iter().chain(std::iter::repeat_with(|| stopping().into()));
         Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| answers.next())).collect())
+    }
+
+    /// Says of each that was accepted whether a peer has it. If too many wait already, that is not known, and so false.
+    async fn await_receipts(&self, client: &Client, answers: &mut [Answer]) {
+        let size = answers.len() * MEMBER_COST;
+        let accepted = answers.iter_mut().filter_map(|answer| match answer {
+            Answer::Accepted(accepted) => Some(accepted),
+            Answer::Refused(_) => None,
+        });
+        let accepted: Vec<_> = accepted.collect();
+        let ids: Vec<_> = accepted.iter().map(|accepted| accepted.id()).collect();
+        let unconfirmed = async {
+            let has_room = !ids.is_empty() && client.make_room(Purpose::Waiting);
+            let _reservation = client.reserve_seat(Purpose::Waiting).filter(|_| has_room)?;
+            let (_loan, deadline) = (client.lend(Purpose::Waiting, size).secure(), Instant::now() + RELAY_PATIENCE);
+            self.ask(|reply| Request::AwaitReceipts(AwaitReceipts { ids, deadline, reply })).await.ok()
+        };
+        let unconfirmed = unconfirmed.await.map(BTreeSet::from_iter);
+        for accepted in accepted {
+            accepted.relayed = Some(unconfirmed.as_ref().is_some_and(|ids| !ids.contains(&accepted.id())));
+        }
     }
 
     /// Waits for the driver's judgement, which is `None` if it has stopped. An error means that it never saw the batch.

@@ -6,6 +6,7 @@
 mod batches;
 mod go_between;
 mod pool;
+mod receipts;
 mod snapshot;
 mod submission;
 mod vitals;
@@ -28,6 +29,8 @@ use batches::Batches;
 pub(crate) use batches::Judgement;
 pub use go_between::GoBetween;
 pub(crate) use pool::{DiskPool, SYNC_PATIENCE, Synced};
+pub(crate) use receipts::AwaitReceipts;
+use receipts::Receipts;
 pub(crate) use snapshot::Snapshot;
 pub(crate) use submission::{Claim, Submission};
 pub(crate) use vitals::{STOPPING, Vitals};
@@ -41,6 +44,8 @@ const SUBMISSIONS_PER_TURN: usize = 256;
 pub(crate) enum Request {
     /// Judge a batch, unless the API has withdrawn it.
     Submit(Claim),
+    /// Say when peers have these transactions.
+    AwaitReceipts(AwaitReceipts),
     /// Describe the node.
     Inspect(oneshot::Sender<Snapshot>),
 }
@@ -53,6 +58,7 @@ pub(crate) struct Driver {
     links: BTreeMap<LinkId, Link>,
     next_link: u64,
     batches: Batches,
+    receipts: Receipts,
     clocks: Clocks,
     vitals: Vitals,
 }
@@ -81,6 +87,7 @@ impl Driver {
             links: BTreeMap::new(),
             next_link: 0,
             batches: Batches::default(),
+            receipts: Receipts::default(),
             clocks,
             vitals,
         }
@@ -173,6 +180,7 @@ impl Driver {
             work += 1;
             match request {
                 Request::Submit(claim) => work += claim.take().map_or(0, |submission| self.submit(submission)),
+                Request::AwaitReceipts(request) => self.receipts.add(request),
                 Request::Inspect(reply) => drop(reply.send(self.inspect())),
             }
             next = if work < SUBMISSIONS_PER_TURN { others.try_recv().ok() } else { None };
@@ -207,6 +215,7 @@ impl Driver {
         pool.check_syncs();
         pool.end_long_waits();
         self.tick_relay(now);
+        self.receipts.tick(&mut self.relay, self.vitals.last_hope_of_receipts());
         self.check_vitals();
         self.relay.pool_mut().time.save_if_due();
         self.addresses.save_if_due(|| self.relay.remembered());

@@ -17,6 +17,8 @@ const SAMPLES_MAX: usize = 30;
 /// A node takes a few seconds to find its peers, and may be busy for a moment. Neither needs an operator.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+/// Clients that wait for receipts are answered so long before a clean stop ends, while the API is still there.
+const ANSWER_BEFORE_STOP: Duration = Duration::from_millis(1500);
 
 pub(crate) const STOPPING: &str = "the node is stopping";
 
@@ -135,6 +137,11 @@ impl Vitals {
     /// Whether the network would lose something if the node stopped now. A network of one loses it in any case.
     pub fn is_needed(&self, status: &Status) -> bool {
         status.unbroadcast > 0 && !self.stands_alone
+    }
+
+    /// When to stop waiting for a peer's receipt, if the node is stopping or can never have a peer.
+    pub fn last_hope_of_receipts(&self) -> Option<Instant> {
+        self.stands_alone.then(Instant::now).or(self.milestones.stops_by().map(|time| time - ANSWER_BEFORE_STOP))
     }
 
     pub fn why_not_ready(&self, status: &Status, shortage: Option<Shortage>) -> Option<String> {

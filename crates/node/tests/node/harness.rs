@@ -32,7 +32,7 @@ impl TestNode {
         Self::start_behind(Some(Box::new(Tapped { tap: tap.clone(), outputs: VecDeque::new() })), adjust)
     }
 
-    fn start_behind(go_between: Option<Box<dyn GoBetween>>, adjust: impl FnOnce(&mut Config)) -> Self {
+    pub fn start_behind(go_between: Option<Box<dyn GoBetween>>, adjust: impl FnOnce(&mut Config)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut config = Config::local(folder.path());
         adjust(&mut config);

@@ -3,13 +3,16 @@
 mod absence;
 mod discovery;
 mod disk;
+mod feeds;
 mod harness;
 mod operating;
 mod overload;
+mod relayed;
 mod secrets;
 mod stopping;
 mod submitting;
 mod validator;
+mod waiting;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -213,6 +216,16 @@ fn malformed_requests_are_told_what_is_wrong() {
         ("GET", "/v1/admissions?sample=0", 400, "sample"),
         ("GET", "/v1/admissions?after=7", 400, "cursor"),
         ("GET", "/v1/digest?from_ms=2&to_ms=1", 400, "from_ms"),
+        ("GET", "/v1/admissions?folow=false", 400, "`folow`"),
+        ("GET", "/v1/admissions?from=yesterday", 400, "`now`"),
+        ("GET", "/v1/admissions?key=00", 400, "no keys"),
+        ("GET", "/v1/admissions/events?follow=false", 400, "`follow`"),
+        ("GET", "/v1/admissions/page?limit=1001", 400, "1 to 1000"),
+        ("GET", "/v1/admissions/page?wait=10", 400, "10s"),
+        ("GET", "/v1/admissions/page?wait=1h", 400, "at most 5m"),
+        ("GET", "/v1/digest?from=1", 400, "from_ms, to_ms"),
+        ("GET", "/v1/status?verbose", 400, "takes none"),
+        ("POST", "/v1/batches?until=settled", 400, "`relayed`"),
         ("GET", "/v1/batches", 405, "GET"),
         ("GET", "/v2", 404, "/v2"),
         ("POST", "/v1/transactions", 400, "0 bytes"),

@@ -250,6 +250,12 @@ impl FirstHop {
         self.stranded + self.pending.len() + unconfirmed.map(|sent| sent.batch.len()).sum::<usize>()
     }
 
+    /// The submissions of the last few seconds, each with whether a peer has sent its receipt.
+    pub fn recent(&self) -> impl Iterator<Item = (&Item, bool)> {
+        let sent = self.batches.iter().flat_map(|sent| sent.batch.iter().map(|item| (item, sent.is_confirmed)));
+        sent.chain(self.pending.iter().map(|item| (item, false)))
+    }
+
     fn is_bottleneck(&self, now: Instant, links: &Links) -> bool {
         let since =
             self.batches.iter().rev().take_while(|sent| sent.at > self.flowed_at).filter(|it| !it.told.is_empty());

@@ -4,12 +4,12 @@ mod bodies;
 mod receive;
 
 use std::time::Duration;
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use crate::admission::{Admission, Load};
 use crate::clock::Clock;
 use crate::context::{Context, Violation};
-use crate::flood::{Flood, Sender};
+use crate::flood::{Flood, Item, Sender};
 use crate::holdings::Holdings;
 use crate::intake::{self, Gate, Intake};
 use crate::links::Links;
@@ -165,6 +165,20 @@ impl<P: Pool> Relay<P> {
             orphan_bytes: self.holdings.orphans.size(),
             downloads: self.links.iter().map(|(_, peer)| peer.flood.owed + peer.repair.owed).sum(),
             clock_ahead_ms: self.clock.ahead_ms(),
+        }
+    }
+
+    /// What its clients have submitted in the last few seconds, each with whether a peer has sent a receipt for it.
+    pub fn first_hops(&self) -> impl Iterator<Item = (&TransactionId, bool)> {
+        self.flood.first_hop().recent().map(|(item, has_receipt)| (&item.entry.id, has_receipt))
+    }
+
+    /// Gives a held transaction another [first hop](Self::first_hops), if there is a peer and the uplink has room.
+    pub fn rebroadcast(&mut self, entry: Entry) {
+        if self.links.iter().next().is_some() && !self.flood.first_hop().is_full(self.context.now) {
+            let is_crowded = self.flood.is_crowded(entry.id.slice());
+            let sighting = self.flood.sight(&entry.id, None, false);
+            self.flood.submitted(Item { entry, sighting, may_push: false, is_crowded });
         }
     }
 

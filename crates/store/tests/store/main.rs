@@ -10,6 +10,7 @@ mod power;
 mod real;
 mod room;
 mod scattered;
+mod seek;
 mod simulated;
 mod stuffed;
 mod support;

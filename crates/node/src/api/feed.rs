@@ -1,0 +1,184 @@
+//! One client's way through the log, whether it reads lines, events or pages.
+//!
+//! A feed is only a position in the log and a filter. One that is not being read is not polled, and holds nothing back.
+
+use serde::Deserialize;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_store::{Admission, Admissions, Cursor, Progress};
+use tokio::time::{Instant, sleep_until};
+use utoipa::IntoParams;
+
+use super::answer::Problem;
+use super::keys::Key;
+use super::waiters::Topic;
+use super::{Api, stopping, too_many_waiters};
+use crate::crowd::{Client, Purpose, Reservation};
+
+/// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the log is searched before a client hears how far that has come, however soon its deadline is.
+const SEARCH_TIME_MIN: Duration = Duration::from_secs(1);
+
+/// Which admissions a client wants.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Selection {
+    /// Resume after this cursor. Another node's starts from the beginning.
+    pub after: Option<String>,
+    /// Unless there is a cursor: start with what is admitted from `now` on, or since this time by the node's clock, in
+    /// milliseconds since 1970.
+    #[param(value_type = Option<String>, pattern = "^(now|[0-9]+)$")]
+    from: Option<Start>,
+    /// Keep only the transactions to which the network's rule gives this key, such as a payee's account. In hex.
+    key: Option<String>,
+    /// Keep only the IDs whose last 4 bytes, as a big-endian number, divide by this.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    sample: Option<NonZeroU64>,
+    /// Add each transaction's bytes.
+    #[param(default = false)]
+    pub bodies: Option<bool>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+enum Start {
+    Now,
+    At(u64),
+}
+
+impl TryFrom<String> for Start {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match text.as_str() {
+            "now" => Ok(Self::Now),
+            time => time.parse().map(Self::At).or(Err("it must be `now`, or milliseconds since 1970")),
+        }
+    }
+}
+
+pub(super) struct Feed {
+    api: Arc<Api>,
+    log: Admissions,
+    key: Option<Key>,
+    sample: NonZeroU64,
+    /// Until the first admission from this time on has come. The time may have been in the future.
+    from_ms: u64,
+    /// Whether it waits at the end of the log.
+    follows: bool,
+    progress: Progress,
+    _seat: Option<Reservation>,
+}
+
+impl Feed {
+    pub async fn open(api: Arc<Api>, client: &Client, selection: &Selection, follows: bool) -> Result<Self, Problem> {
+        let keys = || api.keys.as_ref().ok_or_else(|| Problem::invalid("this network's rule gives no keys"));
+        let key = selection.key.as_deref().map(|hex| keys()?.parse(hex)).transpose()?;
+        let after: Option<Cursor> = selection.after.as_deref().map(str::parse).transpose().map_err(Problem::invalid)?;
+        let is_waiter = follows && key.is_some();
+        let seat = is_waiter.then(|| client.reserve_seat(Purpose::Waiting).ok_or_else(too_many_waiters)).transpose()?;
+        let (start, from_ms) = match selection.from.filter(|_| after.is_none()) {
+            None => (after, 0),
+            Some(Start::Now) => (Some(api.pool.end()), 0),
+            Some(Start::At(time_ms)) => {
+                let pool = api.pool.clone();
+                (Some(api.search(move || pool.before_time(time_ms)).await?.map_err(Problem::busy)?), time_ms)
+            }
+        };
+        let (log, sample) = (api.pool.admissions(start, NonZeroU64::MIN), selection.sample.unwrap_or(NonZeroU64::MIN));
+        Ok(Self { api, log, key, sample, from_ms, follows, progress: Progress::More, _seat: seat })
+    }
+
+    /// The next few admissions. There are none only at the deadline, or at the end of a feed that does not follow.
+    pub async fn next(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
+        let search_deadline = deadline.max(Instant::now() + SEARCH_TIME_MIN);
+        loop {
+            let mut found = match self.key.clone() {
+                Some(key) => self.step_by_key(key, deadline).await?,
+                None => self.step(deadline).await?,
+            };
+            found.retain(|admission| self.is_wanted(admission));
+            let is_late = Instant::now() >= if self.is_at_end() { deadline } else { search_deadline };
+            if !found.is_empty() || self.has_ended() || is_late {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Whether it has given all that has been admitted so far.
+    pub fn is_at_end(&self) -> bool {
+        self.progress == Progress::CaughtUp
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.is_at_end() && !self.follows
+    }
+
+    /// Resumes the feed from where it is.
+    pub fn cursor(&mut self) -> Cursor {
+        self.log.cursor()
+    }
+
+    /// Takes back all that it has given since this admission.
+    pub fn rewind(&mut self, to: &Admission) {
+        (self.log, self.progress) = (self.api.pool.admissions(Some(to.cursor), NonZeroU64::MIN), Progress::More);
+    }
+
+    async fn step(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
+        if self.is_at_end() && self.follows {
+            sleep_until(deadline.min(Instant::now() + FOLLOW_INTERVAL)).await;
+        }
+        {
+            let _turn = self.api.turn.lock().await;
+            tokio::task::yield_now().await;
+        }
+        let found;
+        (found, self.progress) = self.api.read_step(&mut self.log).await?;
+        Ok(found)
+    }
+
+    /// Leaves the reading to the watcher, unless that is ahead.
+    async fn step_by_key(&mut self, key: Key, deadline: Instant) -> Result<Vec<Admission>, Problem> {
+        let position = self.log.cursor().position();
+        let waiter = self.follows.then(|| self.api.waiters.enlist(&self.api.pool, Topic::Key(key.clone())));
+        if let Some(waiter) = waiter.filter(|waiter| waiter.since.position() <= position) {
+            let news = waiter.news(deadline).await.ok_or_else(stopping)?;
+            if self.log.skip_to(news.read_to) {
+                self.progress = Progress::CaughtUp;
+                return Ok(news.admissions.iter().filter(|it| it.cursor.position() > position).cloned().collect());
+            }
+        }
+        let (api, mut log) = (self.api.clone(), self.log.clone());
+        let search = move || (api.keys.as_ref().expect("it has parsed a key").search(&mut log, &key), log);
+        let found;
+        ((found, self.progress), self.log) = self.api.search(search).await?;
+        Ok(found)
+    }
+
+    fn is_wanted(&mut self, admission: &Admission) -> bool {
+        if admission.admitted_at_ms >= self.from_ms {
+            self.from_ms = 0;
+        }
+        self.from_ms == 0 && u64::from(admission.transaction.id().sample_number()) % self.sample == 0
+    }
+}
+
+impl Api {
+    /// Reads a step of the log: on this thread if that part is in memory.
+    pub(super) async fn read_step(&self, log: &mut Admissions) -> Result<(Vec<Admission>, Progress), Problem> {
+        let mut found = Vec::new();
+        if let Some(progress) = log.read_recent(&mut found) {
+            return Ok((found, progress));
+        }
+        let mut moved = log.clone();
+        let progress;
+        (progress, found, *log) = self.off_thread(move || (moved.read(&mut found), found, moved)).await?;
+        Ok((found, progress))
+    }
+
+    async fn search<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+        self.searches.run(work).await.map_err(|_| stopping())
+    }
+}

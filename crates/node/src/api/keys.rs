@@ -1,0 +1,133 @@
+//! The keys that a network's rule gives transactions, and where in the log a key is not.
+//!
+//! The pool has no index by key, so a client that resumes has the log searched from its cursor on. After a restart all
+//! waiters do so at once, and if each read the log for itself they would fall further behind with every second. So
+//! whoever reads a stretch leaves a filter of the keys in it, and the others skip the stretches that lack theirs.
+
+use data_encoding::HEXLOWER_PERMISSIVE;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tidewire_store::{Admission, Admissions, Cursor, Progress};
+use tidewire_transaction::Transaction;
+
+use super::answer::Problem;
+use crate::Validator;
+
+/// Ten minutes of the peak. Beyond it, the filters that were made first are dropped.
+const FILTERS_SIZE_MAX: usize = 16 << 20;
+/// A filter of fewer keys takes in the stretch that follows it.
+const FILTER_KEYS_MIN: usize = 1024;
+const FILTER_OVERHEAD: usize = 128;
+
+/// A key's bytes.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Key(Box<[u8]>);
+
+pub(crate) struct Keys {
+    rule: Arc<dyn Validator>,
+    key_size: usize,
+    /// Secret, so that nobody can make up keys that pass for another's.
+    hasher: RandomState,
+    filters: Mutex<Filters>,
+}
+
+#[derive(Default)]
+struct Filters {
+    /// By the position after which their stretch begins.
+    by_start: BTreeMap<u64, Filter>,
+    oldest_first: VecDeque<u64>,
+    size: usize,
+}
+
+struct Filter {
+    end: Cursor,
+    /// In ascending order.
+    hashes: Vec<u32>,
+}
+
+impl Keys {
+    pub fn given_by(rule: Arc<dyn Validator>) -> Option<Self> {
+        Some(Self { key_size: rule.key_size()?, rule, hasher: RandomState::new(), filters: Mutex::default() })
+    }
+
+    pub(super) fn parse(&self, hex: &str) -> Result<Key, Problem> {
+        let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).ok().filter(|bytes| bytes.len() == self.key_size);
+        let wrong = || Problem::invalid(format_args!("a key on this network is {} hex digits", 2 * self.key_size));
+        bytes.map(|bytes| Key(bytes.into())).ok_or_else(wrong)
+    }
+
+    pub(super) fn of(&self, transaction: &Transaction) -> Option<Key> {
+        self.rule.key(transaction).map(|key| Key(key.into()))
+    }
+
+    /// Skips what is known to lack the key, and then reads a step. May wait for the disk.
+    pub(super) fn search(&self, log: &mut Admissions, key: &Key) -> (Vec<Admission>, Progress) {
+        let hash = self.hash(&key.0);
+        let mut start = log.cursor();
+        while let Some(end) = self.end_of_absence(start, hash)
+            && log.skip_to(end)
+        {
+            start = end;
+        }
+        let mut found = Vec::new();
+        let progress = log.read(&mut found);
+        self.record(start, log.cursor(), &found);
+        found.retain(|admission| self.rule.key(&admission.transaction).as_deref() == Some(&key.0));
+        (found, progress)
+    }
+
+    /// These are all the admissions in a stretch.
+    pub(super) fn record(&self, start: Cursor, end: Cursor, found: &[Admission]) {
+        if start.position() >= end.position() || self.filters().covering(start).is_some() {
+            return;
+        }
+        let keys = found.iter().filter_map(|admission| self.rule.key(&admission.transaction));
+        let hashes = keys.map(|key| self.hash(&key)).collect();
+        self.filters().add(start, Filter { end, hashes });
+    }
+
+    fn end_of_absence(&self, start: Cursor, hash: u32) -> Option<Cursor> {
+        self.filters().covering(start).filter(|it| it.hashes.binary_search(&hash).is_err()).map(|it| it.end)
+    }
+
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    fn filters(&self) -> MutexGuard<'_, Filters> {
+        self.filters.lock().expect("panics abort")
+    }
+}
+
+impl Filters {
+    /// The filter for what follows this cursor.
+    fn covering(&self, cursor: Cursor) -> Option<&Filter> {
+        let (_, filter) = self.by_start.range(..=cursor.position()).next_back()?;
+        (filter.end.position() > cursor.position()).then_some(filter)
+    }
+
+    fn add(&mut self, start: Cursor, mut filter: Filter) {
+        let is_continued = |earlier: &Filter| earlier.end == start && earlier.hashes.len() < FILTER_KEYS_MIN;
+        let earlier = self.by_start.range(..start.position()).next_back().filter(|(_, it)| is_continued(it));
+        let start = earlier.map_or(start.position(), |(start, earlier)| {
+            filter.hashes = [&earlier.hashes[..], &filter.hashes].concat();
+            *start
+        });
+        filter.hashes.sort();
+        self.size += filter.size();
+        match self.by_start.insert(start, filter) {
+            Some(replaced) => self.size -= replaced.size(),
+            None => self.oldest_first.push_back(start),
+        }
+        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.size > FILTERS_SIZE_MAX) {
+            self.size -= self.by_start.remove(&oldest).map_or(0, |filter| filter.size());
+        }
+    }
+}
+
+impl Filter {
+    fn size(&self) -> usize {
+        FILTER_OVERHEAD + self.hashes.capacity() * size_of::<u32>()
+    }
+}

@@ -1,0 +1,95 @@
+//! Admissions as text. Nothing in one needs escaping, and a follower gets every one, so they are written directly.
+
+use data_encoding::BASE64;
+use std::fmt::Write;
+use tidewire_store::Admission;
+use utoipa::ToSchema;
+
+use super::answer::Hex;
+use super::feed::Feed;
+use crate::crowd::{Client, Purpose};
+
+/// More than one step through the log makes of ordinary traffic, with its bodies.
+const CHUNK_SIZE: usize = 1 << 20;
+/// When memory is short, streams go on in smaller chunks. If they waited instead, those that read would queue behind
+/// those that never will.
+const FRUGAL_CHUNK_SIZE: usize = 16 << 10;
+/// A line without a body.
+const LINE_SIZE: usize = 160;
+const GROWS: &str = "a string takes all that is written to it";
+
+/// One transaction that the node has admitted.
+#[derive(ToSchema)]
+#[schema(as = Admission)]
+#[expect(dead_code, reason = "it only describes what `Style::write` writes")]
+pub(super) struct Line {
+    /// Opaque. Pass it as `after` to resume behind this one.
+    cursor: String,
+    id: Hex,
+    /// By this node's clock.
+    admitted_at_ms: u64,
+    /// With `bodies=true`: the whole transaction, in base64.
+    #[schema(nullable = false, content_encoding = "base64")]
+    body: Option<String>,
+}
+
+/// What goes around each admission.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Framing {
+    Lines,
+    Events,
+    Array,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Style {
+    pub framing: Framing,
+    pub bodies: bool,
+    /// The most admissions in a chunk.
+    pub limit: usize,
+}
+
+impl Style {
+    /// Writes as many as the limit and the memory allow, and winds the feed back to there.
+    pub fn chunk(self, client: &Client, feed: &mut Feed, found: &[Admission]) -> String {
+        let size_max = if client.make_room(Purpose::Reading) { CHUNK_SIZE } else { FRUGAL_CHUNK_SIZE };
+        let mut text = String::with_capacity(size_max.min(found.len().min(self.limit) * LINE_SIZE));
+        for (count, admission) in (1..).zip(found) {
+            self.write(&mut text, admission);
+            if count < found.len() && (count == self.limit || text.len() >= size_max) {
+                feed.rewind(admission);
+                break;
+            }
+        }
+        text
+    }
+
+    /// Says how far a feed has come, though it has found nothing.
+    pub fn heartbeat(self, feed: &mut Feed) -> String {
+        let cursor = feed.cursor();
+        match self.framing {
+            Framing::Events => format!("event: heartbeat\nid: {cursor}\ndata: {{}}\n\n"),
+            Framing::Lines | Framing::Array => format!("{{\"cursor\":\"{cursor}\"}}\n"),
+        }
+    }
+
+    fn write(self, text: &mut String, Admission { cursor, admitted_at_ms, transaction }: &Admission) {
+        match self.framing {
+            Framing::Events => write!(text, "id: {cursor}\ndata: ").expect(GROWS),
+            Framing::Array if !text.is_empty() => text.push(','),
+            Framing::Array | Framing::Lines => {}
+        }
+        let id = transaction.id();
+        write!(text, r#"{{"cursor":"{cursor}","id":"{id}","admitted_at_ms":{admitted_at_ms}"#).expect(GROWS);
+        if self.bodies {
+            text.push_str(r#","body":""#);
+            BASE64.encode_append(transaction.bytes(), text);
+            text.push('"');
+        }
+        text.push_str(match self.framing {
+            Framing::Lines => "}\n",
+            Framing::Events => "}\n\n",
+            Framing::Array => "}",
+        });
+    }
+}

@@ -1,0 +1,121 @@
+//! Where the admissions start, and the forms that they come in.
+
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tidewire_node::WallClock;
+use tidewire_transaction::Transaction;
+
+use crate::harness::{TestNode, eventually, framed, payment};
+
+/// An answer that is read line by line.
+pub struct Lines(BufReader<TcpStream>);
+
+impl Lines {
+    /// Returns once the answer has begun.
+    pub fn open(node: &TestNode, path: &str) -> Self {
+        Self::open_with(node, path, "")
+    }
+
+    fn open_with(node: &TestNode, path: &str, headers: &str) -> Self {
+        let mut client = TcpStream::connect(node.node.api_address()).unwrap();
+        client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        write!(client, "GET {path} HTTP/1.0\r\n{headers}\r\n").unwrap();
+        let mut lines = Self(BufReader::new(client));
+        let head = lines.paragraph();
+        assert!(head[0].contains("200"), "{head:?}");
+        lines
+    }
+
+    pub fn take(&mut self, count: usize) -> Vec<Value> {
+        (&mut self.0).lines().take(count).map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect()
+    }
+
+    /// A head, or an event.
+    fn paragraph(&mut self) -> Vec<String> {
+        (&mut self.0).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect()
+    }
+}
+
+pub fn accept_all(node: &TestNode, transactions: &[Transaction]) {
+    for batch in transactions.chunks(1000).map(|members| members.iter().flat_map(framed).collect::<Vec<_>>()) {
+        eventually("the batch is accepted", || {
+            let answer = node.json("POST", "/v1/batches", &batch);
+            answer["results"].as_array().is_some_and(|results| results.iter().all(|it| it["code"] == "accepted"))
+        });
+    }
+}
+
+pub fn ids(lines: &[Value]) -> Vec<String> {
+    lines.iter().map(|line| line["id"].as_str().unwrap().to_owned()).collect()
+}
+
+pub fn ids_of(transactions: &[Transaction]) -> Vec<String> {
+    transactions.iter().map(|transaction| transaction.id().to_string()).collect()
+}
+
+#[test]
+fn a_stream_starts_now_or_at_a_time_of_admission_whatever_the_stamps() {
+    let node = TestNode::start(|_| {});
+    let stamped = |ahead_ms| Transaction::new(node.faults.unix_ms().saturating_add_signed(ahead_ms), &[], b"").unwrap();
+    let (early, late, future) = (stamped(60_000), stamped(-30_000), stamped(0));
+    node.accept(&early);
+    let (time_ms, node) = (node.faults.unix_ms() + 1, node.restart(|_| {}));
+    let mut from_now = Lines::open(&node, "/v1/admissions?from=now");
+    let mut from_the_future = Lines::open(&node, &format!("/v1/admissions?from={}", time_ms + 600_000));
+    node.accept(&late);
+    let mut from_then = Lines::open(&node, &format!("/v1/admissions?from={time_ms}"));
+    node.accept(&future);
+    for stream in [&mut from_now, &mut from_then] {
+        assert_eq!(ids(&stream.take(2)), ids_of(&[late.clone(), future.clone()]));
+    }
+    assert_eq!(ids(&Lines::open(&node, "/v1/admissions?from=0").take(1)), ids_of(&[early]));
+
+    node.faults.clock_ahead_ms.store(600_000, SeqCst);
+    let last = Transaction::new(node.faults.unix_ms(), &[], b"ten minutes on").unwrap();
+    node.accept(&last);
+    assert_eq!(ids(&from_the_future.take(1)), ids_of(&[last]));
+}
+
+#[test]
+fn pages_give_what_the_stream_does() {
+    let (node, payments) = (TestNode::start(|_| {}), Vec::from_iter((0..2500).map(|_| payment(300))));
+    accept_all(&node, &payments[..1500]);
+    let node = node.restart(|_| {});
+    accept_all(&node, &payments[1500..]);
+    let (mut paged, mut after) = (Vec::new(), String::new());
+    loop {
+        let page = node.json("GET", &format!("/v1/admissions/page?bodies=true&limit=700{after}"), b"");
+        let admissions = page["admissions"].as_array().unwrap();
+        assert!(admissions.len() <= 700 && page["partial"] == false);
+        paged.extend_from_slice(admissions);
+        after = format!("&after={}", page["next"].as_str().unwrap());
+        if page["more"] == false {
+            break;
+        }
+    }
+    assert_eq!(paged, Lines::open(&node, "/v1/admissions?bodies=true").take(2500));
+    assert_eq!(
+        node.json("GET", &format!("/v1/admissions/page?wait=50ms{after}"), b"")["admissions"],
+        Value::Array(vec![])
+    );
+}
+
+#[test]
+fn events_resume_at_the_last_id_even_if_that_was_a_heartbeats() {
+    const PATH: &str = "/v1/admissions/events?from=now";
+    let (node, payments) = (TestNode::start(|_| {}), [(); 3].map(|()| payment(100)));
+    node.accept(&payments[0]);
+    let heartbeat = Lines::open(&node, PATH).paragraph();
+    assert_eq!(heartbeat[0], "event: heartbeat");
+    let mut id = heartbeat[1].clone();
+    payments[1..].iter().for_each(|payment| node.accept(payment));
+    for payment in &payments[1..] {
+        let event = Lines::open_with(&node, PATH, &format!("Last-Event-{id}\r\n")).paragraph();
+        let data: Value = serde_json::from_str(event[1].strip_prefix("data: ").unwrap()).unwrap();
+        assert_eq!(data["id"], payment.id().to_string());
+        id = event[0].clone();
+    }
+}

@@ -1,0 +1,110 @@
+//! `until=relayed`.
+
+use serde_json::Value;
+use std::collections::VecDeque;
+use std::io::Write;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+use tidewire_node::GoBetween;
+use tidewire_protocol::wire::Reason;
+use tidewire_protocol::{Input, Message, Now, Output};
+use tidewire_transaction::Transaction;
+
+use crate::harness::{TestNode, answer, eventually, forward, framed, payment};
+
+const PATH: &str = "/v1/transactions?until=relayed";
+
+/// The `relayed` of its `accepted`.
+fn is_relayed(node: &TestNode, transaction: &Transaction) -> bool {
+    let mut answer = Value::Null;
+    eventually("it is accepted", || {
+        answer = node.json("POST", PATH, transaction.bytes());
+        answer["code"] == "accepted"
+    });
+    answer["relayed"].as_bool().unwrap()
+}
+
+/// A node whose only seed is a port that leads nowhere yet.
+fn cut_off() -> (TestNode, TcpListener) {
+    let detour = TcpListener::bind("127.0.0.1:0").unwrap();
+    let seeds = vec![detour.local_addr().unwrap().into()];
+    (TestNode::start(|config| (config.seeds, config.listen) = (seeds, None)), detour)
+}
+
+#[test]
+fn what_is_relayed_is_on_a_peer_and_survives_its_node() {
+    let peer = TestNode::start(|_| {});
+    let (node, single, members) = (peer.start_dialler(None), payment(100), [payment(100), payment(100)]);
+    eventually("it is relayed", || is_relayed(&node, &single));
+    let batch = [framed(&members[0]), vec![0, 0, 0, 1, 9], framed(&members[1])].concat();
+    eventually("the batch is relayed", || {
+        let results = node.json("POST", "/v1/batches?until=relayed", &batch)["results"].take();
+        results[0]["relayed"] == true && results[1].get("relayed").is_none() && results[2]["relayed"] == true
+    });
+    assert_eq!(node.json("POST", "/v1/transactions", single.bytes()).get("relayed"), None);
+    drop(node);
+    for transaction in [&single, &members[0], &members[1]] {
+        assert_eq!(peer.request("GET", &format!("/v1/transactions/{}", transaction.id()), b"").0, 200);
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_says_so_until_it_has_a_peer_and_then_confirms_a_repeat() {
+    let ((node, detour), peer, transaction) = (cut_off(), TestNode::start(|_| {}), payment(100));
+    let began = Instant::now();
+    assert!(!is_relayed(&node, &transaction));
+    assert!(began.elapsed() >= Duration::from_secs(10));
+
+    // By now the first hop has forgotten it, and after a restart nothing tells it from one that has left.
+    let node = node.restart(|_| {});
+    forward(detour, peer.node.listen_address().unwrap());
+    eventually("it is relayed", || is_relayed(&node, &transaction));
+    assert_eq!(peer.request("GET", &format!("/v1/transactions/{}", transaction.id()), b"").0, 200);
+}
+
+#[test]
+fn clients_that_wait_for_receipts_are_answered_before_a_stop() {
+    let ((node, _detour), transaction) = (cut_off(), payment(100));
+    let mut clients = Vec::new();
+    eventually("one waits", || {
+        let mut client = node.begin("POST", PATH, transaction.size());
+        client.write_all(transaction.bytes()).unwrap();
+        clients.push(client);
+        node.metric("tidewire_api_waiters") > 0
+    });
+    node.node.stop().unwrap();
+    let mut answers =
+        clients.into_iter().filter_map(answer).map(|(_, body)| serde_json::from_slice::<Value>(&body).unwrap());
+    assert!(answers.any(|answer| answer["code"] == "accepted" && answer["relayed"] == false));
+}
+
+/// Answers each first hop with a receipt, and keeps nothing.
+#[derive(Default)]
+struct Swallower(VecDeque<Output>);
+
+impl GoBetween for Swallower {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        let (link, receipt) = match input {
+            Input::Received { link, message: Message::Announce(announcement) } => (link, announcement.receipt),
+            Input::Received { link, message: Message::Bodies { reason: Reason::Pushed { receipt }, .. } } => {
+                (link, receipt)
+            }
+            Input::Received { message: Message::Offer(_) | Message::Bodies { .. }, .. } => return,
+            other => return self.0.extend(protocol(other)),
+        };
+        self.0.push_back(Output::Send { link, message: Message::Ack { credit: 0, receipts: Vec::from_iter(receipt) } });
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.0.pop_front()
+    }
+}
+
+/// This is the limit that the documents state. If it fails, they promise too little.
+#[test]
+fn a_peer_can_lie() {
+    let liar = TestNode::start_behind(Some(Box::<Swallower>::default()), |_| {});
+    let (node, transaction) = (liar.start_dialler(None), payment(100));
+    eventually("it is said to be relayed", || is_relayed(&node, &transaction));
+    assert_eq!(liar.json("GET", "/v1/status", b"")["transactions"], 0);
+}

@@ -1,0 +1,142 @@
+//! Waiting for one payment, by its ID or by its key.
+
+use data_encoding::HEXLOWER;
+use serde_json::Value;
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+use tidewire_node::{Refusal, SystemClock, Validator, WallClock};
+use tidewire_transaction::Transaction;
+
+use crate::feeds::{Lines, accept_all, ids, ids_of};
+use crate::harness::{TestNode, answer, eventually, payment};
+
+/// A payload begins with its payee's number.
+#[derive(Debug, Default)]
+struct Payees {
+    keys_given: AtomicUsize,
+}
+
+impl Validator for Payees {
+    fn name(&self) -> &str {
+        "payees"
+    }
+
+    fn check(&self, _: &Transaction) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn key_size(&self) -> Option<usize> {
+        Some(4)
+    }
+
+    fn key<'a>(&self, transaction: &'a Transaction) -> Option<Cow<'a, [u8]>> {
+        self.keys_given.fetch_add(1, SeqCst);
+        transaction.payload().get(..4).map(Cow::Borrowed)
+    }
+}
+
+fn start() -> (TestNode, Arc<Payees>) {
+    let rule = Arc::<Payees>::default();
+    (TestNode::start(|config| config.validator = Some(rule.clone())), rule)
+}
+
+fn payment_to(payee: u32) -> Transaction {
+    let payload = [&payee.to_be_bytes()[..], payment(400).payload()].concat();
+    Transaction::new(SystemClock.unix_ms(), &[], &payload).unwrap()
+}
+
+fn key(payee: u32) -> String {
+    HEXLOWER.encode(&payee.to_be_bytes())
+}
+
+fn path(transaction: &Transaction, wait: &str) -> String {
+    format!("/v1/transactions/{}?wait={wait}", transaction.id())
+}
+
+#[test]
+fn a_waiter_is_answered_when_a_peer_brings_its_transaction_or_as_usual_when_its_time_is_up() {
+    let node = TestNode::start(|_| {});
+    let (peer, awaited) = (node.start_dialler(None), payment(100));
+    let waiters = [(); 2].map(|()| node.begin("GET", &path(&awaited, "5m"), 0));
+    let hangs_up = node.begin("GET", &path(&awaited, "5m"), 0);
+    eventually("they wait", || node.metric("tidewire_api_waiters") == 3);
+    drop(hangs_up);
+    eventually("one has gone", || node.metric("tidewire_api_waiters") == 2);
+    peer.accept(&awaited);
+    for waiter in waiters {
+        assert_eq!(answer(waiter), Some((200, awaited.bytes().to_vec())));
+    }
+    assert_eq!(node.request("GET", &path(&awaited, "5m"), b"").0, 200);
+
+    let began = Instant::now();
+    assert_eq!(node.request("GET", &path(&payment(100), "300ms"), b"").0, 404);
+    assert!(began.elapsed() >= Duration::from_millis(300));
+}
+
+#[test]
+fn more_waiters_than_there_are_seats_keep_theirs_and_keep_nobody_out() {
+    const COUNT: usize = 2100;
+    rlimit::increase_nofile_limit(20_000).unwrap();
+    let (node, awaited) = (TestNode::start(|_| {}), Vec::from_iter((0..COUNT).map(|_| payment(20))));
+    let waiters: Vec<_> = awaited.iter().map(|it| node.begin("GET", &path(it, "5m"), 0)).collect();
+    eventually("they wait", || node.metric("tidewire_api_waiters") == COUNT as u64);
+    accept_all(&node, &awaited);
+    for (waiter, awaited) in waiters.into_iter().zip(awaited) {
+        assert_eq!(answer(waiter), Some((200, awaited.bytes().to_vec())));
+    }
+}
+
+#[test]
+fn a_payee_hears_of_its_own_payments_and_no_others_in_every_form() {
+    let ((node, _), earlier) = (start(), payment_to(7));
+    node.accept(&earlier);
+    let mut live = Lines::open(&node, &format!("/v1/admissions?key={}&from=now", key(7)));
+    let mut all = Lines::open(&node, &format!("/v1/admissions?key={}", key(7)));
+    let first = node.json("GET", &format!("/v1/admissions/page?key={}", key(7)), b"");
+    let path = format!("/v1/admissions/page?key={}&wait=5m&after={}", key(7), first["next"].as_str().unwrap());
+    let page = node.begin("GET", &path, 0);
+    eventually("they wait", || node.metric("tidewire_api_waiters") == 3);
+
+    let mut expected = vec![earlier];
+    for _ in 0..20 {
+        let payments = [7, 8, 7, 9].map(payment_to);
+        accept_all(&node, &payments);
+        expected.extend([payments[0].clone(), payments[2].clone()]);
+    }
+    let listed = node.request("GET", &format!("/v1/admissions?key={}&follow=false", key(7)), b"").1;
+    let listed: Vec<Value> = serde_json::Deserializer::from_slice(&listed).into_iter().map(Result::unwrap).collect();
+    assert_eq!(sorted(ids(&listed)), sorted(ids_of(&expected)));
+    assert_eq!(ids(&all.take(41)), ids(&listed));
+    assert_eq!(ids(&live.take(40)), ids(&listed[1..]));
+    assert_eq!(ids(first["admissions"].as_array().unwrap()), ids(&listed[..1]));
+    let page: Value = serde_json::from_slice(&answer(page).unwrap().1).unwrap();
+    assert_eq!(page["admissions"][0]["id"], listed[1]["id"]);
+    assert!(node.json("GET", "/v1/admissions?key=07", b"")["detail"].as_str().unwrap().contains("8 hex digits"));
+}
+
+fn sorted(mut ids: Vec<String>) -> Vec<String> {
+    ids.sort();
+    ids
+}
+
+#[test]
+fn payees_that_resume_together_after_a_restart_share_one_reading_of_the_log() {
+    const PAYEES: u32 = 200;
+    let (node, rule) = start();
+    let cursor = node.json("GET", "/v1/admissions/page", b"")["next"].as_str().unwrap().to_owned();
+    let payments: Vec<_> = (0..20_000).map(payment_to).collect();
+    accept_all(&node, &payments);
+    let node = node.restart(|_| {});
+    let payees = (0..PAYEES).map(|number| number * 99);
+    let open = |payee| (payee, Lines::open(&node, &format!("/v1/admissions?key={}&after={cursor}", key(payee))));
+    let mut streams: Vec<_> = payees.map(open).collect();
+    let later: Vec<_> = streams.iter().map(|(payee, _)| payment_to(*payee)).collect();
+    accept_all(&node, &later);
+    for ((payee, stream), later) in streams.iter_mut().zip(later) {
+        assert_eq!(ids(&stream.take(2)), ids_of(&[payments[*payee as usize].clone(), later]));
+    }
+    // Each still reads the step that has its payment, which here is a fifteenth of the log.
+    assert!(rule.keys_given.load(SeqCst) < payments.len() * PAYEES as usize / 4);
+}
