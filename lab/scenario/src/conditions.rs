@@ -29,6 +29,7 @@ impl Plan {
         let mut conditions = Conditions { clock_error_ms, uplink: cap, downlink: cap, ..Conditions::default() };
         let Conditions { clock_error_ms, disk_rate, is_disk_full, uplink, downlink, read_rate } = &mut conditions;
         let load = self.scenario.load.rate * self.scenario.load.mean_size as f64;
+        *uplink = uplink.iter().copied().chain(self.thin_uplink(node)).reduce(f64::min);
         for (_, episode) in self.episodes_ending_after(now).filter(|(_, it)| it.from <= now && it.strikes(node)) {
             let rate = episode.degree * if episode.kind == FaultKind::SlowCpu { load } else { 1e6 / 8.0 };
             let tighten = |cap: &mut Option<f64>| *cap = Some(cap.map_or(rate, |cap| cap.min(rate)));
@@ -49,7 +50,11 @@ impl Plan {
     pub fn tightest_cap(&self, node: usize) -> Option<f64> {
         let changes = self.episodes.iter().filter(|it| it.kind.unit().is_some() && it.strikes(node));
         let caps = changes.filter_map(|episode| self.conditions(node, episode.from).uplink);
-        caps.chain(self.topology.bandwidth(node)).reduce(f64::min)
+        caps.chain(self.topology.bandwidth(node)).chain(self.thin_uplink(node)).reduce(f64::min)
+    }
+
+    fn thin_uplink(&self, node: usize) -> Option<f64> {
+        self.topology.is_thin(node).then_some(2.0 * self.scenario.load.rate * self.scenario.load.mean_size as f64)
     }
 
     /// Whether a node's disk or clock ever does what a real one cannot be made to.

@@ -5,7 +5,7 @@ use rand::seq::IteratorRandom;
 use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
-use crate::{Fault, FaultKind, Scenario};
+use crate::{Fault, FaultKind, Scenario, Topology};
 
 /// A node that has come back is left alone for this long, so that a driver is done with one fault before the next.
 const RESPITE: Duration = Duration::from_secs(2);
@@ -74,7 +74,7 @@ impl Episode {
 }
 
 /// Every episode of a run, in the order in which they end.
-pub(crate) fn draw(scenario: &Scenario, random: &mut impl Rng) -> Vec<Episode> {
+pub(crate) fn draw(scenario: &Scenario, topology: &Topology, random: &mut impl Rng) -> Vec<Episode> {
     let mut episodes: Vec<Episode> = Vec::new();
     for fault in &scenario.faults {
         for (from, until) in draw_times(scenario, fault, random) {
@@ -84,7 +84,11 @@ pub(crate) fn draw(scenario: &Scenario, random: &mut impl Rng) -> Vec<Episode> {
             };
             let mut nodes = match fault.share.or((fault.kind == FaultKind::Surge).then_some(1.0)) {
                 Some(share) => (0..scenario.first_nodes(share)).filter(is_free).collect(),
-                None => (0..scenario.network.nodes).filter(is_free).choose_multiple(random, fault.count.unwrap_or(1)),
+                None => {
+                    let exposed =
+                        (0..scenario.network.nodes).filter(|&node| !fault.listeners || topology.listens(node));
+                    exposed.filter(is_free).choose_multiple(random, fault.count.unwrap_or(1))
+                }
             };
             nodes.sort_unstable();
             if !nodes.is_empty() {
@@ -113,6 +117,13 @@ fn draw_times(scenario: &Scenario, fault: &Fault, random: &mut impl Rng) -> Vec<
 #[cfg(test)]
 mod tests {
     use crate::{Plan, Scenario};
+
+    #[test]
+    fn a_fault_can_be_kept_to_the_listeners() {
+        let text = "fault = [{ kind = 'pause', every = '2s', lasting = '1s', listeners = true }]";
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), 1);
+        assert!(plan.episodes.len() > 20 && plan.episodes.iter().all(|it| plan.topology.listens(it.nodes[0])));
+    }
 
     #[test]
     fn random_faults_follow_the_seed_and_never_stop_a_stopped_node() {

@@ -103,6 +103,10 @@ impl Scenario {
         within("network.listener_mbit", network.listener_mbit, 0.1..=1e6)?;
         within("network.dial_only_mbit", network.dial_only_mbit, 0.1..=1e6)?;
         within("network.line_spread", network.line_spread, 1.0..=1000.0)?;
+        share("network.thin_listeners", network.thin_listeners)?;
+        share("network.distant", network.distant)?;
+        lasts("network.distance", network.distance, Duration::ZERO)?;
+        share("network.spies", network.spies)?;
         within("network.loss", network.loss, 0.0..=0.5)?;
         within("network.cores", network.cores, 0.001..=1e6)?;
         within("network.transaction_cost", network.transaction_cost, 0.0..=1e6)?;
@@ -119,6 +123,8 @@ impl Scenario {
         share("limits.unaccepted", limits.unaccepted)?;
         share("limits.missing_links", limits.missing_links)?;
         within("limits.overhead", limits.overhead, 0.0..=1e6)?;
+        within("limits.mean_overhead", limits.mean_overhead, 0.0..=1e6)?;
+        within("limits.busiest", limits.busiest, 1.0..=1e6)?;
         within("limits.growth", limits.growth, 0.0..=100.0)?;
         within("limits.bodies_per_transaction", limits.bodies_per_transaction, 1.0..=1000.0)?;
         within("limits.storm", limits.storm, 1.0..=1000.0)?;
@@ -138,6 +144,7 @@ impl Scenario {
     fn validate_load(&self) -> Result<(), ScenarioError> {
         let load = &self.load;
         within("load.rate", load.rate, 0.0..=1e6)?;
+        within("load.warm_up_rate", load.warm_up_rate, 0.0..=load.rate)?;
         within("load.mean_size", load.mean_size as f64, 100.0..=30_000.0)?;
         within("load.skew", load.skew, 0.0..=10.0)?;
         lasts("load.patience", load.patience, Duration::ZERO)?;
@@ -207,6 +214,7 @@ impl Scenario {
         within(&key("degree"), fault.degree, degrees)?;
         let is_plain = fault.every.is_none() && fault.share.is_none() && fault.count.is_none();
         require(&key("kind"), is_plain || fault.kind != FaultKind::Surge, "is a surge, which strikes all nodes once")?;
+        require(&key("listeners"), !fault.listeners || fault.share.is_none(), "and `share` exclude each other")?;
         // A partition needs a node on its other side.
         let most = self.network.nodes - usize::from(fault.kind.is_partition());
         within(&key("count"), fault.count.map(|count| count as f64), 1.0..=most as f64)?;

@@ -218,7 +218,12 @@ impl Generator {
         let burst = load.bursts.filter(|it| self.now.as_nanos() % it.every.as_nanos() < it.lasting.as_nanos());
         let surge = self.surges.iter().find(|surge| (surge.from..surge.until).contains(&self.now));
         let factor = burst.map_or(1.0, |it| it.factor) * surge.map_or(1.0, |it| it.degree);
-        let gap = self.random.sample::<f64, _>(Exp1) / (load.rate * factor);
+        let mut gap = self.random.sample::<f64, _>(Exp1) / (load.rate * factor);
+        // The rest of the warm-up passes for as long a time as would bring as many at the full rate.
+        let warm_up_left = self.plan.scenario.warm_up.saturating_sub(self.now).as_secs_f64();
+        if let Some(share) = load.warm_up_rate.map(|rate| rate / load.rate) {
+            gap = (gap / share).min(gap + warm_up_left * (1.0 - share));
+        }
         self.now = self.now.saturating_add(Duration::try_from_secs_f64(gap).unwrap_or(end)).min(end);
         if self.now == end {
             let families = self.shapes.iter_mut().flat_map(|shaped| &mut shaped.open);

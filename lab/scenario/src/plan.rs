@@ -48,7 +48,7 @@ impl Plan {
     pub fn new(mut scenario: Scenario, seed: u64) -> Self {
         scenario.seed = Some(seed);
         let topology = Topology::new(&scenario, &mut Stream::Topology.of(seed));
-        let episodes = faults::draw(&scenario, &mut Stream::Faults.of(seed));
+        let episodes = faults::draw(&scenario, &topology, &mut Stream::Faults.of(seed));
         Self { scenario, seed, topology, episodes }
     }
 

@@ -32,6 +32,9 @@ pub struct Report {
     pub links_possible: usize,
     /// How the nodes found them, if they knew only a few seeds and the driver can tell.
     pub linking: Option<Linking>,
+    /// How well spies guessed where transactions were submitted, if there were any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origins: Option<Origins>,
     /// From sending a transaction without parents to its OK.
     pub time_to_ok: Spread,
     /// The same for children, which may have to wait for a parent to be relayed.
@@ -86,6 +89,17 @@ pub struct Linking {
 impl Linking {
     /// From the least loaded listener to the most.
     pub const PERCENTILES: [usize; 5] = [0, 10, 50, 90, 100];
+}
+
+/// The shares of the transactions, of those submitted to other nodes, whose origin spies named rightly.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Origins {
+    /// By blaming the first peer that told any of them.
+    pub first_heard: f64,
+    /// By also allowing for each path's delay, and believing a peer that asks for a receipt.
+    pub informed: f64,
+    /// By that request alone, which leaves no doubt.
+    pub certain: f64,
 }
 
 /// The verdicts in one word, from best to worst.

@@ -79,12 +79,14 @@ impl Scenario {
 
     /// The first thing in it that only the simulator can do, if there is any.
     pub fn simulated_only(&self) -> Option<&'static str> {
-        let Network { loss, cores, transaction_cost, start_spread, .. } = self.network;
+        let Network { loss, cores, transaction_cost, start_spread, thin_listeners, spies, .. } = self.network;
         let keys = [
             ("network.loss", loss > 0.0),
             ("network.cores", cores != 1.0),
             ("network.transaction_cost", transaction_cost != 1.0),
             ("network.start_spread", !start_spread.is_zero()),
+            ("network.thin_listeners", thin_listeners > 0.0),
+            ("network.spies", spies > 0.0),
             ("hostile.turn", self.hostile.turn),
         ];
         let is_simulated = |kind| matches!(kind, FaultKind::LongPaths | FaultKind::SlowCpu);
@@ -114,7 +116,8 @@ impl Scenario {
         };
         let surges = self.faults.iter().filter(|fault| fault.kind == FaultKind::Surge);
         let surging: f64 = surges.map(|it| (it.degree.unwrap_or(1.0) - 1.0) * it.lasting.as_secs_f64()).sum();
-        self.load.rate * (end + surging + self.load.bursts.map_or(0.0, extra_seconds))
+        let spared = self.load.warm_up_rate.map_or(0.0, |rate| self.load.rate - rate) * self.warm_up.as_secs_f64();
+        self.load.rate * (end + surging + self.load.bursts.map_or(0.0, extra_seconds)) - spared
             + self.stuffed_by(self.load_end()) as f64
     }
 
@@ -148,6 +151,15 @@ pub struct Network {
     pub dial_only_mbit: Option<f64>,
     /// Lines differ: each node's cap is from one to this many times that of its kind.
     pub line_spread: f64,
+    /// The share of the listeners that can upload only twice the load.
+    pub thin_listeners: f64,
+    /// The share of nodes that are far from all others. Delivery is timed among the rest.
+    pub distant: f64,
+    /// How much longer every round trip to or from those takes.
+    #[serde(with = "humantime_serde")]
+    pub distance: Duration,
+    /// The share of the listeners that pool what they hear, to guess where each transaction was submitted.
+    pub spies: f64,
     /// The share of packets that are lost at random.
     pub loss: f64,
     /// How much of one core each node has.
@@ -174,6 +186,10 @@ impl Default for Network {
             listener_mbit: None,
             dial_only_mbit: None,
             line_spread: 1.0,
+            thin_listeners: 0.0,
+            distant: 0.0,
+            distance: Duration::from_millis(600),
+            spies: 0.0,
             loss: 0.0,
             cores: 1.0,
             transaction_cost: 1.0,
@@ -250,6 +266,8 @@ impl NodeSettings {
 pub struct Load {
     /// New transactions a second, outside bursts. They arrive at random moments.
     pub rate: f64,
+    /// The rate during the warm-up, if that is to be lower.
+    pub warm_up_rate: Option<f64>,
     /// Recurring spells of heavier load.
     pub bursts: Option<Bursts>,
     /// The mean length of a transaction in bytes. Lengths are log-normal.
@@ -288,6 +306,7 @@ impl Default for Load {
     fn default() -> Self {
         Self {
             rate: 7000.0,
+            warm_up_rate: None,
             bursts: None,
             mean_size: 400,
             submitters: 1.0,
@@ -357,6 +376,10 @@ pub struct Limits {
     pub missing_links: f64,
     /// Bytes of overhead per transaction, for listeners and for dial-only nodes.
     pub overhead: Option<f64>,
+    /// The same, as the mean over all nodes.
+    pub mean_overhead: Option<f64>,
+    /// The upload of the busiest listener, over the mean of all listeners.
+    pub busiest: Option<f64>,
     /// How much overhead may grow between two runs that are compared, as a share.
     pub growth: f64,
     /// Bytes of bodies received, over those of first copies.
@@ -398,6 +421,8 @@ impl Default for Limits {
             unaccepted: 0.01,
             missing_links: 0.02,
             overhead: None,
+            mean_overhead: None,
+            busiest: None,
             growth: 0.3,
             bodies_per_transaction: None,
             heal: Duration::from_secs(30),

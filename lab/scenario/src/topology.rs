@@ -1,6 +1,7 @@
 //! Where the nodes are, which of them listen, and how fast their connections are.
 
 use rand::Rng;
+use std::f64::consts::{GOLDEN_RATIO, LN_2, PI};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -101,10 +102,31 @@ impl Topology {
 
     /// The time there and back between two nodes.
     pub fn round_trip(&self, one: usize, other: usize) -> Duration {
-        match self.network.latency {
+        let usual = match self.network.latency {
             Latency::Worldwide => Duration::from_millis(ROUND_TRIPS_MS[self.region(one)][self.region(other)]),
             Latency::Local => LOCAL_ROUND_TRIP,
-        }
+        };
+        if self.is_distant(one) || self.is_distant(other) { usual + self.network.distance } else { usual }
+    }
+
+    /// Whether a node is far from all others.
+    pub fn is_distant(&self, node: usize) -> bool {
+        self.is_among(node, self.network.distant, PI)
+    }
+
+    /// Whether a node is a listener that can upload only twice the load.
+    pub fn is_thin(&self, node: usize) -> bool {
+        self.is_among(node, self.network.thin_listeners, GOLDEN_RATIO) && self.listens(node)
+    }
+
+    /// Whether a node is a listener that tries to find the origins of transactions.
+    pub fn is_spy(&self, node: usize) -> bool {
+        self.is_among(node, self.network.spies, LN_2) && self.listens(node)
+    }
+
+    /// Steps of an irrational size choose a share evenly, and other steps choose another independently.
+    fn is_among(&self, node: usize, share: f64, step: f64) -> bool {
+        share > 0.0 && node < self.nodes() && ((node + 1) as f64 * step).fract() < share
     }
 
     /// No round trip is shorter than this.

@@ -16,6 +16,7 @@ use crate::network::{News, Stack};
 use crate::pool::LeanPool;
 use crate::processor::{Processor, Work};
 use crate::protocol::{Action, Boot, Protocol, Tally};
+use crate::spies::Spy;
 use crate::world::{World, address_of, instant, key_of, scenario_time};
 
 /// Nodes start at random within this time, so that their timers are out of step.
@@ -50,6 +51,7 @@ pub(crate) struct Host<'w, P: Protocol> {
     pub answers: Vec<(Instant, Ticket, Answer)>,
     /// The host's own counts, and those of its dead processes.
     tally: Tally,
+    pub spy: Option<Spy>,
 }
 
 struct Process<P> {
@@ -103,8 +105,12 @@ impl<'w, P: Protocol> Host<'w, P> {
             remembered: Vec::new(),
             answers: Vec::new(),
             tally: Tally::default(),
+            spy: world.plan.topology.is_spy(node).then(|| Spy::new(node, &world.catalog)),
         };
         host.set_clock();
+        if world.plan.topology.is_thin(node) {
+            host.schedule(host.now, Event::Change);
+        }
         let Network { nodes, start_spread, .. } = world.plan.scenario.network;
         let is_late = host.is_honest && !start_spread.is_zero() && node > 0;
         let jitter = START_SPREAD.mul_f64(host.random.random());
@@ -296,6 +302,9 @@ impl<'w, P: Protocol> Host<'w, P> {
             match self.stack.read()? {
                 News::Input(input) => self.handle(input),
                 News::Frame(link, messages, size) => {
+                    if let Some((spy, peer)) = self.spy.as_mut().and_then(|spy| Some((spy, self.stack.peer(link)?))) {
+                        messages.iter().for_each(|message| spy.hear(self.now, &self.world.catalog, peer, message));
+                    }
                     messages.into_iter().for_each(|it| self.step(|protocol, now| protocol.receive(now, link, it)));
                     self.processor.charge(self.now, Work::FrameRead { bytes: size });
                 }
@@ -336,7 +345,10 @@ impl<'w, P: Protocol> Host<'w, P> {
         }
         while let Some(action) = self.process.as_mut().and_then(|process| process.protocol.poll()) {
             match action {
-                Action::Send { link, message, size, is_parcel } => self.stack.write(link, message, size, is_parcel),
+                Action::Send { link, message, size, is_parcel } => {
+                    self.spy.iter_mut().for_each(|spy| spy.say(&message));
+                    self.stack.write(link, message, size, is_parcel);
+                }
                 Action::Other(Output::Dial(address)) => self.stack.dial(address),
                 Action::Other(Output::Close { link, reason }) => self.close(link, reason),
                 Action::Other(Output::Answer { ticket, verdict }) => self.answer(ticket, &verdict, end),

@@ -30,6 +30,7 @@ mod processor;
 mod protocol;
 mod run;
 pub mod search;
+mod spies;
 pub mod sweep;
 mod world;
 

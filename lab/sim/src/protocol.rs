@@ -9,10 +9,11 @@ use tidewire_protocol::{
 
 use crate::linking::LinkCounts;
 use crate::pool::LeanPool;
+use crate::spies::Telling;
 
 /// A relay protocol, shaped like [`Relay`] but with messages of its own.
 pub(crate) trait Protocol: Send {
-    type Message: Send;
+    type Message: Telling + Send;
     /// Its settings beside those of the scenario.
     type Settings: Sync;
     /// Whether it names transactions by their numbers in the catalog, so that clients must keep to their first stamps.

@@ -10,6 +10,7 @@ use crate::engine::Engine;
 use crate::host::{Event, Host};
 use crate::linking::Census;
 use crate::protocol::{Protocol, Tally};
+use crate::spies::Inquiry;
 use crate::world::{World, instant, scenario_time};
 
 /// At the end the checker is shown about this many of the transactions that the nodes still hold, in all.
@@ -24,6 +25,7 @@ struct Run<'w, P: Protocol> {
     unanswered: BTreeMap<Ticket, (Duration, Submission)>,
     tickets: u64,
     census: Option<Census>,
+    inquiry: Option<Inquiry>,
     /// The faults that have yet to end, in that order.
     episodes: &'w [Episode],
     /// The nodes that have come back from a fault, and have not been ready since.
@@ -67,8 +69,10 @@ pub(crate) fn run<P: Protocol>(
     let linking = run.census.map(|census| census.finish(&world.plan, run.engine.hosts().map(Host::link_counts)));
     let cpu = tally.cpu.iter().zip(&tally_before.cpu).map(|(&after, &before)| after - before);
     let usage = cpu.map(|cpu| Usage { cpu, peak_memory: 0 }).collect();
-    checker
-        .report(now, Measurements { received_by_kind, counters, usage, links_held, linking, ..Measurements::default() })
+    let origins = run.inquiry.map(|it| it.finish(world, run.engine.hosts().filter_map(|host| host.spy.as_ref())));
+    let measured =
+        Measurements { received_by_kind, counters, usage, links_held, linking, origins, ..Default::default() };
+    checker.report(now, measured)
 }
 
 impl<'w, P: Protocol> Run<'w, P> {
@@ -96,9 +100,9 @@ impl<'w, P: Protocol> Run<'w, P> {
         }
         let clients = Clients::new(world.checker.clone());
         let clients = if P::KNOWS_ONLY_THE_CATALOG { clients.without_restamping() } else { clients };
-        let census = Census::new(&world.plan);
+        let (census, inquiry, episodes) = (Census::new(&world.plan), Inquiry::new(world), &world.plan.episodes);
         let (now, unanswered, returned) = Default::default();
-        Self { world, engine, now, clients, unanswered, tickets: 0, census, episodes: &world.plan.episodes, returned }
+        Self { world, engine, now, clients, unanswered, tickets: 0, census, inquiry, episodes, returned }
     }
 
     fn advance_to(&mut self, time: Instant) {
@@ -106,7 +110,11 @@ impl<'w, P: Protocol> Run<'w, P> {
             let end = time.min(self.now + self.engine.window);
             self.submit_before(end);
             for (at, ticket, answer) in self.engine.run_until(end) {
-                if let Some((_, submission)) = self.unanswered.remove(&ticket) {
+                if let Some((sent_at, submission)) = self.unanswered.remove(&ticket) {
+                    if let Some(inquiry) = self.inquiry.as_mut().filter(|_| sent_at >= self.world.plan.scenario.warm_up)
+                    {
+                        inquiry.answered(self.world, &submission, answer);
+                    }
                     self.clients.answered(scenario_time(at), submission, answer);
                 }
             }

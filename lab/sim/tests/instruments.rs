@@ -52,3 +52,22 @@ fn nodes_that_start_late_are_away_until_then_and_get_everything() {
     assert!(report.answers.none > 100, "{report}");
     assert_eq!(keeps(&report, ["complete", "accepted"]), [true; 2], "{report}");
 }
+
+#[test]
+fn a_warm_up_at_a_low_rate_makes_few_transactions() {
+    let [full, low] = ["", "load.warm_up_rate = 30"].map(|more| run(more).made);
+    assert!((6900..7500).contains(&full) && (5850..6400).contains(&low), "{full}, {low}");
+}
+
+#[test]
+fn a_thin_listener_uploads_no_more_than_twice_the_load() {
+    let [usual, thin] = ["", "network.thin_listeners = 1"].map(|more| run(more).costs.all.upload_mbit_worst.unwrap());
+    let load_mbit = 300.0 * 400.0 * 8.0 / 1e6;
+    assert!(usual > 2.1 * load_mbit && thin < 2.1 * load_mbit, "{usual}, {thin}");
+}
+
+#[test]
+fn spies_name_more_origins_the_more_they_are() {
+    let [few, all] = [0.4, 1.0].map(|share| run(&format!("network.spies = {share}")).origins.unwrap());
+    assert!(few.informed > 0.0 && few.informed < all.informed && all.informed > 0.99, "{few:?}, {all:?}");
+}

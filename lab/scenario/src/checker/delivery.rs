@@ -9,6 +9,9 @@ use crate::{Episode, FaultKind};
 impl Checker {
     /// Counts an arrival as backlog, as fresh or as ordinary.
     pub(super) fn time_arrival(&self, now: Duration, node: usize, entry: &Entry) {
+        if self.plan.topology.is_distant(node) {
+            return;
+        }
         let Some(accepted) = entry.accepted.get() else { return entry.ordinary_arrival.include(now) };
         // A handicapped node goes on admitting while the fault lasts, but only as fast as it can.
         let lasting = self.overloads().map(|(_, it)| it).filter(|it| (it.from..it.until).contains(&now));
@@ -101,6 +104,7 @@ impl Checker {
     /// The times to the last node of what was made in the measured time: from its OK, and from its making.
     pub(super) fn delivery_times(&self, counts: impl Fn(&Entry, Acceptance) -> bool) -> (Vec<f64>, Vec<f64>) {
         let measured = self.accepted_entries().filter(|(entry, _)| entry.made_at >= self.plan.scenario.warm_up);
+        let measured = measured.filter(|(_, accepted)| !self.plan.topology.is_distant(accepted.node));
         let times = measured.filter(|&(entry, accepted)| counts(entry, accepted)).map(|(entry, accepted)| {
             let arrival = self.delivered_at(entry, accepted, None);
             (seconds(accepted.at, arrival), seconds(entry.made_at, arrival))

@@ -34,6 +34,7 @@ impl Checker {
             unexcused_answers,
             links_held: measurements.links_held,
             linking: measurements.linking.clone(),
+            origins: measurements.origins,
             links_possible: self.plan.links_possible(),
             time_to_ok,
             time_to_ok_with_parents,
@@ -139,6 +140,9 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     judge("links", "of the possible links were missing", Unit::Percent, missing, missing_max);
     judge("overhead", "per transaction for listeners", Unit::Bytes, costs.listeners.overhead, limits.overhead);
     judge("overhead", "per transaction for dial-only nodes", Unit::Bytes, costs.dial_only.overhead, limits.overhead);
+    judge("overhead", "per transaction over all nodes", Unit::Bytes, costs.all.overhead, limits.mean_overhead);
+    let busiest = costs.listeners.upload_mbit_worst.zip(costs.listeners.upload_mbit).map(|(worst, mean)| worst / mean);
+    judge("busiest", "times the listeners' mean upload at the busiest", Unit::Ratio, busiest, limits.busiest);
     // The nodes count these themselves, and must not pass by leaving them uncounted.
     let bodies = costs.bodies_per_transaction.or((report.accepted > 0).then_some(f64::INFINITY));
     judge("duplicates", "bodies received per transaction", Unit::Ratio, bodies, limits.bodies_per_transaction);

@@ -2,8 +2,8 @@
 //!
 //! Overhead is the bytes that a node received in the measured time, less those of the transactions that it admitted in
 //! that same time and had not accepted from a client. Both ends of that time lie under full load, so what is in flight
-//! at one end cancels what is in flight at the other. A run with no warm-up starts with nothing in flight, and is
-//! therefore measured to the end of its drain.
+//! at one end cancels what is in flight at the other. A run with no warm-up, or one at a lower rate, starts with
+//! little in flight, and is therefore measured to the end of its drain.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -40,6 +40,9 @@ pub struct Measurements {
     /// How the nodes found them. Only the simulator can tell.
     #[serde(skip)]
     pub linking: Option<crate::report::Linking>,
+    /// How well spies guessed. Only the simulator has any.
+    #[serde(skip)]
+    pub origins: Option<crate::report::Origins>,
     /// How hard the driver itself was pressed, by name.
     pub driver: BTreeMap<String, f64>,
     /// Reasons to think that the driver or its machine could not keep up. With any, a run cannot pass.
@@ -106,7 +109,7 @@ impl Checker {
     /// When the measured time ends, if that is before the run does.
     pub fn measured_until(&self) -> Option<Duration> {
         let scenario = &self.plan.scenario;
-        (!scenario.warm_up.is_zero()).then(|| scenario.load_end())
+        (!scenario.warm_up.is_zero() && scenario.load.warm_up_rate.is_none()).then(|| scenario.load_end())
     }
 
     pub(super) fn costs(&self, measurements: &Measurements) -> Costs {

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Comparison, Cost, Heal, Outcome, Report, Spread, Unit, Verdict};
+use super::{Comparison, Cost, Heal, Origins, Outcome, Report, Spread, Unit, Verdict};
 use crate::Scenario;
 
 /// Episodes beyond this many are left to the JSON.
@@ -54,6 +54,13 @@ impl Display for Report {
         if let Some(linking) = &self.linking {
             let [least, p10, p50, p90, most] = linking.inbound;
             writeln!(out, "Inbound links {least} at the least, p10 {p10}, p50 {p50}, p90 {p90}, {most} at the most")?;
+        }
+        if let Some(Origins { first_heard, informed, certain }) = self.origins {
+            let [first_heard, informed, certain] = [first_heard, informed, certain].map(|it| Unit::Percent.show(it));
+            writeln!(
+                out,
+                "Origins named {first_heard} by who spoke first, {informed} by all signs, {certain} for certain"
+            )?;
         }
         writeln!(out, "Transactions  {} made, {} accepted", self.made, self.accepted)?;
         write!(out, "Answers       {} accepted, {} busy, ", answers.accepted, answers.busy)?;

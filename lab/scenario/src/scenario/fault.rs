@@ -22,6 +22,9 @@ pub struct Fault {
     pub share: Option<f64>,
     /// It strikes this many nodes, drawn anew each time. With neither `share` nor `count`, one.
     pub count: Option<usize>,
+    /// Whether those are drawn among the listeners alone.
+    #[serde(default)]
+    pub listeners: bool,
     /// How bad it is, for the kinds that have a [unit](FaultKind::unit).
     pub degree: Option<f64>,
 }

@@ -1,6 +1,9 @@
 //! What baseline nodes say to each other, and what it costs.
 
+use tidewire_protocol::wire::Naming;
+
 use crate::catalog::Catalog;
+use crate::spies::Telling;
 
 /// A transaction's place in the catalog, which stands for whatever ID the design uses.
 pub(super) type Number = usize;
@@ -61,6 +64,16 @@ impl Message {
             Self::RequestSketch { .. } | Self::Sketch { .. } | Self::RequestExtension | Self::Extension { .. } => {
                 "sketches"
             }
+        }
+    }
+}
+
+impl Telling for Message {
+    /// A sketch gives its set away to whoever can decode it.
+    fn mentions(&self, _: &Catalog, _: Option<Naming>) -> Vec<Number> {
+        match self {
+            Self::Announce(numbers) | Self::Bodies(numbers) | Self::Sketch { set: numbers, .. } => numbers.clone(),
+            _ => Vec::new(),
         }
     }
 }

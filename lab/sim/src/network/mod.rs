@@ -250,9 +250,14 @@ impl<'w, M> Stack<'w, M> {
         }
     }
 
+    /// The machine at the other end.
+    pub fn peer(&self, link: LinkId) -> Option<usize> {
+        self.sockets.get(&link).map(|socket| socket.peer)
+    }
+
     /// A link that has just been lost counts as honest.
     pub fn leads_to_honest(&self, link: LinkId) -> bool {
-        self.sockets.get(&link).is_none_or(|socket| self.world.plan.topology.way(socket.peer).is_none())
+        self.peer(link).is_none_or(|peer| self.world.plan.topology.way(peer).is_none())
     }
 
     /// Takes a packet that will arrive at this time.

@@ -40,6 +40,7 @@ pub(super) fn to_size(scenario: &Scenario, size: Size, links: usize) -> Vec<Over
     let mut changes = Changes::default();
     changes.set("network.nodes", network.nodes as f64, nodes as f64);
     changes.scale("load.rate", load.rate, rate);
+    changes.scale("load.warm_up_rate", load.warm_up_rate, rate);
     changes.set("load.submitters", load.submitters, ratios.submitters);
     changes.scale("network.listener_mbit", network.listener_mbit, rate);
     changes.scale("network.dial_only_mbit", network.dial_only_mbit, rate);
