@@ -130,15 +130,26 @@ def survey(history, node, is_still):
     log("listed", node.number, len(lines))
     check("nothing is listed twice", len(places) == len(lines), node)
     order = "a listing has parents first" + (", even after damage" if node.is_damaged else "")
+    # A partial listing has all that is held, and so the children of what the trial has destroyed and no peer has replaced.
+    destroyed = node.spoiled.difference(places) if node.partial() else set()
     for place, line in enumerate(lines):
         id, body = line["id"], base64.b64decode(line["body"])
         check("bodies match their IDs", id_of(body) == id, (node, id))
         check("the expired is gone from every answer", history.expiry(id) + 5 > asked_at, (node, id))
-        late = [parent for parent in parents_of(body) if places.get(parent, place) >= place]
-        check(order, not (late and history.unexpired(late)), (node, id), is_exception=node.is_damaged)
+        late = [parent for parent in parents_of(body) if places.get(parent, place) >= place and parent not in destroyed]
+        check(order, not (late and history.unexpired(late)), (node, id))
     if is_still and lines:
         compare_answers(history, node, lines)
     return set(places)
+
+
+def follow_past_damage(history, node):
+    """A node that cannot get back what it has lost must keep a new follower waiting, rather than give it the children."""
+    seen = set()
+    with contextlib.suppress(*NO_ANSWER), node.open("/v1/admissions", timeout=1) as response:
+        for id in (json.loads(line)["id"] for line in response):
+            check("a follower sees parents first, even after damage", seen.issuperset(history.parents(id)), (node, id))
+            seen.add(id)
 
 
 def compare_answers(history, node, lines):

@@ -21,6 +21,7 @@ class Member(Node):
         self.takes_clients = True  # The wallets heed this.
         self.has_other_clients = False  # These do not, so its pool may grow between any two answers.
         self.clock_lead_s = 0  # The furthest that its clock, and so its times of admission, have been ahead.
+        self.spoiled = set()  # The transactions whose records have been damaged.
         self.is_damaged, self.woke_at, self.unreadable_until = False, 0, 0
 
 
@@ -104,6 +105,7 @@ class Network:
                 check(f"an OK survives a restart ({how})", id in held, (node, id))
             if how == "damage":
                 check("damage is reported", until(lambda: "damage" in node.said(), 3), node)
+                clients.follow_past_damage(self.history, node)
             check("a node with no peer is not ready", node.status_of("/readyz") == 503, node)
             if how == "empty folder":
                 paths = ["/v1/digest", "/v1/admissions?follow=false", "/v1/transactions/" + "0" * 80]
@@ -123,7 +125,7 @@ class Network:
             victims = set(random.sample([id for id, at in node.confirmed.items() if now() - at > 12], 25))
             node.spoil(*(self.history.sent[id] for id in victims))
             node.confirmed = {id: at for id, at in node.confirmed.items() if id not in victims}
-            node.is_damaged = True
+            node.is_damaged, node.spoiled = True, victims
         elif how in ("empty folder", "old folder", "afresh"):
             shutil.rmtree(node.folder / "pool" if how == "afresh" else node.folder)
             node.confirmed, node.folders = {}, node.folders + 1

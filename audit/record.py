@@ -16,7 +16,6 @@ class Trial:
 
 @dataclasses.dataclass
 class Tally:
-    is_exception: bool
     checks: int = 0
     broken: int = 0
     example: str = ""
@@ -30,9 +29,9 @@ def log(*event):
     events.append((round(now(), 3), *event))
 
 
-def check(promise, is_kept, example="", is_exception=False):
-    """Counts one test of a promise. An exception is one that docs/promises.md makes: it is shown, and fails nothing."""
-    tally = tallies.get(promise) or tallies.setdefault(promise, Tally(is_exception))
+def check(promise, is_kept, example=""):
+    """Counts one test of a promise."""
+    tally = tallies.get(promise) or tallies.setdefault(promise, Tally())
     tally.checks += 1  # Not under the lock, since threads that queue for it fall far behind.
     if not is_kept:
         with _lock:

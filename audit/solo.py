@@ -89,7 +89,7 @@ def damaged_ancestor(node):
     node.start().serves(ancestor)
     sleep(2)
     is_kept = node.submit(make([id_of(parent)]))["code"] != "accepted" or node.serves(ancestor)
-    check("an OK covers ancestors, even after damage", is_kept, "accepted without its grandparent", is_exception=True)
+    check("an OK covers ancestors, even after damage", is_kept, "accepted without its grandparent")
 
 
 def damage_and_power(node):

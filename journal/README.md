@@ -45,6 +45,7 @@ The entries below were written of the first design. Their findings led to the se
 |---|---|
 | [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [store-failed-reads](store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
+| [parents-after-damage](parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
 | [store-time-bomb](store-time-bomb.md) | A minute that an attacker has spread over every segment |
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |

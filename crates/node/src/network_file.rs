@@ -57,8 +57,9 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
     let found = store.reader().stats().transactions;
     store.hide_before(Slice::containing(config.relay.lifetime.oldest_alive_ms(now_ms)));
-    let (mut log, mut progress, mut step) = (store.reader().admissions(None, NonZeroU64::MIN), Progress::More, vec![]);
-    while progress == Progress::More {
+    let (mut log, mut step) = (store.reader().admissions(None, NonZeroU64::MIN).in_any_order(), Vec::new());
+    let mut progress = Progress::More;
+    while progress != Progress::CaughtUp {
         progress = log.read(&mut step);
         for transaction in step.drain(..).map(|admission| admission.transaction) {
             check(config, &transaction).map_err(|reason| StartError::Unfit(*transaction.id(), reason))?;

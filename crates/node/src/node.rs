@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use tidewire_protocol::Input;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
@@ -230,6 +231,8 @@ fn claim_pool(config: &mut Config, disk: Box<dyn Disk>) -> Result<Store, StartEr
     let store = open_pool(config, disk)?;
     network_file::claim(config, &store)?;
     config.relay.network = name;
+    // Damage is then found while peers still have a good part of the transaction's life in which to replace it.
+    store.start_scrubbing(Duration::from_millis(config.relay.lifetime.ttl_ms) / 2);
     Ok(store)
 }
 

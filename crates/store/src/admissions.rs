@@ -3,38 +3,37 @@
 //! A cursor is a position. Positions survive the rewriting of a segment, and a store never uses one twice, not even one
 //! whose record a crash took. So resuming cannot skip; what was lost and is fetched again simply appears again.
 //! Only a folder restored from a copy repeats positions, and the tag of the [run](crate::runs) gives that away.
+//!
+//! A stream that crosses a gap has missed what damage took there, and gets it [ahead of its children](crate::ancestry).
 
-use std::fmt;
 use std::num::NonZeroU64;
-use std::str::FromStr;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewire_transaction::{Slice, Transaction};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
+use crate::ancestry::{Ancestry, Group};
+use crate::catalog::Catalog;
+use crate::cursor::{Course, Cursor};
 use crate::record::{Position, Record};
-use crate::segment::Segment;
 use crate::shared::Shared;
+use crate::walk::{Reached, STEP_BYTES, STEP_RECORDS, Walk};
 
-/// One step looks at no more records than this, nor, give or take a record, at more bytes.
-const STEP_RECORDS: usize = 2048;
-const STEP_BYTES: usize = 512 * 1024;
 /// Keeps a stream from spinning on a disk that cannot be read.
 const RETRY_REST: Duration = Duration::from_millis(50);
 
 /// A stream of [`Admission`]s, read a step at a time. It holds nothing back in the store, however slowly it is read.
 ///
-/// To follow the log, call [`Admissions::read_recent`] on a timer: with nothing new it costs two uncontended locks.
+/// To follow the log, call [`Admissions::read_recent`] on a timer: with nothing new it costs three uncontended locks.
 #[derive(Clone)]
 pub struct Admissions {
     shared: Arc<Shared>,
     sample: NonZeroU64,
+    at_gaps: AtGaps,
     /// The newest slice that it may have passed over as hidden.
     last_hidden: Option<Slice>,
-    /// The last record looked at.
-    after: Position,
-    /// Where the next record begins, if the last step ended within a segment's file.
-    bookmark: Option<(Weak<Segment>, u32)>,
+    walk: Walk,
+    course: Course,
 }
 
 /// One transaction in the stream.
@@ -53,185 +52,209 @@ pub struct Admission {
 pub enum Progress {
     /// There may be more to read at once, even if this step found nothing.
     More,
+    /// The next transaction may have lost an ancestor to damage. Try again later.
+    Waiting,
     /// Everything admitted so far has been read.
     CaughtUp,
+}
+
+/// What a stream does about parents that damage has taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AtGaps {
+    Wait,
+    /// It waits for the check, but not for a parent.
+    Overrun,
+    Ignore,
+}
+
+/// What the next step is to read.
+enum Step {
+    /// The log as it lies, up to the frontier or to a child that has a group ahead of it.
+    Log {
+        limit: Position,
+        is_frontier: bool,
+    },
+    Promoted(Group),
 }
 
 impl Admissions {
     pub(crate) fn new(shared: Arc<Shared>, after: Option<Cursor>, sample: NonZeroU64) -> Self {
         let ours = after.filter(|cursor| cursor.belongs_to(&shared));
-        let (after, last_hidden) = ours.map_or((Position(0), None), |cursor| (cursor.position, cursor.last_hidden));
-        Self { shared, sample, last_hidden, after, bookmark: None }
+        let (after, last_hidden, course) =
+            ours.map_or((Position(0), None, Course::Straight), |it| (it.position, it.last_hidden, it.course));
+        Self { shared, sample, at_gaps: AtGaps::Wait, last_hidden, walk: Walk::after(after), course }
+    }
+
+    /// Makes it give all that is held, even past a child whose parent is lost, where it would otherwise wait.
+    pub fn partial(self) -> Self {
+        Self { at_gaps: AtGaps::Overrun, ..self }
+    }
+
+    /// Makes it follow the log as it lies, for a reader to whom the order of parents does not matter.
+    pub fn in_any_order(self) -> Self {
+        Self { at_gaps: AtGaps::Ignore, course: Course::Straight, ..self }
     }
 
     /// Resumes the stream from where it is, which may be well past the last admission that it gave.
     pub fn cursor(&mut self) -> Cursor {
-        self.follow_floor();
-        Cursor { last_hidden: self.last_hidden, ..Cursor::at(&self.shared, self.after) }
+        self.take_bearings(&self.shared.clone().catalog());
+        self.cursor_at(self.walk.after, self.course)
     }
 
     /// Goes forward to where another stream of this pool has been. It does not, and returns false, if that one passed
-    /// over something hidden that has since come back.
+    /// over something hidden that has since come back, or if this one is not [straight](Cursor::is_straight).
     pub fn skip_to(&mut self, cursor: Cursor) -> bool {
-        if cursor.last_hidden >= Some(self.shared.catalog().floor()) {
+        if !self.cursor().is_straight() || cursor.last_hidden >= Some(self.shared.catalog().floor()) {
             return false;
         }
-        if cursor.position > self.after {
-            (self.after, self.bookmark) = (cursor.position, None);
+        if cursor.position > self.walk.after {
+            self.walk = Walk::after(cursor.position);
             self.last_hidden = self.last_hidden.max(cursor.last_hidden);
         }
         true
     }
 
+    /// Goes back to just after a line that it has given.
+    pub fn rewind(&mut self, cursor: Cursor) {
+        (self.walk, self.last_hidden, self.course) = (Walk::after(cursor.position), cursor.last_hidden, cursor.course);
+    }
+
     /// Appends the next few admissions, about half a megabyte at most. May wait for the disk.
     pub fn read(&mut self, admissions: &mut Vec<Admission>) -> Progress {
-        self.read_recent(admissions).unwrap_or_else(|| {
-            self.read_from_disk(admissions);
+        self.step(admissions, true).unwrap_or_else(|| {
+            std::thread::sleep(RETRY_REST);
             Progress::More
         })
     }
 
     /// [`Admissions::read`] if the stream has reached the part of the log that is in memory. Never waits.
     pub fn read_recent(&mut self, admissions: &mut Vec<Admission>) -> Option<Progress> {
-        let floor = self.follow_floor();
-        let tail = self.shared.tail();
-        let mut bytes = 0;
-        let indexed = tail.after(self.after)?.take_while(|record| self.shared.is_indexed(record.position));
-        for (count, record) in indexed.enumerate() {
-            if count == STEP_RECORDS || bytes >= STEP_BYTES {
-                return Some(Progress::More);
-            }
-            (self.after, self.bookmark) = (record.position, None);
-            if let Some(admission) = self.select(record, floor) {
-                bytes += admission.transaction.size();
-                admissions.push(admission);
-            }
-        }
-        Some(Progress::CaughtUp)
+        self.step(admissions, false)
     }
 
-    fn read_from_disk(&mut self, admissions: &mut Vec<Admission>) {
-        let in_memory_from = self.shared.tail().start();
-        let floor = self.follow_floor();
-        let segment = self.shared.catalog().first_segment_from(self.after.next().segment());
-        let Some(segment) = segment.filter(|segment| segment.start() < in_memory_from) else {
-            self.after = self.after.max(in_memory_from.previous());
-            return;
+    /// `None` if it needs the disk, and may not or cannot read it.
+    fn step(&mut self, admissions: &mut Vec<Admission>, may_use_disk: bool) -> Option<Progress> {
+        let shared = self.shared.clone();
+        let catalog = shared.catalog();
+        let (floor, generation) = (catalog.floor(), catalog.ancestry.generation());
+        self.take_bearings(&catalog);
+        let (step, was_checked) = (self.next_step(&catalog.ancestry), catalog.ancestry.frontier().is_none());
+        drop(catalog);
+
+        let (before, mut found) = (self.clone(), Vec::new());
+        let progress = match step {
+            Step::Log { limit, is_frontier } => match self.read_log(&mut found, limit, floor, may_use_disk) {
+                Some(Reached::End) => Some(Progress::CaughtUp),
+                Some(Reached::Limit) if is_frontier => Some(Progress::Waiting),
+                reached => reached.map(|_| Progress::More),
+            },
+            Step::Promoted(group) if may_use_disk => self.read_promoted(&mut found, &group),
+            Step::Promoted(_) => None,
         };
-        let (offset, mut on_boundary) = self.starting_point(&segment);
-        // What is in memory may not be in the file yet.
-        let growing = in_memory_from.segment() == segment.number() && !segment.is_compacted();
-        let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
-        while scanner.offset() < offset + STEP_BYTES as u32 {
-            let found = scanner.next();
-            if let Err(error) = scanner.check() {
-                // To go on might skip intact records. The disk will come back, or the janitor will give them up.
-                self.shared.report_failed_read(&segment, &error);
-                self.bookmark = None;
-                return std::thread::sleep(RETRY_REST);
-            }
-            if scanner.take_skipped() > 0 && on_boundary {
-                self.shared.report_damage(&segment);
-            }
-            let Some((_, record)) = found else {
-                let end = Position::new(segment.number() + 1, 0).min(in_memory_from);
-                self.after = self.after.max(end.previous());
-                self.bookmark = None;
-                return;
-            };
-            on_boundary = true;
-            if record.position > self.after {
-                self.after = record.position;
-                admissions.extend(self.select(&record, floor));
-            }
+
+        let ancestry = &shared.catalog().ancestry;
+        if ancestry.generation() != generation {
+            // It may have crossed a gap that nobody knew of.
+            *self = before;
+            return Some(Progress::More);
         }
-        self.bookmark = Some((Arc::downgrade(&segment), scanner.offset()));
+        admissions.extend(found.into_iter().filter(|admission| !is_repeat(admission.cursor, ancestry)));
+        if progress == Some(Progress::CaughtUp) && was_checked && self.course == Course::Guarded(None) {
+            self.course = Course::Straight;
+        }
+        progress
     }
 
-    /// The floor for the next step. If it has fallen to reveal something that was passed over, the stream starts anew.
-    fn follow_floor(&mut self) -> Slice {
-        let catalog = self.shared.catalog();
+    /// Starts anew if the floor has fallen to reveal something that was passed over, and changes course for damage.
+    fn take_bearings(&mut self, catalog: &Catalog) {
         if self.last_hidden >= Some(catalog.floor()) {
-            (self.last_hidden, self.after, self.bookmark) = (None, Position(0), None);
+            (self.last_hidden, self.walk, self.course) = (None, Walk::after(Position(0)), Course::Straight);
         }
         self.last_hidden = self.last_hidden.max(catalog.last_hidden());
-        catalog.floor()
-    }
 
-    /// An offset at or before the next record, and whether a record surely begins there. A client can make up a
-    /// cursor, and that must not pass for damage.
-    fn starting_point(&self, segment: &Arc<Segment>) -> (u32, bool) {
-        match &self.bookmark {
-            Some((marked, offset)) if marked.as_ptr() == Arc::as_ptr(segment) => (*offset, true),
-            _ if self.after.segment() == segment.number() && !segment.is_compacted() => (self.after.origin(), false),
-            _ => (0, true),
+        let (ancestry, next) = (&catalog.ancestry, self.walk.after.next());
+        let is_stuck = ancestry.is_stuck() && ancestry.frontier().is_some_and(|frontier| frontier <= next);
+        match (self.course, self.at_gaps) {
+            (Course::Straight, AtGaps::Wait | AtGaps::Overrun) if ancestry.has_gap_from(next) => {
+                self.course = Course::Guarded(None)
+            }
+            (Course::Guarded(_), AtGaps::Overrun) if is_stuck => self.course = Course::Overran(self.walk.after),
+            (Course::Overran(from), AtGaps::Wait) => {
+                (self.walk, self.course) = (Walk::after(from.min(self.walk.after)), Course::Guarded(None));
+            }
+            _ => {}
         }
     }
 
-    fn select(&self, record: &Record, floor: Slice) -> Option<Admission> {
-        let id = record.transaction.id();
-        (u64::from(id.sample_number()) % self.sample == 0 && id.slice() >= floor).then(|| Admission {
-            cursor: Cursor { last_hidden: self.last_hidden, ..Cursor::at(&self.shared, record.position) },
-            admitted_at_ms: record.admitted_at_ms,
-            transaction: record.transaction.clone(),
-        })
-    }
-}
-
-/// A place in one pool's order of admission. As text it is 24 hex digits, and up to 16 more if anything was hidden.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Cursor {
-    run: u32,
-    position: Position,
-    last_hidden: Option<Slice>,
-}
-
-impl Cursor {
-    pub(crate) fn at(shared: &Shared, position: Position) -> Self {
-        Self { run: shared.runs.tag_at(position), position, last_hidden: None }
-    }
-
-    pub(crate) fn belongs_to(self, shared: &Shared) -> bool {
-        self.run == shared.runs.tag_at(self.position) && self.position <= shared.tail().last()
-    }
-
-    /// Rises in the order of admission, among the cursors of one pool.
-    pub fn position(self) -> u64 {
-        self.position.0
-    }
-
-    /// The same place, for a reader that does not want to start anew if something hidden before it comes back.
-    pub fn without_hidden(self) -> Self {
-        Self { last_hidden: None, ..self }
-    }
-}
-
-/// Text that is not a cursor.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("that is not a cursor; pass one from a line of the admissions stream, unchanged")]
-pub struct MalformedCursor;
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Every line of a stream has one, and padded numbers are slow to format.
-        let number = u128::from(self.run) << 64 | u128::from(self.position.0);
-        formatter.write_str(const_hex::Buffer::<12>::new().format_slice(&number.to_be_bytes()[4..]))?;
-        self.last_hidden.map_or(Ok(()), |slice| write!(formatter, "-{:x}", slice.0))
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = MalformedCursor;
-
-    fn from_str(text: &str) -> Result<Self, MalformedCursor> {
-        let (text, last_hidden) = match text.split_once('-') {
-            Some((text, slice)) => (text, Some(Slice(u64::from_str_radix(slice, 16).map_err(|_| MalformedCursor)?))),
-            None => (text, None),
+    fn next_step(&self, ancestry: &Ancestry) -> Step {
+        let Course::Guarded(last_promoted) = self.course else {
+            return Step::Log { limit: Position::END, is_frontier: false };
         };
-        if text.len() != 24 || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
-            return Err(MalformedCursor);
+        let (next, frontier) = (self.walk.after.next(), ancestry.frontier().unwrap_or(Position::END));
+        let group = ancestry.first_group_from(next).filter(|&(child, _)| child == next && child < frontier);
+        if let Some(rest) = group.and_then(|(_, group)| group.part_after(last_promoted, STEP_RECORDS)) {
+            return Step::Promoted(rest);
         }
-        let number = u128::from_str_radix(text, 16).map_err(|_| MalformedCursor)?;
-        Ok(Self { run: (number >> 64) as u32, position: Position(number as u64), last_hidden })
+        let limit = ancestry.first_group_from(next.next()).map_or(frontier, |(child, _)| child.min(frontier));
+        Step::Log { limit, is_frontier: limit == frontier }
+    }
+
+    fn read_log(
+        &mut self,
+        found: &mut Vec<Admission>,
+        limit: Position,
+        floor: Slice,
+        may_use_disk: bool,
+    ) -> Option<Reached> {
+        let (mut walk, course) = (self.walk.clone(), self.course.past_promoted());
+        let mut visit = |record: &Record| {
+            let is_wanted = self.is_sampled(record.transaction.id()) && record.transaction.id().slice() >= floor;
+            found.extend(is_wanted.then(|| Admission {
+                cursor: self.cursor_at(record.position, course),
+                admitted_at_ms: record.admitted_at_ms,
+                transaction: record.transaction.clone(),
+            }));
+            is_wanted
+        };
+        let reached = walk.step_in_memory(&self.shared, limit, &mut visit).or_else(|| {
+            may_use_disk.then(|| walk.step_on_disk(&self.shared, limit, visit))?.ok().and(Some(Reached::Midway))
+        });
+        if walk.after > self.walk.after {
+            self.course = course;
+        }
+        self.walk = walk;
+        reached
+    }
+
+    fn read_promoted(&mut self, found: &mut Vec<Admission>, group: &Group) -> Option<Progress> {
+        let mut bytes = 0;
+        for (position, id) in &group.members {
+            let transaction = if self.is_sampled(id) { self.shared.get(id).ok()? } else { None };
+            self.course = Course::Guarded(Some(*position));
+            let (cursor, admitted_at_ms) = (self.cursor_at(self.walk.after, self.course), group.admitted_at_ms);
+            bytes += transaction.as_ref().map_or(0, Transaction::size);
+            found.extend(transaction.map(|transaction| Admission { cursor, admitted_at_ms, transaction }));
+            if bytes >= STEP_BYTES {
+                break;
+            }
+        }
+        Some(Progress::More)
+    }
+
+    fn is_sampled(&self, id: &TransactionId) -> bool {
+        u64::from(id.sample_number()) % self.sample == 0
+    }
+
+    fn cursor_at(&self, position: Position, course: Course) -> Cursor {
+        Cursor { run: self.shared.runs.tag_at(position), position, last_hidden: self.last_hidden, course }
+    }
+}
+
+/// Whether a line is of a record that the stream has given already, ahead of a child.
+fn is_repeat(line: Cursor, ancestry: &Ancestry) -> bool {
+    match line.course {
+        Course::Straight | Course::Guarded(Some(_)) => false,
+        Course::Guarded(None) => ancestry.promotion_of(line.position).is_some(),
+        Course::Overran(from) => ancestry.promotion_of(line.position).is_some_and(|child| child <= from),
     }
 }

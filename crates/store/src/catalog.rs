@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use tidewire_transaction::{SetHash, Slice, Summary, TransactionId};
 
 use crate::ReadError;
+use crate::ancestry::Ancestry;
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators};
@@ -22,6 +23,8 @@ pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
     slices: BTreeMap<Slice, Contents>,
     locators: Locators,
+    /// Under this lock, so that nobody sees damage without its gap.
+    pub ancestry: Ancestry,
     /// The first slice that is not hidden.
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
@@ -80,6 +83,7 @@ impl Catalog {
             segments: BTreeMap::new(),
             slices: BTreeMap::new(),
             locators: Locators::default(),
+            ancestry: Ancestry::default(),
             floor,
             kept_from: Slice(0),
             writing: 0,
@@ -130,12 +134,16 @@ impl Catalog {
     ///
     /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing], copied_from: Slice) -> u64 {
-        let was_damaged = self.filed_mut(rewritten.number()).damaged;
-        let shares = self.take_out(rewritten.number());
+        let number = rewritten.number();
+        let was_damaged = self.filed_mut(number).damaged;
+        let shares = self.take_out(number);
         self.insert(rewritten, listings, 0);
         let losses = self.note_losses(shares, listings);
         let lost = losses.iter().filter(|(slice, _)| *slice >= copied_from).map(|(_, count)| u64::from(*count)).sum();
-        self.stats.damage_found += u64::from(lost > 0 && !was_damaged);
+        if lost > 0 {
+            self.stats.damage_found += u64::from(!was_damaged);
+            self.ancestry.note_gap(number);
+        }
         lost
     }
 
@@ -154,6 +162,7 @@ impl Catalog {
             if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
         }
         self.floor = floor;
+        self.ancestry.note_floor(floor);
         self.keep_from(self.kept_from.min(floor));
     }
 
@@ -165,13 +174,16 @@ impl Catalog {
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
     pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
         let news = self.current(segment).is_some_and(|filed| !std::mem::replace(&mut filed.damaged, true));
-        self.stats.damage_found += u64::from(news);
+        if news {
+            self.note_damage(segment.number());
+        }
         news
     }
 
-    /// Counts damage that has left no segment to mark.
-    pub fn count_damage(&mut self) {
+    /// Counts damage, which may have left no segment to mark.
+    pub fn note_damage(&mut self, number: u64) {
         self.stats.damage_found += 1;
+        self.ancestry.note_gap(number);
     }
 
     /// Returns whether the disk was thought to be readable until now.
@@ -215,6 +227,10 @@ impl Catalog {
     /// The segments that the writer is done with, oldest first.
     pub fn finished(&self) -> impl Iterator<Item = &Filed> {
         self.segments.range(..self.writing).map(|(_, filed)| filed)
+    }
+
+    pub fn first_finished_from(&self, number: u64) -> Option<Arc<Segment>> {
+        self.first_segment_from(number).filter(|segment| segment.number() < self.writing)
     }
 
     /// The segment that the writer is in.

@@ -1,10 +1,12 @@
-//! The files of a pool: their names, and the two small ones that are not segments.
+//! The files of a pool: their names, and the small ones that are not segments.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::{Buf, BufMut};
 
+use crate::error::POISONED;
 use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
 use crate::manifest::{self, Manifest, Watermark};
 use crate::record::{Checksum, Position};
@@ -15,9 +17,12 @@ use crate::{Disk, DiskError, File, OpenError};
 const FORMAT: &str = "format";
 const FORMAT_HEADING: &str = "tidewire pool, format ";
 const WATERMARK: &str = "synced";
+const ROLL: &str = "roll";
 /// Where a file is prepared before it is renamed into place.
 const DRAFT: &str = "draft";
 const SEGMENT_SUFFIX: &str = ".segment";
+/// An empty file that says that a segment has lost records.
+const GAP_SUFFIX: &str = ".gap";
 
 /// Two random numbers that a pool keeps for life.
 #[derive(Debug, Clone, Copy)]
@@ -32,6 +37,9 @@ pub(crate) struct Folder {
     disk: Box<dyn Disk>,
     identity: Identity,
     watermark: Arc<dyn File>,
+    roll_file: Arc<dyn File>,
+    /// Locked while the file is written, which the writer and the janitor each do once for a segment.
+    roll: Mutex<BTreeSet<u64>>,
 }
 
 impl Folder {
@@ -49,9 +57,10 @@ impl Folder {
         if has(FORMAT) && has(DRAFT) {
             disk.remove(DRAFT)?;
         }
-        let watermark = if has(WATERMARK) { disk.open(WATERMARK)? } else { disk.create(WATERMARK)? };
+        let open_or_create = |name| if has(name) { disk.open(name) } else { disk.create(name) };
+        let (watermark, roll_file) = (open_or_create(WATERMARK)?, open_or_create(ROLL)?);
         disk.sync()?;
-        Ok(Self { disk, identity, watermark })
+        Ok(Self { disk, identity, watermark, roll_file, roll: Mutex::default() })
     }
 
     pub fn identity(&self) -> Identity {
@@ -65,12 +74,36 @@ impl Folder {
     /// Reads around bad sectors in the watermark, and gives its file for confirming them.
     pub fn manifest(&self, unreadable: &mut Unreadable) -> io::Result<(Manifest, &dyn File)> {
         let watermark = read_watermark(&*self.watermark, self.identity, unreadable);
-        Ok((Manifest::read(&*self.disk, segments(&*self.disk)?, watermark)?, &*self.watermark))
+        let roll = manifest::read_roll(&*self.roll_file, self.checksum(0)).unwrap_or_default();
+        Ok((Manifest::read(&*self.disk, segments(&*self.disk)?, roll, watermark)?, &*self.watermark))
     }
 
     /// See [`manifest::set_count`].
     pub fn set_count(&self, segment: u64, count: Option<u32>) -> io::Result<()> {
         manifest::set_count(&*self.disk, segment, count)
+    }
+
+    /// Changes the [roll](manifest), and syncs it.
+    pub fn change_roll(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> Result<(), DiskError> {
+        let mut roll = self.roll.lock().expect(POISONED);
+        change(&mut roll);
+        manifest::write_roll(&*self.roll_file, self.checksum(0), &roll)
+    }
+
+    /// The segments that earlier runs found [gaps](crate::ancestry) in.
+    pub fn gaps(&self) -> io::Result<Vec<u64>> {
+        Ok(self.disk.list()?.iter().filter_map(|name| number_before(GAP_SUFFIX, name)).collect())
+    }
+
+    /// Call it before the evidence of a loss is cleared away.
+    pub fn record_gap(&self, segment: u64) -> Result<(), DiskError> {
+        self.disk.create(&numbered(segment, GAP_SUFFIX)).map_err(DiskError::stalled)?;
+        self.sync().map_err(DiskError::failed)
+    }
+
+    /// One that stays only costs the next run a check.
+    pub fn forget_gap(&self, segment: u64) {
+        let _ = self.disk.remove(&numbered(segment, GAP_SUFFIX));
     }
 
     /// Records a new run, and returns the number of its first segment with the list of runs.
@@ -132,7 +165,8 @@ pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError
     let identity = read_format(&*disk.open(FORMAT)?)?;
     let watermark = disk.open(WATERMARK).ok();
     let watermark = watermark.and_then(|file| read_watermark(&*file, identity, &mut Unreadable::default()));
-    Ok((identity, Manifest::read(disk, segments(disk)?, watermark)?))
+    let roll = disk.open(ROLL).ok().and_then(|file| manifest::read_roll(&*file, Checksum::new(identity.secret, 0)));
+    Ok((identity, Manifest::read(disk, segments(disk)?, roll.unwrap_or_default(), watermark)?))
 }
 
 /// The numbers of all segments, oldest first.
@@ -150,12 +184,20 @@ fn read_watermark(file: &dyn File, identity: Identity, unreadable: &mut Unreadab
 }
 
 pub(crate) fn segment_name(number: u64) -> String {
-    format!("{number:012}{SEGMENT_SUFFIX}")
+    numbered(number, SEGMENT_SUFFIX)
 }
 
 fn segment_number(name: &str) -> Option<u64> {
-    let number = name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()?;
-    (number < Position::SEGMENT_LIMIT && segment_name(number) == name).then_some(number)
+    number_before(SEGMENT_SUFFIX, name)
+}
+
+fn numbered(number: u64, suffix: &str) -> String {
+    format!("{number:012}{suffix}")
+}
+
+fn number_before(suffix: &str, name: &str) -> Option<u64> {
+    let number = name.strip_suffix(suffix)?.parse().ok()?;
+    (number < Position::SEGMENT_LIMIT && numbered(number, suffix) == name).then_some(number)
 }
 
 /// It carries a checksum because, with a wrong secret, every record would look damaged and be thrown away.

@@ -4,17 +4,19 @@
 //! then takes the old one's name. Records keep their positions, so the order of admission and every cursor survive.
 
 use std::io::ErrorKind;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use tidewire_transaction::Slice;
 
+use crate::ancestry_check::AncestryCheck;
 use crate::catalog::{Catalog, Filed};
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
 use crate::record::Scanner;
 use crate::rows::Rows;
+use crate::scrub::Scrub;
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::table::Table;
@@ -36,6 +38,9 @@ pub(crate) struct Janitor {
     shared: Arc<Shared>,
     /// Locked for the length of a job, since the owner may lend a hand.
     folder: Mutex<Arc<Folder>>,
+    ancestry_check: Mutex<AncestryCheck>,
+    /// How long a pass of the scrub is to take, once the owner has said.
+    pub scrub_period: OnceLock<Duration>,
 }
 
 enum Job {
@@ -54,11 +59,17 @@ pub(crate) enum BadSectors {
 
 impl Janitor {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>) -> Self {
-        Self { shared, folder: folder.into() }
+        Self {
+            shared,
+            folder: folder.into(),
+            ancestry_check: AncestryCheck::new().into(),
+            scrub_period: OnceLock::new(),
+        }
     }
 
     pub fn run(&self) {
         let (mut stalled_since, mut files_checked_at) = (None::<Instant>, Instant::now());
+        let mut scrub = Scrub::new();
         while !self.shared.is_closing() {
             if files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
@@ -73,6 +84,10 @@ impl Janitor {
             }
             let stalled = outcome.is_err();
             stalled_since = stalled.then(|| stalled_since.unwrap_or_else(Instant::now));
+            self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period));
+            if self.check_ancestry(TICK) {
+                continue;
+            }
             let idle = |catalog: &mut Catalog| {
                 !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config).is_none())
             };
@@ -98,6 +113,23 @@ impl Janitor {
                 self.shared.report_damage(&segment);
             }
         }
+    }
+
+    /// Goes on with the check that follows damage, for about so long. Returns whether it could go on at once.
+    pub fn check_ancestry(&self, time: Duration) -> bool {
+        let (mut check, began) = (self.ancestry_check.lock().expect(POISONED), Instant::now());
+        while check.step(&self.shared) {
+            if began.elapsed() >= time || self.shared.is_closing() {
+                return true;
+            }
+        }
+        let folder = self.folder.lock().expect(POISONED);
+        let mut catalog = self.shared.catalog();
+        let kept_from = catalog.kept_from();
+        let closed = catalog.ancestry.expire_before(kept_from);
+        drop(catalog);
+        closed.into_iter().for_each(|segment| folder.forget_gap(segment));
+        false
     }
 
     /// Does jobs until there are none, or one fails.
@@ -136,6 +168,7 @@ impl Janitor {
 
     /// If a loss of power brings the file back, everything in it has still expired.
     fn delete(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {
+        folder.change_roll(|roll| _ = roll.remove(&segment.number()))?;
         folder.set_count(segment.number(), None).map_err(DiskError::stalled)?;
         folder.sync().map_err(DiskError::failed)?;
         folder.remove_segment(segment.number()).map_err(DiskError::stalled)?;
@@ -154,15 +187,18 @@ impl Janitor {
     fn rewrite(&self, folder: &Folder, segment: &Segment, bad_sectors: BadSectors) -> Result<(), DiskError> {
         let draft = folder.create_draft().map_err(DiskError::stalled)?;
         let mut unreadable = Unreadable::default();
-        let records = match bad_sectors {
+        let mut records = match bad_sectors {
             BadSectors::WaitFor => segment.scan(0..u32::MAX),
             BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
         };
         let kept_from = self.shared.catalog().kept_from();
-        let written = self.copy_survivors(segment, records, kept_from, &*draft).and_then(|rows| {
+        let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
+        let has_gap = records.take_skipped() > 0 || self.shared.catalog().needs_mending(segment.number());
+        let written = written.and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
+            has_gap.then(|| folder.record_gap(segment.number())).transpose()?;
             folder.set_count(segment.number(), Some(rows.count())).map_err(DiskError::stalled)?;
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
             Ok((table, listings))
@@ -186,7 +222,7 @@ impl Janitor {
     fn copy_survivors(
         &self,
         segment: &Segment,
-        mut records: Scanner,
+        records: &mut Scanner,
         kept_from: Slice,
         draft: &dyn File,
     ) -> Result<Rows, DiskError> {

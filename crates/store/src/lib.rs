@@ -8,12 +8,15 @@
 //!
 //! - The owner of the [`Store`] inserts, and asks the index.
 //! - The *writer* thread appends what was inserted, and syncs it when asked.
-//! - The *janitor* thread seals, deletes and rewrites segments.
+//! - The *janitor* thread seals, deletes and rewrites segments, looks for damage, and checks the order after it.
 //! - Any number of [`Reader`]s fetch bodies, list IDs and follow the [`Admissions`].
 
 mod admissions;
+mod ancestry;
+mod ancestry_check;
 mod block_cache;
 mod catalog;
+mod cursor;
 mod disk;
 mod error;
 mod flaw;
@@ -28,6 +31,7 @@ mod record;
 mod recovery;
 mod rows;
 mod runs;
+mod scrub;
 mod seek;
 mod segment;
 mod shared;
@@ -36,10 +40,12 @@ mod table;
 mod tail;
 mod unreadable;
 mod verify;
+mod walk;
 mod writer;
 
-pub use admissions::{Admission, Admissions, Cursor, MalformedCursor, Progress};
+pub use admissions::{Admission, Admissions, Progress};
 pub use catalog::Stats;
+pub use cursor::{Cursor, MalformedCursor};
 pub use disk::{Directory, Disk, File};
 pub use error::{DiskError, OpenError, ReadError};
 pub use flaw::Flaw;

@@ -4,16 +4,23 @@
 //! it holds. Unlike a list in one file, entries cannot be torn, and can be dropped on a full disk, which is when deleting
 //! matters most. The segment that is still being written is vouched for by the watermark instead.
 //!
-//! An entry is made only once its segment is synced, and is durably gone before the segment is deleted. So no crash
-//! looks like a loss.
+//! Whoever removes a segment may take its entry along, since their names begin alike. So one more file, the *roll*, lists
+//! the numbers of all finished segments. It is overwritten in place, and one that is torn counts as empty.
+//!
+//! A segment is entered in either only once it is synced, and is durably gone from both before it is deleted. So no
+//! crash looks like a loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::record::Position;
-use crate::{Disk, Flaw};
+use bytes::BufMut;
+
+use crate::record::{Checksum, Position};
+use crate::{Disk, DiskError, File, Flaw};
 
 const SUFFIX: &str = ".count";
+/// Far more than any pool's roll takes.
+const ROLL_SIZE_MAX: u64 = 1 << 20;
 
 /// How much of the newest segment is known to be synced.
 ///
@@ -30,15 +37,22 @@ pub(crate) struct Manifest {
     /// Those that have a file, oldest first.
     pub present: Vec<u64>,
     counts: BTreeMap<u64, u32>,
+    roll: BTreeSet<u64>,
     watermark: Option<Watermark>,
 }
 
 impl Manifest {
-    pub fn read(disk: &dyn Disk, present: Vec<u64>, watermark: Option<Watermark>) -> io::Result<Self> {
+    pub fn read(
+        disk: &dyn Disk,
+        present: Vec<u64>,
+        roll: BTreeSet<u64>,
+        watermark: Option<Watermark>,
+    ) -> io::Result<Self> {
         let mut entries = list(disk)?;
         // A crash can leave the entries from both before and after a rewrite. The lower count, which is newer, wins.
         entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.count));
-        Ok(Self { present, counts: entries.iter().map(|entry| (entry.segment, entry.count)).collect(), watermark })
+        let counts = entries.iter().map(|entry| (entry.segment, entry.count)).collect();
+        Ok(Self { present, counts, roll, watermark })
     }
 
     /// How many transactions a finished segment should hold.
@@ -53,15 +67,34 @@ impl Manifest {
         was_being_written.then(|| watermark.map_or(0, |watermark| watermark.offset))
     }
 
-    /// The segments that should have a file and have none, each with what that has cost.
-    pub fn missing(&self) -> BTreeMap<u64, Flaw> {
+    /// The segments that should have a file and have none, each with what that has cost if that is known.
+    pub fn missing(&self) -> BTreeMap<u64, Option<Flaw>> {
+        let is_absent = |segment: &u64| self.present.binary_search(segment).is_err();
         // A segment is deleted only once there is a newer one.
         let unfinished = self.watermark.filter(|watermark| self.present.last() < Some(&watermark.segment));
         let unfinished = unfinished.map(|watermark| (watermark.segment, Flaw::LostBytes(watermark.offset.into())));
-        let finished = self.counts.iter().filter(|(segment, _)| self.present.binary_search(segment).is_err());
+        let finished = self.counts.iter().filter(|(segment, _)| is_absent(segment));
         let finished = finished.map(|(&segment, &count)| (segment, Flaw::LostTransactions(count.into())));
-        unfinished.into_iter().chain(finished).collect()
+        let enrolled = self.roll.iter().copied().filter(is_absent).map(|segment| (segment, None));
+        enrolled.chain(unfinished.into_iter().chain(finished).map(|(segment, loss)| (segment, Some(loss)))).collect()
     }
+}
+
+/// The numbers on the roll, if it is intact.
+pub(crate) fn read_roll(file: &dyn File, checksum: Checksum) -> Option<BTreeSet<u64>> {
+    let mut bytes = vec![0; file.size().ok()?.min(ROLL_SIZE_MAX) as usize];
+    file.read(0, &mut bytes).ok()?;
+    let numbers = checksum.verify(0, &bytes)?.as_chunks().0;
+    Some(numbers.iter().copied().map(u64::from_be_bytes).filter(|&it| it < Position::SEGMENT_LIMIT).collect())
+}
+
+/// A full disk gets an empty roll, since it must not keep a segment from being deleted.
+pub(crate) fn write_roll(file: &dyn File, checksum: Checksum, roll: &BTreeSet<u64>) -> Result<(), DiskError> {
+    let mut bytes = Vec::new();
+    checksum.append(0, &mut bytes, |fields| roll.iter().for_each(|&segment| fields.put_u64(segment)));
+    let size = file.write(0, &bytes).map_or(0, |()| bytes.len());
+    file.truncate(size as u64).map_err(DiskError::stalled)?;
+    file.sync().map_err(DiskError::failed)
 }
 
 /// Says how many transactions a finished segment holds, or with `None` that it may go. The folder is not synced.

@@ -59,11 +59,13 @@ impl Reader {
 
     /// One transaction, if it is held.
     pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
-        let Some((segment, place)) = self.shared.find(id)? else { return Ok(None) };
-        if let Some(recent) = self.shared.tail().get(segment.position(place), &mut 0) {
-            return Ok(Some(recent.detached()));
-        }
-        self.shared.read(&segment, id, place)
+        self.shared.get(id)
+    }
+
+    /// Whether every unexpired ancestor of what is held is held too. After damage that is in doubt until the log has been
+    /// checked, and false until what it took is back. Never waits.
+    pub fn has_all_ancestors(&self) -> bool {
+        self.shared.catalog().ancestry.frontier().is_none()
     }
 
     /// The IDs held with a stamp in this range, in ascending order, with an error in place of a slice that cannot be

@@ -24,6 +24,8 @@ pub(crate) struct Position(pub u64);
 impl Position {
     pub const ORIGIN_LIMIT: u64 = SEGMENT_SIZE_MAX;
     pub const SEGMENT_LIMIT: u64 = u64::MAX / Self::ORIGIN_LIMIT;
+    /// Beyond every record.
+    pub const END: Self = Self(u64::MAX);
 
     pub fn new(segment: u64, origin: u32) -> Self {
         debug_assert!(u64::from(origin) < Self::ORIGIN_LIMIT);
@@ -43,7 +45,7 @@ impl Position {
     }
 
     pub fn previous(self) -> Self {
-        Self(self.0 - 1)
+        Self(self.0.saturating_sub(1))
     }
 }
 
@@ -183,6 +185,27 @@ impl<'a> Scanner<'a> {
         std::mem::take(&mut self.skipped)
     }
 
+    /// Passes the records that begin before `offset`, checking only their checksums, which is several times as fast.
+    pub fn skim_to(&mut self, offset: u32) {
+        let measure =
+            |checksum, at, bytes: &[u8]| Some((HEADER_SIZE + Record::open(checksum, at, bytes)?.2.len() as u32, ()));
+        while self.rest.start < offset && self.advance(measure).is_some() {}
+    }
+
+    /// Finds the next offset at which `parse` gives a record's size and anything else, and moves past that record.
+    fn advance<T>(&mut self, parse: impl Fn(Checksum, u32, &[u8]) -> Option<(u32, T)>) -> Option<(u32, T)> {
+        while !self.rest.is_empty() && self.failure.is_none() {
+            let offset = self.rest.start;
+            if let Some((size, found)) = parse(self.checksum, offset, self.window()) {
+                self.rest.start += size;
+                return Some((offset, found));
+            }
+            self.rest.start += 1;
+            self.skipped += 1;
+        }
+        None
+    }
+
     /// The bytes from the current offset on: enough for any record, or all that are left.
     fn window(&mut self) -> &[u8] {
         let used = (self.rest.start - self.buffer_offset) as usize;
@@ -206,15 +229,6 @@ impl Iterator for Scanner<'_> {
     type Item = (u32, Record);
 
     fn next(&mut self) -> Option<(u32, Record)> {
-        while !self.rest.is_empty() && self.failure.is_none() {
-            let offset = self.rest.start;
-            if let Some(record) = Record::decode(self.checksum, offset, self.window()) {
-                self.rest.start += record.size();
-                return Some((offset, record));
-            }
-            self.rest.start += 1;
-            self.skipped += 1;
-        }
-        None
+        self.advance(|checksum, at, bytes| Record::decode(checksum, at, bytes).map(|record| (record.size(), record)))
     }
 }

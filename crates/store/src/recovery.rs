@@ -26,6 +26,7 @@ pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Run
     let (mut catalog, mut unreadable) = (Catalog::new(floor), Unreadable::default());
     let (manifest, watermark_file) = folder.manifest(&mut unreadable)?;
     confirm_lost(folder, watermark_file, &unreadable)?;
+    folder.gaps()?.into_iter().for_each(|segment| catalog.ancestry.note_gap(segment));
     for &number in &manifest.present {
         let (file, checksum) = (folder.open_segment(number)?, folder.checksum(number));
         let size = file.size()?;
@@ -45,10 +46,13 @@ pub(crate) fn recover(folder: &Folder, floor: Slice) -> io::Result<(Catalog, Run
     let missing = manifest.missing();
     let (number, runs) = folder.begin_run(manifest.present.iter().chain(missing.keys()).max().copied())?;
     for (segment, loss) in missing {
-        tracing::error!(segment, "a segment's file is missing, so {loss}; they will be fetched from peers");
-        catalog.count_damage();
+        let loss = loss.map(tracing::field::display);
+        tracing::error!(segment, loss, "a segment's file is missing; what it held will be fetched from peers");
+        catalog.note_damage(segment);
+        folder.record_gap(segment).map_err(io::Error::other)?;
         folder.set_count(segment, None)?;
     }
+    folder.change_roll(|roll| roll.extend(&manifest.present)).map_err(io::Error::other)?;
     let active = Arc::new(Segment::open(folder.checksum(number), folder.create_segment(number)?, Rows::default()));
     folder.sync()?;
     catalog.insert(active.clone(), &[], 0);
@@ -95,6 +99,7 @@ fn recover_unsealed(
     if has_gaps || lost > Some(0) || (is_newest && end < synced) {
         tracing::error!(segment = number, lost, "found damage on the disk; what it held will be fetched from peers");
         catalog.mark_damaged(&segment);
+        folder.record_gap(number).map_err(io::Error::other)?;
     }
     Ok(count)
 }

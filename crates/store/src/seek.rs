@@ -20,7 +20,7 @@ const BISECT_MIN: u32 = 256 * 1024;
 pub(crate) fn before_time(shared: &Arc<Shared>, admitted_at_ms: u64) -> Result<Cursor, ReadError> {
     let is_earlier = |record: &Record| record.admitted_at_ms < admitted_at_ms;
     let mut cursor = Cursor::at(shared, earlier_record(shared, is_earlier)?.unwrap_or(Position(0)));
-    let mut log = Admissions::new(shared.clone(), Some(cursor), NonZeroU64::MIN);
+    let mut log = Admissions::new(shared.clone(), Some(cursor), NonZeroU64::MIN).in_any_order();
     loop {
         let mut found = Vec::new();
         let progress = log.read(&mut found);
@@ -28,7 +28,7 @@ pub(crate) fn before_time(shared: &Arc<Shared>, admitted_at_ms: u64) -> Result<C
             if admission.admitted_at_ms >= admitted_at_ms {
                 return Ok(cursor);
             }
-            cursor = admission.cursor;
+            cursor = Cursor { course: cursor.course, ..admission.cursor };
         }
         if progress == Progress::CaughtUp {
             return Ok(cursor);

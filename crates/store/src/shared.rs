@@ -80,6 +80,15 @@ impl Shared {
         Ok(None)
     }
 
+    /// One transaction, if it is held and intact.
+    pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
+        let Some((segment, place)) = self.find(id)? else { return Ok(None) };
+        if let Some(recent) = self.tail().get(segment.position(place), &mut 0) {
+            return Ok(Some(recent.detached()));
+        }
+        self.read(&segment, id, place)
+    }
+
     /// The transaction at a place on the disk, or `None` if it is damaged.
     pub fn read(&self, segment: &Segment, id: &TransactionId, place: Place) -> Result<Option<Transaction>, ReadError> {
         let found = self.ask(segment, |segment| segment.read(id, place))?;

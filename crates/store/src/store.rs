@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
@@ -57,6 +58,11 @@ impl Store {
         store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
         store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
         Ok(store)
+    }
+
+    /// From now on, looks for damage in the background, by reading every finished segment once in each `period`.
+    pub fn start_scrubbing(&self, period: Duration) {
+        self.janitor.scrub_period.get_or_init(|| period);
     }
 
     /// A handle for other threads.
@@ -191,7 +197,9 @@ impl Store {
     pub fn tidy(&self) -> Result<(), DiskError> {
         self.shared.flush()?;
         self.janitor.check_files();
-        self.janitor.work(BadSectors::GiveUp)
+        self.janitor.work(BadSectors::GiveUp)?;
+        self.janitor.check_ancestry(Duration::MAX);
+        Ok(())
     }
 
     /// Syncs everything and unlocks the folder. Dropping the store does the same, but cannot report a failure.

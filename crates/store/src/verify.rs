@@ -1,6 +1,6 @@
 //! Checking a whole pool without changing it.
 //!
-//! A running store finds damage only in what it reads. This reads everything, hashes each transaction again, and holds
+//! A running store takes an hour to look for damage. This reads everything at once, hashes each transaction again, and holds
 //! each index against the records that it lists, against the other indexes, and against the manifest.
 
 use std::collections::{BTreeMap, HashSet};
@@ -39,7 +39,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     let (mut found, mut holders) = (Verification::default(), BTreeMap::<Slice, Vec<_>>::new());
     progress(0, total);
     for (number, loss) in manifest.missing() {
-        found.note(number, [Flaw::Missing, loss]);
+        found.note(number, [Flaw::Missing].into_iter().chain(loss));
     }
     for &number in &manifest.present {
         let (file, checksum) = (disk.open(&segment_name(number))?, Checksum::new(identity.secret, number));

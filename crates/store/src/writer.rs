@@ -108,6 +108,7 @@ impl Writer {
         let number = self.segment.number() + 1;
         let count = self.segment.rows().count();
         self.folder.set_count(self.segment.number(), Some(count)).map_err(DiskError::stalled)?;
+        self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;
         let file = self.folder.create_segment(number).map_err(DiskError::stalled)?;
         self.folder.sync().map_err(DiskError::failed)?;
 

@@ -18,6 +18,7 @@ use super::lines::{Framing, Line, Style};
 use super::query::Wait;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared};
 use crate::crowd::{Client, Purpose};
+use crate::driver::LACKS_ANCESTORS;
 use crate::milestones::CaughtUp;
 
 /// Well within the minute after which proxies close a quiet connection.
@@ -59,14 +60,19 @@ pub(super) async fn stream(
     Query(options): Query<StreamOptions>,
 ) -> Result<Response, Problem> {
     let (follow, caught_up) = (options.follow.unwrap_or(true), api.milestones.caught_up());
+    let (is_part, is_whole) = (!follow && options.partial == Some(true), !follow && options.partial != Some(true));
     let feed = Feed::open(api.clone(), &client, &selection, follow).await?;
+    let feed = if is_part { feed.partial() } else { feed };
+    if is_whole && !api.pool.has_all_ancestors() {
+        return Err(Problem::not_ready(format_args!("{LACKS_ANCESTORS}; ask later, elsewhere, or with partial=true")));
+    }
     if !follow {
         api.require_whole_pool(caught_up, 0, options.partial)?;
         // A stream that meets the trouble later can only wait.
         api.pool.check_readable().map_err(Problem::busy)?;
     }
     let style = Style { framing: Framing::Lines, bodies: selection.bodies == Some(true), limit: usize::MAX };
-    let whole_since = (options.partial != Some(true)).then_some(caught_up);
+    let whole_since = is_whole.then_some(caught_up);
     let heartbeat_at = (options.heartbeats == Some(true)).then(Instant::now);
     Ok(Stream { api, client, feed, style, whole_since, heartbeat_at }.respond("application/x-ndjson"))
 }
@@ -187,6 +193,8 @@ impl Stream {
             let found = self.feed.next(deadline).await.or(Err(crate::driver::STOPPING))?;
             if !found.is_empty() {
                 break self.style.chunk(&self.client, &mut self.feed, &found);
+            } else if self.feed.is_held_up() && self.whole_since.is_some() {
+                return Err(LACKS_ANCESTORS.into());
             } else if self.heartbeat_at.is_some() {
                 break self.style.heartbeat(&mut self.feed);
             }

@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_store::{Admission, Admissions, Cursor, Progress};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use utoipa::IntoParams;
 
 use super::answer::Problem;
@@ -91,10 +91,18 @@ impl Feed {
         Ok(Self { api, log, key, sample, from_ms, follows, progress: Progress::More, _seat: seat })
     }
 
+    /// Makes it give all that is held, even past a child whose parent is lost to damage.
+    pub fn partial(self) -> Self {
+        Self { log: self.log.partial(), ..self }
+    }
+
     /// The next few admissions. There are none only at the deadline, or at the end of a feed that does not follow.
     pub async fn next(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
         let search_deadline = deadline.max(Instant::now() + SEARCH_TIME_MIN);
         loop {
+            if self.is_held_up() {
+                sleep(FOLLOW_INTERVAL).await;
+            }
             let mut found = match self.key.clone() {
                 Some(key) => self.step_by_key(key, deadline).await?,
                 None => self.step(deadline).await?,
@@ -112,6 +120,11 @@ impl Feed {
         self.progress == Progress::CaughtUp
     }
 
+    /// Whether it waits for a parent that damage may have taken.
+    pub fn is_held_up(&self) -> bool {
+        self.progress == Progress::Waiting
+    }
+
     pub fn has_ended(&self) -> bool {
         self.is_at_end() && !self.follows
     }
@@ -123,7 +136,8 @@ impl Feed {
 
     /// Takes back all that it has given since this admission.
     pub fn rewind(&mut self, to: &Admission) {
-        (self.log, self.progress) = (self.api.pool.admissions(Some(to.cursor), NonZeroU64::MIN), Progress::More);
+        self.log.rewind(to.cursor);
+        self.progress = Progress::More;
     }
 
     async fn step(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
@@ -139,16 +153,20 @@ impl Feed {
         Ok(found)
     }
 
-    /// Leaves the reading to the watcher, unless that is ahead.
+    /// Leaves the reading to the watcher, unless that is ahead, or the feed has crossed damage.
     async fn step_by_key(&mut self, key: Key, deadline: Instant) -> Result<Vec<Admission>, Problem> {
-        let position = self.log.cursor().position();
-        let waiter = self.follows.then(|| self.api.waiters.enlist(&self.api.pool, Topic::Key(key.clone())));
+        let cursor = self.log.cursor();
+        let (position, may_wait) = (cursor.position(), self.follows && cursor.is_straight());
+        let waiter = may_wait.then(|| self.api.waiters.enlist(&self.api.pool, Topic::Key(key.clone())));
         if let Some(waiter) = waiter.filter(|waiter| waiter.since.position() <= position) {
             let news = waiter.news(deadline).await.ok_or_else(stopping)?;
             if self.log.skip_to(news.read_to) {
                 self.progress = Progress::CaughtUp;
                 return Ok(news.admissions.iter().filter(|it| it.cursor.position() > position).cloned().collect());
             }
+        }
+        if self.is_at_end() && !cursor.is_straight() {
+            sleep(FOLLOW_INTERVAL).await;
         }
         let (api, mut log) = (self.api.clone(), self.log.clone());
         let search = move || (api.keys.as_ref().expect("it has parsed a key").search(&mut log, &key), log);

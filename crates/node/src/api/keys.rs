@@ -72,7 +72,10 @@ impl Keys {
         }
         let mut found = Vec::new();
         let progress = log.read(&mut found);
-        self.record(start, log.cursor(), &found);
+        let end = log.cursor();
+        if start.is_straight() && end.is_straight() {
+            self.record(start, end, &found);
+        }
         found.retain(|admission| self.rule.key(&admission.transaction).as_deref() == Some(&key.0));
         (found, progress)
     }

@@ -1,6 +1,7 @@
 //! The HTTP API.
 
 mod admissions;
+mod ancestors;
 mod answer;
 mod batch;
 mod browsers;

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use utoipa::{IntoParams, ToSchema};
 
+use super::ancestors::Children;
 use super::answer::{Accepted, Answer, Binary, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared, stopping};
@@ -146,13 +147,14 @@ impl Api {
         let mut refusals: Vec<_> = refusals.collect();
         self.validate(&mut transactions, &mut refusals).await?;
 
-        let caught_up = self.milestones.caught_up();
+        let (caught_up, children) = (self.milestones.caught_up(), Children::among(&transactions));
         let (reply, judgement) = oneshot::channel();
         let submission = Submission { transactions, for_bodies, for_answers, reply };
-        let answers = match self.hand_over(submission, judgement).await? {
+        let mut answers = match self.hand_over(submission, judgement).await? {
             Some(judgement) => self.answers(judgement, caught_up).await,
             None => Vec::new(),
         };
+        self.vouch_for_ancestors(children, &mut answers).await;
         // A driver that stopped before it answered may have taken some, so the batch cannot be refused as a whole.
         let mut answers = answers.into_iter().chain(std::iter::repeat_with(|| stopping().into()));
         Ok(refusals.into_iter().filter_map(|refusal| refusal.or_else(|| answers.next())).collect())

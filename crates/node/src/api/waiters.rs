@@ -125,13 +125,14 @@ impl Api {
     /// `None` if the node is stopping.
     async fn watch_while_wanted(&self) -> Option<()> {
         let mut start = self.waiters.table().read_to?;
-        let (mut log, mut wanted_at) = (self.pool.admissions(Some(start), NonZeroU64::MIN), Instant::now());
+        let log_after = |cursor| self.pool.admissions(Some(cursor), NonZeroU64::MIN).in_any_order();
+        let (mut log, mut wanted_at) = (log_after(start), Instant::now());
         loop {
             let (found, progress) = self.read_step(&mut log).await.ok()?;
             let end = log.cursor();
             if end.position() < start.position() {
                 // The log has started anew, to show what a wrong clock had hidden. Each stream sees to that itself.
-                log = self.pool.admissions(Some(start.without_hidden()), NonZeroU64::MIN);
+                log = log_after(start.without_hidden());
             } else {
                 self.keys.iter().for_each(|keys| keys.record(start, end, &found));
                 self.wake(found, end).await;
@@ -142,7 +143,7 @@ impl Api {
             }
             match progress {
                 Progress::More => tokio::task::yield_now().await,
-                Progress::CaughtUp => sleep(WATCH_INTERVAL).await,
+                Progress::Waiting | Progress::CaughtUp => sleep(WATCH_INTERVAL).await,
             }
         }
     }

@@ -28,7 +28,7 @@ use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
 pub use go_between::GoBetween;
-pub(crate) use pool::{DiskPool, SYNC_PATIENCE, Synced};
+pub(crate) use pool::{DiskPool, LACKS_ANCESTORS, SYNC_PATIENCE, Synced};
 pub(crate) use receipts::AwaitReceipts;
 use receipts::Receipts;
 pub(crate) use snapshot::Snapshot;

@@ -15,6 +15,8 @@ pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(800);
 /// Once a sync has been pending this long, newcomers are not even made to wait.
 const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 
+pub(crate) const LACKS_ANCESTORS: &str = "this node's disk may have lost a parent, which it has yet to get back";
+
 /// A store that also turns clients away while its syncs are stalling.
 pub(crate) struct DiskPool {
     pub store: Store,

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewire_protocol::{Counters, Event, PeerStatus, Status, Traffic};
 
-use super::Driver;
 use super::vitals::Totals;
+use super::{Driver, LACKS_ANCESTORS};
 use crate::status::{self, CatchUp, Recent};
 
 pub(crate) struct Snapshot {
@@ -26,6 +26,7 @@ pub(crate) struct Snapshot {
 impl Driver {
     pub(super) fn snapshot(&self) -> Snapshot {
         let (status, shortage, totals) = (self.relay.status(), self.relay.pool().shortage(), self.totals());
+        let lacks_ancestors = || (!self.network.bodies.has_all_ancestors()).then(|| LACKS_ANCESTORS.into());
         Snapshot {
             uptime: self.clocks.start.elapsed(),
             counters: self.relay.counters().clone(),
@@ -35,7 +36,7 @@ impl Driver {
             catch_up: self.vitals.catch_up(&status, totals),
             is_needed: self.vitals.is_needed(&status) || !self.receipts.is_empty(),
             busy: self.vitals.why_busy(&status, shortage),
-            not_ready: self.vitals.why_not_ready(&status, shortage),
+            not_ready: self.vitals.why_not_ready(&status, shortage).or_else(lacks_ancestors),
             status,
         }
     }

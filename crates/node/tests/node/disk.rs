@@ -30,7 +30,7 @@ fn submit_all(node: &TestNode, transactions: &[Transaction]) -> Vec<Value> {
 }
 
 /// A node that has these on its disk. Of the first it has not even the index in memory.
-fn holding(transactions: &[Transaction]) -> TestNode {
+pub fn holding(transactions: &[Transaction]) -> TestNode {
     let node = TestNode::start(|config| config.max_pool_size = 4 << 20);
     eventually("they are accepted", || submit_all(&node, transactions).iter().all(|code| code == "accepted"));
     // Only an index holds IDs.
@@ -38,7 +38,7 @@ fn holding(transactions: &[Transaction]) -> TestNode {
     node.restart(|_| {})
 }
 
-fn dial(config: &mut Config, listener: &TestNode) {
+pub fn dial(config: &mut Config, listener: &TestNode) {
     config.seeds = vec![listener.node.listen_address().unwrap().into()];
 }
 
@@ -57,7 +57,7 @@ fn wait_until_both_hold(count: u64, nodes: [&TestNode; 2]) {
     });
 }
 
-fn oldest_segment(config: &Config) -> PathBuf {
+pub fn oldest_segment(config: &Config) -> PathBuf {
     let files = config.data_dir.join(POOL_FOLDER).read_dir().unwrap().map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).min().unwrap()
 }
@@ -67,13 +67,13 @@ fn find(file: &Path, wanted: &[u8]) -> Option<u64> {
 }
 
 /// Of one in the oldest segment.
-fn damage(node: &TestNode, victim: &Transaction) {
+pub fn damage(node: &TestNode, victim: &Transaction) {
     let segment = oldest_segment(&node.config);
     let offset = find(&segment, victim.payload()).unwrap();
     fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], offset).unwrap();
 }
 
-fn status_of(node: &TestNode, transaction: &Transaction) -> u16 {
+pub fn status_of(node: &TestNode, transaction: &Transaction) -> u16 {
     node.request("GET", &format!("/v1/transactions/{}", transaction.id()), b"").0
 }
 
@@ -197,4 +197,20 @@ fn a_running_node_notices_such_a_segment_without_reading_it() {
         held.iter().step_by(50).for_each(|transaction| node.wait_for(transaction));
         wait_until_both_hold(COUNT, [&node, &peer]);
     }
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_too() {
+    // They live for two minutes more than the `ttl`, which leaves a busy machine time.
+    let short_lived = |config: &mut Config| {
+        config.max_pool_size = 4 << 20;
+        config.relay.lifetime.ttl_ms = 4_000;
+    };
+    let stamp_ms = SystemClock.unix_ms();
+    let held: Vec<_> = (0..COUNT).map(|_| Transaction::new(stamp_ms, &[], payment(400).payload()).unwrap()).collect();
+    let node = TestNode::start(short_lived);
+    eventually("they are accepted", || submit_all(&node, &held).iter().all(|code| code == "accepted"));
+    damage(&node, &held[220]);
+    eventually("it is dropped", || node.json("GET", "/v1/status", b"")["transactions"] == COUNT - 1);
+    assert_eq!(node.json("GET", "/v1/status", b"")["damage_found"], 1);
 }

@@ -104,7 +104,7 @@ fn run(seed: u64) {
         world.tick();
     }
     world.recover();
-    while world.follow_one_step() == Progress::More {}
+    while world.follow_one_step() != Progress::CaughtUp {}
     assert!(world.known.values().all(|known| known.was_followed), "the follower skipped one");
 }
 

@@ -1,5 +1,6 @@
 //! The store, through its public interface, on a simulated disk and on a real one.
 
+mod ancestry;
 mod clocks;
 mod damage;
 mod faults;

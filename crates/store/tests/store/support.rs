@@ -68,7 +68,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 
 pub fn drain(stream: &mut Admissions) -> Vec<Admission> {
     let mut admissions = Vec::new();
-    while stream.read(&mut admissions) == Progress::More {}
+    eventually("the stream has ended", || {
+        std::iter::repeat_with(|| stream.read(&mut admissions)).find(|&it| it != Progress::More)
+            == Some(Progress::CaughtUp)
+    });
     admissions
 }
 

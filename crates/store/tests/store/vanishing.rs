@@ -42,6 +42,27 @@ fn a_segment_that_loses_whole_records_or_its_file_is_reported_once() {
 }
 
 #[test]
+fn a_segment_that_is_removed_with_all_that_bears_its_number_does_not_pass_for_expired() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let held = fill(&mut store, START_MS, 1_000, 400);
+    store.close().unwrap();
+    let mut finished = disk.segments();
+    finished.pop();
+    assert!(finished.len() >= 3);
+    for segment in finished {
+        let disk = SimulatedDisk::holding(disk.image());
+        let bears_its_number = |name: &String| name.starts_with(&segment[..12]);
+        disk.list().unwrap().into_iter().filter(bears_its_number).for_each(|name| disk.remove(&name).unwrap());
+        assert_eq!(findings(&disk).1, [Flaw::Missing], "{segment}");
+
+        let stats = open(&disk, START_MS).reader().stats();
+        assert!(stats.damage_found == 1 && stats.transactions < held.len() as u64, "{stats:?}");
+        assert_eq!(open(&disk, START_MS).reader().stats().damage_found, 0);
+    }
+}
+
+#[test]
 fn a_file_that_is_removed_from_under_a_running_store_is_written_again() {
     for sealed in [false, true] {
         let disk = if sealed { closed_pool(true).0 } else { SimulatedDisk::default() };

@@ -1,0 +1,94 @@
+//! Damage takes a parent from under its children.
+
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use tidewire_node::{SystemClock, WallClock};
+use tidewire_transaction::Transaction;
+
+use crate::disk::{damage, dial, holding, oldest_segment, status_of};
+use crate::harness::{TestNode, eventually, payment};
+
+/// The one that is damaged.
+const VICTIM: usize = 220;
+
+/// Payments from half a minute ago in ten chains, enough for several segments.
+fn family() -> Vec<Transaction> {
+    let (start_ms, mut family) = (SystemClock.unix_ms() - 30_000, Vec::<Transaction>::new());
+    for at in 0..1000_usize {
+        let parent = at.checked_sub(10).map(|earlier| *family[earlier].id());
+        family.push(Transaction::new(start_ms + 5 * at as u64, parent.as_slice(), payment(400).payload()).unwrap());
+    }
+    family
+}
+
+fn child_of(parent: &Transaction) -> Transaction {
+    Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"").unwrap()
+}
+
+fn listing(node: &TestNode, query: &str) -> Vec<Value> {
+    let (status, lines) = node.request("GET", &format!("/v1/admissions?follow=false{query}"), b"");
+    let lines = serde_json::Deserializer::from_slice(&lines).into_iter().map_while(Result::ok);
+    lines.filter(|_| status == 200).collect()
+}
+
+#[track_caller]
+fn assert_each_once_and_parents_first(lines: &[Value], family: &[Transaction]) {
+    let mut seen = BTreeSet::new();
+    for line in lines {
+        let member = family.iter().find(|it| line["id"] == it.id().to_string()).unwrap();
+        assert!(member.parents().all(|parent| seen.contains(&parent)), "{line} comes before its parent");
+        assert!(seen.insert(*member.id()), "{line} comes twice");
+    }
+}
+
+#[test]
+fn what_is_fetched_again_is_listed_before_its_children() {
+    let family = family();
+    let peer = holding(&family);
+    let (flipped, robbed) = (holding(&family), holding(&family));
+    damage(&flipped, &family[VICTIM]);
+    let flipped = flipped.restart(|config| dial(config, &peer));
+    assert_ne!(status_of(&flipped, &family[VICTIM]), 404);
+    let robbed = robbed.restart(|config| {
+        fs::remove_file(oldest_segment(config)).unwrap();
+        dial(config, &peer);
+    });
+    let check = |node: &TestNode| {
+        let mut lines = Vec::new();
+        eventually("all are listed", || {
+            lines = listing(node, "");
+            lines.len() == family.len()
+        });
+        assert_each_once_and_parents_first(&lines, &family);
+        for (at, line) in lines.iter().enumerate().step_by(55) {
+            assert_eq!(listing(node, &format!("&after={}", line["cursor"].as_str().unwrap())), lines[at + 1..]);
+        }
+    };
+    for node in [flipped, robbed] {
+        check(&node);
+        check(&node.restart(|_| {}));
+    }
+}
+
+#[test]
+fn no_descendant_of_a_lost_transaction_is_accepted_or_followed_until_it_is_back() {
+    let family = family();
+    let node = holding(&family);
+    damage(&node, &family[VICTIM]);
+    assert_ne!(status_of(&node, &family[VICTIM]), 200);
+    eventually("it is dropped", || node.json("GET", "/v1/status", b"")["transactions"] == family.len() - 1);
+    let node = node.restart(|_| {});
+
+    let mut follower = BufReader::new(node.begin("GET", "/v1/admissions", 0)).lines().map(Result::unwrap);
+    let descendant = child_of(&family[VICTIM + 500]);
+    assert_eq!(node.submit(&descendant), "busy");
+    assert_eq!(node.json("GET", "/v1/admissions?follow=false", b"")["code"], "not_ready");
+    assert!(listing(&node, "&partial=true").len() >= family.len() - 1);
+
+    node.accept(&family[VICTIM]);
+    node.accept(&descendant);
+    let lines = follower.by_ref().filter_map(|line| serde_json::from_str(&line).ok()).take(family.len() + 1);
+    assert_each_once_and_parents_first(&lines.collect::<Vec<_>>(), &[family, vec![descendant]].concat());
+}

@@ -1,0 +1,109 @@
+//! Where a stream of admissions stands, as text that a client can bring back.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tidewire_transaction::Slice;
+
+use crate::record::Position;
+use crate::shared::Shared;
+
+/// A place in one pool's order of admission. As text it is 24 hex digits, and more after expiry or damage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Cursor {
+    pub(crate) run: u32,
+    pub(crate) position: Position,
+    pub(crate) last_hidden: Option<Slice>,
+    pub(crate) course: Course,
+}
+
+impl Cursor {
+    /// For a reader that has seen nothing so far, and so may have missed what was in any gap.
+    pub(crate) fn at(shared: &Shared, position: Position) -> Self {
+        let has_gap = shared.catalog().ancestry.has_gap_from(Position(0));
+        let course = if has_gap { Course::Guarded(None) } else { Course::Straight };
+        Self { run: shared.runs.tag_at(position), position, last_hidden: None, course }
+    }
+
+    pub(crate) fn belongs_to(self, shared: &Shared) -> bool {
+        self.run == shared.runs.tag_at(self.position) && self.position <= shared.tail().last()
+    }
+
+    /// Whether its stream follows the log as it lies. One that has crossed damage does not, until it has caught up.
+    pub fn is_straight(self) -> bool {
+        self.course == Course::Straight
+    }
+
+    /// Rises in the order of admission, among the [straight](Self::is_straight) cursors of one pool.
+    pub fn position(self) -> u64 {
+        self.position.0
+    }
+
+    /// The same place, for a reader that does not want to start anew if something hidden before it comes back.
+    pub fn without_hidden(self) -> Self {
+        Self { last_hidden: None, ..self }
+    }
+}
+
+/// What damage has to do with a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Course {
+    /// Nothing: it passed every record while that was intact, and so follows the log as it lies.
+    Straight,
+    /// It may have crossed a [gap](crate::ancestry), and so goes by promotions. If its last line was of a promoted
+    /// record, this is where that lies.
+    Guarded(Option<Position>),
+    /// It was guarded up to this position, and has followed the log as it lies from there, rather than wait.
+    Overran(Position),
+}
+
+impl Course {
+    /// The same, once the stream has moved on from a group of promoted records.
+    pub fn past_promoted(self) -> Self {
+        if let Self::Guarded(_) = self { Self::Guarded(None) } else { self }
+    }
+}
+
+/// Text that is not a cursor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a cursor; pass one from a line of the admissions stream, unchanged")]
+pub struct MalformedCursor;
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Every line of a stream has one, and padded numbers are slow to format.
+        let number = u128::from(self.run) << 64 | u128::from(self.position.0);
+        formatter.write_str(const_hex::Buffer::<12>::new().format_slice(&number.to_be_bytes()[4..]))?;
+        self.last_hidden.map_or(Ok(()), |slice| write!(formatter, "-{:x}", slice.0))?;
+        match self.course {
+            Course::Straight => Ok(()),
+            Course::Guarded(None) => formatter.write_str(".g"),
+            Course::Guarded(Some(promoted)) => write!(formatter, ".g{:x}", promoted.0),
+            Course::Overran(from) => write!(formatter, ".o{:x}", from.0),
+        }
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = MalformedCursor;
+
+    fn from_str(text: &str) -> Result<Self, MalformedCursor> {
+        let hex = |digits| u64::from_str_radix(digits, 16).map_err(|_| MalformedCursor);
+        let (text, course) = match text.split_once('.').map(|(text, course)| (text, course.split_at_checked(1))) {
+            None => (text, Course::Straight),
+            Some((text, Some(("g", "")))) => (text, Course::Guarded(None)),
+            Some((text, Some(("g", promoted)))) => (text, Course::Guarded(Some(Position(hex(promoted)?)))),
+            Some((text, Some(("o", from)))) => (text, Course::Overran(Position(hex(from)?))),
+            Some(_) => return Err(MalformedCursor),
+        };
+        let (text, last_hidden) = match text.split_once('-') {
+            Some((text, slice)) => (text, Some(Slice(hex(slice)?))),
+            None => (text, None),
+        };
+        if text.len() != 24 || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            return Err(MalformedCursor);
+        }
+        let number = u128::from_str_radix(text, 16).map_err(|_| MalformedCursor)?;
+        Ok(Self { run: (number >> 64) as u32, position: Position(number as u64), last_hidden, course })
+    }
+}

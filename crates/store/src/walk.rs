@@ -1,0 +1,115 @@
+//! Reading the records of the log in order, from the files and then from memory.
+
+use std::sync::{Arc, Weak};
+
+use crate::ReadError;
+use crate::record::{Position, Record};
+use crate::segment::Segment;
+use crate::shared::Shared;
+
+/// One step looks at no more records than this, nor, give or take a record, at more bytes.
+pub(crate) const STEP_RECORDS: usize = 2048;
+pub(crate) const STEP_BYTES: usize = 512 * 1024;
+
+/// A place in the log. It holds nothing back in the store, however slowly it moves.
+#[derive(Clone)]
+pub(crate) struct Walk {
+    /// Every record up to here has been visited.
+    pub after: Position,
+    /// Where the next record begins, if the last step ended within a segment's file.
+    bookmark: Option<(Weak<Segment>, u32)>,
+}
+
+/// Why a step ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reached {
+    Midway,
+    Limit,
+    End,
+}
+
+impl Walk {
+    pub fn after(position: Position) -> Self {
+        Self { after: position, bookmark: None }
+    }
+
+    /// Visits the next few records before `limit`, unless that would take the disk. `visit` says whether it kept one.
+    pub fn step_in_memory(
+        &mut self,
+        shared: &Shared,
+        limit: Position,
+        mut visit: impl FnMut(&Record) -> bool,
+    ) -> Option<Reached> {
+        let (tail, mut bytes) = (shared.tail(), 0);
+        let Some(records) = tail.after(self.after) else {
+            return (self.after.next() >= limit).then_some(Reached::Limit);
+        };
+        for (count, record) in records.take_while(|record| shared.is_indexed(record.position)).enumerate() {
+            if record.position >= limit {
+                *self = Self::after(self.after.max(limit.previous()));
+                return Some(Reached::Limit);
+            }
+            if count == STEP_RECORDS || bytes >= STEP_BYTES {
+                return Some(Reached::Midway);
+            }
+            *self = Self::after(record.position);
+            bytes += if visit(record) { record.transaction.size() } else { 0 };
+        }
+        Some(Reached::End)
+    }
+
+    /// The same from the files. It reports the damage that it steps over, and stops at a read that fails, since to go on
+    /// might skip intact records. The disk will come back, or the janitor will give them up.
+    pub fn step_on_disk(
+        &mut self,
+        shared: &Shared,
+        limit: Position,
+        mut visit: impl FnMut(&Record) -> bool,
+    ) -> Result<(), ReadError> {
+        let in_memory_from = shared.tail().start();
+        let limit = limit.min(in_memory_from);
+        let segment = shared.catalog().first_segment_from(self.after.next().segment());
+        let Some(segment) = segment.filter(|segment| segment.start() < limit) else {
+            self.after = self.after.max(limit.previous());
+            return Ok(());
+        };
+        let (offset, mut on_boundary) = self.starting_point(&segment);
+        // What is in memory may not be in the file yet.
+        let growing = in_memory_from.segment() == segment.number() && !segment.is_compacted();
+        let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
+        let bookmark = |offset| Some((Arc::downgrade(&segment), offset));
+        while scanner.offset() < offset + STEP_BYTES as u32 {
+            let found = scanner.next();
+            scanner.check().inspect_err(|error| shared.report_failed_read(&segment, error))?;
+            match scanner.take_skipped() {
+                1.. if on_boundary => shared.report_damage(&segment),
+                // Either damage or a made-up cursor. Only the start of the file can tell which.
+                2.. => {
+                    self.bookmark = bookmark(0);
+                    return Ok(());
+                }
+                _ => on_boundary = true,
+            }
+            let Some((_, record)) = found.as_ref().filter(|(_, record)| record.position < limit) else {
+                self.after = self.after.max(Position::new(segment.number() + 1, 0).min(limit).previous());
+                self.bookmark = found.and_then(|(offset, _)| bookmark(offset));
+                return Ok(());
+            };
+            if record.position > self.after {
+                self.after = record.position;
+                visit(record);
+            }
+        }
+        self.bookmark = bookmark(scanner.offset());
+        Ok(())
+    }
+
+    /// An offset at or before the next record, and whether a record surely begins there.
+    fn starting_point(&self, segment: &Arc<Segment>) -> (u32, bool) {
+        match &self.bookmark {
+            Some((marked, offset)) if marked.as_ptr() == Arc::as_ptr(segment) => (*offset, true),
+            _ if self.after.segment() == segment.number() && !segment.is_compacted() => (self.after.origin(), false),
+            _ => (0, true),
+        }
+    }
+}
