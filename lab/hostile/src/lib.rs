@@ -6,7 +6,7 @@
 //! - An `insider` lets the puppet take part in the network, so it has real transactions, and tampers with what it says.
 //! - An `outsider` uses the puppet only for greetings, holds nothing, and writes its own messages.
 //!
-//! All of them say that they are idle, take every subscriber, and open links of their own, each under a new key. Most give a
+//! All of them say that they are idle, take every subscription, and open links of their own, each under a new key. Most give a
 //! receipt for whatever an origin sends them. Those that deliver nothing hang up now and then, to start afresh.
 
 mod insider;

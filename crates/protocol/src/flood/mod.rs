@@ -1,18 +1,20 @@
 //! The flood: cheap, fast, and allowed to miss.
 //!
-//! | Part        | Decides                                                          |
-//! |-------------|------------------------------------------------------------------|
-//! | `upstream`  | whom the node subscribes to                                      |
-//! | `stream`    | who may subscribe to it, and when a batch is closed              |
-//! | `first_hop` | who is sent its own clients' transactions, and whether they left |
-//! | `outbox`    | what of a batch a peer is pushed, and what it is announced       |
-//! | `requests`  | which announced transactions are asked for, and of whom          |
-//! | `credit`    | who may push to the node                                         |
-//! | `seen`      | nothing: it knows recent transactions by their short IDs         |
+//! | Part         | Decides                                                          |
+//! |--------------|------------------------------------------------------------------|
+//! | `upstream`   | whom the node subscribes to                                      |
+//! | `downstream` | who may subscribe to it                                          |
+//! | `stream`     | when a batch for all of those is closed                          |
+//! | `first_hop`  | who is sent its own clients' transactions, and whether they left |
+//! | `outbox`     | what of a batch a peer is pushed, and what it is announced       |
+//! | `requests`   | which announced transactions are asked for, and of whom          |
+//! | `credit`     | who may push to the node                                         |
+//! | `seen`       | nothing: it knows recent transactions by their short IDs         |
 //!
 //! This file only passes values between them.
 
 mod credit;
+mod downstream;
 mod first_hop;
 mod outbox;
 mod requests;
@@ -30,6 +32,7 @@ use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
 use crate::{Event, Instant, LinkId, Message};
 use credit::Credit;
+use downstream::Downstream;
 use first_hop::{Dispatch, FirstHop};
 pub(crate) use outbox::Item;
 use outbox::{Batch, Offering, Outbox};
@@ -37,21 +40,18 @@ pub(crate) use requests::ANNOUNCEMENT_LIFE;
 use requests::{Requests, WINDOW_FLOOR};
 use seen::Seen;
 pub(crate) use seen::{SEEN_FOR, Sighting};
-use stream::{QUIET_INTERVAL, Stream};
+use stream::Stream;
 use upstream::{Change, Outlook, Upstream};
 
 pub(crate) struct Flood {
     seen: Seen,
     upstream: Upstream,
+    downstream: Downstream,
     stream: Stream,
     first_hop: FirstHop,
     outbox: Outbox,
     requests: Requests,
     credit: Credit,
-    /// When every subscriber had last been sent something.
-    kept_alive_at: Instant,
-    /// Those that have been since.
-    spoken_to: Vec<LinkId>,
     /// The neighbours that were last sent a batch.
     streamed_to: Vec<LinkId>,
     /// Peers that have broken a rule by not reading, for the owner to take and close.
@@ -67,22 +67,10 @@ pub(crate) struct Sender<'a> {
 
 impl Flood {
     pub fn new(context: &mut Context, naming: Naming) -> Self {
-        let (stream, first_hop, outbox, credit, spoken_to, streamed_to, violators) = Default::default();
-        let (seen, kept_alive_at) = (Seen::new(naming, context.new_hasher()), context.now);
+        let (downstream, stream, first_hop, outbox, credit, streamed_to, violators) = Default::default();
+        let seen = Seen::new(naming, context.new_hasher());
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
-        Self {
-            seen,
-            upstream,
-            stream,
-            first_hop,
-            outbox,
-            requests,
-            credit,
-            kept_alive_at,
-            spoken_to,
-            streamed_to,
-            violators,
-        }
+        Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, streamed_to, violators }
     }
 
     // What comes in.
@@ -183,11 +171,11 @@ impl Flood {
 
     pub fn subscribed(&mut self, sender: &mut Sender, link: LinkId, insists: bool, is_available: bool) {
         let (Some(peer), config) = (sender.links.get(link), &sender.context.config) else { return };
-        if self.stream.has_subscriber(link) {
+        if self.downstream.contains(link) {
             return;
         }
-        if is_available && self.stream.subscribe(sender.context.now, link, peer.listens, insists, config.max_downstream)
-        {
+        let now = sender.context.now;
+        if is_available && self.downstream.subscribe(now, link, peer.listens, insists, config.max_downstream) {
             self.welcome(sender, link);
         } else {
             sender.context.send(link, Message::Unsubscribe);
@@ -196,7 +184,7 @@ impl Flood {
 
     /// Either end of a subscription has ended it.
     pub fn unsubscribed(&mut self, now: Instant, link: LinkId) {
-        self.stream.unsubscribe(link);
+        self.downstream.unsubscribe(link);
         self.upstream.lost(link, now);
         self.seen.untrack(link);
     }
@@ -206,8 +194,8 @@ impl Flood {
         std::mem::take(&mut self.streamed_to)
     }
 
-    pub fn dismiss_subscribers(&mut self, context: &mut Context) {
-        for link in self.stream.subscribers().collect::<Vec<_>>() {
+    pub fn dismiss_downstream(&mut self, context: &mut Context) {
+        for link in self.downstream.links().collect::<Vec<_>>() {
             context.send(link, Message::Unsubscribe);
             self.unsubscribed(context.now, link);
         }
@@ -234,8 +222,8 @@ impl Flood {
     /// Changes upstream peers and carriers, if there is cause.
     pub fn review(&mut self, sender: &mut Sender, pace: Pace, rate: f64, unix_ms: u64) {
         let (links, now) = (sender.links, sender.context.now);
-        let subscribers: Vec<_> = self.stream.subscribers().collect();
-        let outlook = Outlook { links, subscribers: &subscribers, is_lagging: pace != Pace::Prompt, rate, unix_ms };
+        let downstream: Vec<_> = self.downstream.links().collect();
+        let outlook = Outlook { links, downstream: &downstream, is_lagging: pace != Pace::Prompt, rate, unix_ms };
         let supplier = self.upstream.supplier(now, rate, |link| links.get(link).is_some_and(Peer::is_outbound));
         for change in self.upstream.review(sender.context, &outlook) {
             match change {
@@ -297,16 +285,16 @@ impl Flood {
     }
 
     pub fn places_taken(&self, context: &Context) -> u8 {
-        let has_room = self.stream.subscribers().len() < context.config.max_downstream;
-        if has_room { self.stream.places_taken() } else { Report::NO_PLACES }
+        let has_room = self.downstream.links().len() < context.config.max_downstream;
+        if has_room { self.downstream.places_taken() } else { Report::NO_PLACES }
     }
 
     pub fn is_upstream(&self, link: LinkId) -> bool {
         self.upstream.contains(link)
     }
 
-    pub fn is_subscriber(&self, link: LinkId) -> bool {
-        self.stream.has_subscriber(link)
+    pub fn is_downstream(&self, link: LinkId) -> bool {
+        self.downstream.contains(link)
     }
 
     pub fn is_crowded(&self, slice: Slice) -> bool {
@@ -330,17 +318,13 @@ impl Flood {
         let batches = self.stream.flush(now);
         // On a thin uplink, the node's own submissions are all that it can afford to send.
         if !self.first_hop.is_limited(now) {
-            self.streamed_to = self.stream.subscribers().chain(self.upstream.links()).collect();
+            self.streamed_to = self.downstream.links().chain(self.upstream.links()).collect();
             for link in self.streamed_to.clone() {
                 batches.iter().for_each(|batch| self.stream_to(sender, link, batch, true));
             }
         }
-        if now + sender.context.config.batch_interval - self.kept_alive_at > QUIET_INTERVAL {
-            let unspoken = self.stream.subscribers().filter(|link| !self.spoken_to.contains(link));
-            unspoken.for_each(|link| sender.context.send(link, Message::KeepAlive));
-            self.spoken_to.clear();
-            self.kept_alive_at = now;
-        }
+        let unspoken = self.downstream.keep_alive(now, sender.context.config.batch_interval);
+        unspoken.into_iter().for_each(|link| sender.context.send(link, Message::KeepAlive));
     }
 
     /// A peer has become a neighbour.
@@ -356,8 +340,8 @@ impl Flood {
         let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
         let lacks = |&at: &u16| !self.seen.is_held_by(batch[usize::from(at)].sighting, holder);
         let places: Vec<_> = (0..batch.len() as u16).filter(lacks).collect();
-        if !places.is_empty() && !self.spoken_to.contains(&link) {
-            self.spoken_to.push(link);
+        if !places.is_empty() {
+            self.downstream.spoke_to(link);
         }
         // A listener has other neighbours, so any push to it could be a duplicate.
         let may_push = is_new && !peer.listens;

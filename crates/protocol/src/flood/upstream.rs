@@ -16,7 +16,8 @@ use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::stream::{PLACES, QUIET_INTERVAL, places_for};
+use super::downstream::{PLACES, places_for};
+use super::stream::QUIET_INTERVAL;
 use crate::context::Context;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
@@ -69,8 +70,8 @@ pub(super) enum Change {
 /// What the choice goes by, beside the peers themselves.
 pub(super) struct Outlook<'a> {
     pub links: &'a Links,
-    /// The listeners that have subscribed to this node. A second link to one of them would add nothing.
-    pub subscribers: &'a [LinkId],
+    /// A second link to one of these would add nothing.
+    pub downstream: &'a [LinkId],
     pub is_lagging: bool,
     /// Admissions a second.
     pub rate: f64,
@@ -232,11 +233,11 @@ impl Upstream {
         outlook.links.outbound().filter(has_just_answered).filter(|(link, _)| self.is_eligible(*link, outlook))
     }
 
-    fn is_eligible(&self, link: LinkId, Outlook { links, subscribers, .. }: &Outlook) -> bool {
+    fn is_eligible(&self, link: LinkId, Outlook { links, downstream, .. }: &Outlook) -> bool {
         let Some(peer) = links.get(link).filter(|peer| peer.is_outbound() && !self.contains(link)) else {
             return false;
         };
-        let is_neighbour = subscribers.iter().any(|&it| links.get(it).is_some_and(|it| it.link.key == peer.link.key));
+        let is_neighbour = downstream.iter().any(|&it| links.get(it).is_some_and(|it| it.link.key == peer.link.key));
         !is_neighbour && peer.report.is_some_and(|report| report.places_taken != Report::NO_PLACES)
     }
 }

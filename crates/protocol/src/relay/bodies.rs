@@ -10,7 +10,7 @@ use crate::intake::{Admission, Gate};
 use crate::wire::Reason;
 use crate::{Event, LinkId, Pool, Traffic};
 
-/// What the repair brings with a stamp this recent is passed on, since the node's subscribers will have missed it too.
+/// What the repair brings with a stamp this recent is passed on, since downstream peers will have missed it too.
 /// Older history each node pulls for itself. Peers that had it on time must still know it after a flood and a rewind.
 const FLOODED_AGE_MAX_MS: u64 = SEEN_FOR.as_millis() as u64 - 4000;
 /// While pulls bring more than so many a second, it is history that nobody is going to announce.

@@ -150,7 +150,7 @@ impl<P: Pool> Relay<P> {
             dialled: peer.link.dialled.clone(),
             round_trip: peer.round_trip().smoothed(),
             is_upstream: self.flood.is_upstream(link),
-            is_downstream: self.flood.is_subscriber(link),
+            is_downstream: self.flood.is_downstream(link),
             is_doubter: self.repair.is_doubter(link),
         });
         Status {
@@ -236,7 +236,7 @@ impl<P: Pool> Relay<P> {
             self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
         }
         if !self.is_available() {
-            self.flood.dismiss_subscribers(&mut self.context);
+            self.flood.dismiss_downstream(&mut self.context);
         }
         self.flood.expire(&mut self.context, &self.links, pace).into_iter().for_each(|link| self.request(link));
         let sender = &mut Sender { context: &mut self.context, links: &self.links, uploads: &mut self.uploads };
@@ -292,7 +292,7 @@ impl<P: Pool> Relay<P> {
         intake::refusal(&self.clock, &self.holdings).or(uplink).or((!self.admission.is_open()).then_some(Busy::Behind))
     }
 
-    /// Whether the node could pass the flood on. Otherwise its subscribers are better off elsewhere.
+    /// Whether the node could pass the flood on. Otherwise its downstream peers are better off elsewhere.
     fn is_available(&self) -> bool {
         self.pace.pace != Pace::Behind
             && !self.holdings.is_full()

@@ -38,7 +38,7 @@ fn a_new_upstream_peer_announces_what_was_missed_while_the_old_one_was_silent() 
 }
 
 #[test]
-fn a_node_with_a_full_pool_sends_its_subscribers_elsewhere_at_once() {
+fn a_node_with_a_full_pool_sends_its_downstream_peers_elsewhere_at_once() {
     let mut network = Network::mesh(8, |_, _| {});
     let (full, count) = (*network.upstream(ALICE).first().unwrap(), network.upstream(ALICE).len());
     network.pool(full).room = Room::Full;
@@ -48,7 +48,7 @@ fn a_node_with_a_full_pool_sends_its_subscribers_elsewhere_at_once() {
 }
 
 #[test]
-fn a_listener_declines_subscribers_beyond_its_budget_and_they_go_elsewhere() {
+fn a_listener_declines_subscriptions_beyond_its_budget_and_they_go_elsewhere() {
     let network = Network::mesh(10, |_, config| config.max_downstream = 3);
     for node in 0..10 {
         assert!((2..=3).contains(&network.upstream(node).len()));

@@ -1,7 +1,7 @@
 //! Attackers that hold nothing, and write their own messages.
 //!
 //! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
-//! it is told of, late; and it takes a subscriber's places at every peer.
+//! it is told of, late; and it takes a downstream peer's places at every peer.
 
 mod repair;
 
@@ -119,7 +119,7 @@ impl Outsider {
     fn request(&mut self, stage: &mut Stage, link: LinkId) {
         let next = self.announcers.entry(link).or_default();
         let announcement = std::mem::replace(next, next.wrapping_add(1));
-        // Of the others it asks for one transaction in each batch, which keeps it looking like a subscriber.
+        // Of the others it asks for one transaction in each batch, which keeps it looking subscribed.
         let selection = Selection(if self.is_feast(stage, link) { vec![] } else { vec![1] });
         self.requests.add(stage.now.instant + LATENESS, (link, Message::Request { announcement, selection }));
     }

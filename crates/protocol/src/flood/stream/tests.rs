@@ -35,25 +35,3 @@ fn each_batch_fits_an_announcement_and_only_the_recent_ones_are_rewound() {
     stream.flush(at(1) + REWIND);
     assert_eq!(sizes(&stream.rewind()), [5]);
 }
-
-#[test]
-fn insisting_gets_a_peer_past_the_places_but_not_past_the_operators_limit() {
-    let taken = |listens, insists| {
-        let mut stream = Stream::default();
-        (0..500).filter(|&link| stream.subscribe(at(0), LinkId(link), listens, insists, 300)).count()
-    };
-    assert_eq!(taken(true, false), usize::from(PLACES / places_for(true)));
-    assert!(taken(false, false) < taken(true, false));
-    assert_eq!(taken(false, true), 300);
-}
-
-#[test]
-fn a_peer_that_has_just_subscribed_and_left_must_wait() {
-    let mut stream = Stream::default();
-    let is_taken = [at(0), at(1), at(0) + SUBSCRIPTION_INTERVAL].map(|now| {
-        stream.unsubscribe(ALICE);
-        stream.flush(now);
-        stream.subscribe(now, ALICE, true, true, 1)
-    });
-    assert_eq!(is_taken, [true, false, true]);
-}
