@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use tidewire_protocol::Address;
 
-use crate::{ApiToken, RelayConfig, Validator};
+use crate::{ApiToken, RelayConfig, Source, Validator};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -27,6 +27,8 @@ pub struct Config {
     pub seeds: Vec<Address>,
     /// A SOCKS5 proxy to dial through.
     pub proxy: Option<SocketAddr>,
+    /// The near end of its dials, if it has no proxy and the system is not to choose.
+    pub dial_from: Option<Source>,
     /// The protocol's settings. Their `listens` and `advertised` are overruled by those above.
     pub relay: RelayConfig,
     /// The network's own rule for what is valid. Without one, any payload is.
@@ -49,6 +51,7 @@ impl Config {
             advertise: None,
             seeds: Vec::new(),
             proxy: None,
+            dial_from: None,
             relay: RelayConfig::default(),
             validator: None,
             validator_threads: None,

@@ -37,6 +37,7 @@ pub use clock::{SystemClock, WallClock};
 pub use config::Config;
 pub use driver::GoBetween;
 pub use error::{Changes, StartError};
+pub use link::{BadSource, Source};
 pub use network_file::Adoption;
 pub use node::{Node, POOL_FOLDER, adopt, verify};
 pub use tidewire_protocol::{Address, Config as RelayConfig, NetworkName};

@@ -93,6 +93,7 @@ impl Node {
         let network = Network {
             identity: Identity::from_secret(rand::random()),
             proxy: config.proxy,
+            source: config.dial_from.clone(),
             bodies: store.reader(),
             reads: Errands::at_most(READS_MAX),
             lookups: Errands::at_most(LOOKUPS_MAX),

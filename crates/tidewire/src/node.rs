@@ -78,6 +78,9 @@ struct LinkFlags {
     /// Dial peers through this SOCKS5 proxy, such as Tor's
     #[arg(long, value_name = "IP:PORT")]
     proxy: Option<SocketAddr>,
+    /// Dial from this IP address, and from these ports if it is written like 0.0.0.0:7500-7599 [default: the system's choice]
+    #[arg(long, value_name = "IP[:PORTS]", conflicts_with = "proxy")]
+    dial_from: Option<tidewire_node::Source>,
 }
 
 #[derive(Args)]
@@ -202,6 +205,7 @@ impl Flags {
             advertise: links.advertise,
             seeds,
             proxy: links.proxy,
+            dial_from: links.dial_from,
             relay,
             validator: None,
             validator_threads: tuning.validator_threads,

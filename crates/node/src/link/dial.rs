@@ -30,10 +30,11 @@ impl Network {
     }
 
     async fn connect(&self, address: &Address) -> Result<TcpStream, LinkError> {
-        Ok(match self.proxy {
+        Ok(match (self.proxy, &self.source) {
             // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
-            Some(proxy) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
-            None => TcpStream::connect(&self.resolve(address).await?[..]).await?,
+            (Some(proxy), _) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
+            (None, Some(source)) => source.connect(&self.resolve(address).await?).await?,
+            (None, None) => TcpStream::connect(&self.resolve(address).await?[..]).await?,
         })
     }
 

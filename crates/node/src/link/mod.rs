@@ -11,6 +11,7 @@ mod handshake;
 mod handshake_limit;
 mod incoming;
 mod outgoing;
+mod source;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -31,6 +32,7 @@ use crate::pace::Pace;
 use crate::validator::{Checker, Refusal};
 use handshake::{Role, Session};
 pub(crate) use outgoing::{Outbox, Outgoing};
+pub use source::{BadSource, Source};
 
 /// How long a link that we close gets to say its last words, so that the peer can tell why.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -44,6 +46,7 @@ pub(crate) const BACKLOG_PARCELS_MAX: usize = 2;
 pub(crate) struct Network {
     pub identity: Identity,
     pub proxy: Option<SocketAddr>,
+    pub source: Option<Source>,
     pub bodies: Reader,
     pub reads: Errands,
     pub lookups: Errands,
@@ -196,6 +199,7 @@ mod tests {
         let network = Network {
             identity: Identity::from_secret([2; 32]),
             proxy: None,
+            source: None,
             bodies: store.reader(),
             reads: Errands::at_most(1),
             lookups: Errands::at_most(1),
