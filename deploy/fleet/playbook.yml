@@ -2,7 +2,8 @@
 #
 #   ansible-playbook -i inventory.ini --forks 100 deploy/fleet/playbook.yml -e scenario=$PWD/scenarios/fleet-peak.toml
 #
-# It needs no root. The hosts' clocks must be set, and they must reach each other from port 7500 up.
+# It needs no root. The hosts' clocks must be set, and they must reach each other from port 7600 up.
+# Give each its `fleet_region`, or set `fleet_emulate` if they are all in one place.
 - name: Run a Tidewire scenario on many machines
   hosts: fleet
   gather_facts: false
@@ -35,7 +36,7 @@
       ansible.builtin.copy:
         content: |
           {% for host in groups.fleet %}
-          {{ hostvars[host].fleet_address | default(hostvars[host].ansible_host) | default(host) }}
+          {{ hostvars[host].fleet_address | default(hostvars[host].ansible_host) | default(host) }} {{ hostvars[host].fleet_region | default('') }}
           {% endfor %}
         dest: "{{ work_dir }}/hosts"
         mode: "0644"
@@ -50,6 +51,7 @@
         cmd: >-
           ./tidewire-lab fleet run scenario.toml --hosts hosts --index {{ groups.fleet.index(inventory_hostname) }}
           --start {{ start }} --data-dir {{ data_dir | quote }} {{ flags }}
+          {{ '--emulate' if fleet_emulate | default(false) | bool else '' }}
         chdir: "{{ work_dir }}"
       async: "{{ patience }}"
       poll: 0

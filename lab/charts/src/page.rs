@@ -5,6 +5,7 @@
 
 mod answer;
 mod figures;
+mod machines;
 mod setup;
 mod tables;
 
@@ -38,6 +39,7 @@ pub fn page(reports: &[Report]) -> Result<String> {
                     div.pair { (page.delivery()?) (page.backlog()?) }
                     (page.promises())
                     div.pair { (page.bytes_by_kind()) (page.faults()) }
+                    @for run in &page.runs { (page.machines(run)?) }
                     (page.setup()?)
                 }
             }

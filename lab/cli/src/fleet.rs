@@ -1,6 +1,6 @@
 //! `tidewire-lab fleet`: a scenario on real processes on many machines.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,13 +8,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use tidewire_scenario::fleet::{Fleet, Record};
 use tidewire_scenario::{Outcome, merge};
-use tidewire_testnet::{Part, read_result, run_part};
+use tidewire_testnet::{Part, Trial, read_result, run_part};
 
 use crate::experiment::{Output, ScenarioFlags, exit_status};
 use crate::testnet::MachineFlags;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Measure this machine for a few seconds, so that it can be left out if it is slow
+    Trial(TrialFlags),
     /// Do this machine's part of a run. After a crash or a loss of power, the same command does the rest of it
     #[command(after_help = "It prints where the result is. The exit status is 0 if there is one, and otherwise 2.")]
     Run(Box<RunFlags>),
@@ -25,29 +27,45 @@ pub enum Command {
 }
 
 #[derive(Args)]
+pub struct TrialFlags {
+    /// How long to work the cores. The disk gets half as long again
+    #[arg(long, value_name = "TIME", default_value = "3s")]
+    time: humantime::Duration,
+    /// Where the nodes' folders will be [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+#[derive(Args)]
 pub struct RunFlags {
     #[command(flatten)]
     scenario: ScenarioFlags,
-    /// The machines' names or addresses, one a line
+    /// The machines' names or addresses, one a line, each followed by its region unless --emulate is given
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Which of them this is, from 0. All other flags that shape the run must be the same on every machine
     #[arg(long, value_name = "N")]
     index: usize,
+    /// Run without the machines at these places in the list. On them the command does nothing
+    #[arg(long, value_name = "N,N", value_delimiter = ',')]
+    leave_out: Vec<usize>,
     /// When the load begins, in seconds since 1970
     #[arg(long, value_name = "SECONDS")]
     start: u32,
     /// How long before that the nodes are started, to find their links
     #[arg(long, value_name = "TIME", default_value = "12s")]
     lead: humantime::Duration,
-    /// The first of the ports that other machines must reach: this one over UDP, and over TCP one for each node here
-    #[arg(long, value_name = "PORT", default_value_t = 7500)]
+    /// The first of the ports that other machines must reach: two over UDP, and over TCP 16 for each node here
+    #[arg(long, value_name = "PORT", default_value_t = 7600)]
     port: u16,
-    /// Leave the scenario's partitions to someone else, who makes them in the real network at the same times
+    /// Have the kernel hold each node to its cap, which takes root. Otherwise a run in which one exceeds it cannot pass
+    #[arg(long, conflicts_with = "emulate")]
+    shape: bool,
+    /// Make the scenario's delays, caps and partitions in a proxy, which costs about as much CPU as the nodes do
     #[arg(long)]
-    real_partitions: bool,
+    emulate: bool,
     /// Hold each listener to its cap over all its links together, at the price of a second proxy for each link
-    #[arg(long)]
+    #[arg(long, requires = "emulate")]
     gates: bool,
     /// Where to write the result, and the notes that outlast a loss of power. Best not on the nodes' disk
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -68,19 +86,32 @@ pub struct MergeFlags {
 impl Command {
     pub fn run(self) -> ExitCode {
         exit_status(match self {
+            Self::Trial(flags) => flags.run(),
             Self::Run(flags) => flags.run(),
             Self::Merge(flags) => flags.run(),
         })
     }
 }
 
+impl TrialFlags {
+    fn run(self) -> Result<Option<Outcome>> {
+        println!("{}", Trial::run(self.time.into(), &self.data_dir.unwrap_or_else(std::env::temp_dir))?);
+        Ok(Some(Outcome::Pass))
+    }
+}
+
 impl RunFlags {
     fn run(self) -> Result<Option<Outcome>> {
-        let Self { index, start, lead, port, real_partitions, gates, results, .. } = self;
+        let Self { index, leave_out, start, lead, port, shape, emulate, gates, results, .. } = self;
         let hosts = fs::read_to_string(&self.hosts).with_context(|| format!("cannot read {}", self.hosts.display()))?;
-        let hosts = hosts.split_whitespace().map(String::from).collect();
-        let fleet = Fleet::new(self.scenario.read(&[])?, hosts, 1000 * u64::from(start), real_partitions)?;
-        let part = Part { fleet, machine: index, port, lead: lead.into(), has_gates: gates, results };
+        let hosts: Vec<_> = hosts.lines().filter(|line| !line.trim().is_empty()).collect();
+        let is_listed = leave_out.iter().chain([&index]).all(|&place| place < hosts.len());
+        ensure!(is_listed, "there are {} hosts, and their places count from 0", hosts.len());
+        let kept: Vec<_> = (0..hosts.len()).filter(|place| !leave_out.contains(place)).collect();
+        let Ok(machine) = kept.binary_search(&index) else { return Ok(Some(Outcome::Pass)) };
+        let hosts = kept.iter().map(|&place| hosts[place].into()).collect();
+        let fleet = Fleet::new(self.scenario.read(&[])?, hosts, 1000 * u64::from(start), !emulate)?;
+        let part = Part { fleet, machine, port, lead: lead.into(), is_shaped: shape, has_gates: gates, results };
         let Some(result) = run_part(&part, &self.machine.options()?)? else { return Ok(None) };
         println!("{}", result.display());
         Ok(Some(Outcome::Pass))

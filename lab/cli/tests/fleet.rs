@@ -22,6 +22,8 @@ load = { rate = 100, skew = 0 }
 struct Fleet {
     folder: TempDir,
     start: u64,
+    /// Whether the nodes dial each other directly.
+    is_real: bool,
     /// Keeps other runs of these tests off its addresses.
     _claim: UdpSocket,
 }
@@ -33,7 +35,12 @@ impl Fleet {
         fs::write(folder.path().join("hosts"), [1, 2, 3].map(|last| format!("127.{high}.{low}.{last}\n")).concat())
             .unwrap();
         fs::write(folder.path().join("scenario.toml"), format!("{SCENARIO}fault = {faults}")).unwrap();
-        Self { folder, start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4, _claim: claim }
+        Self { folder, start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4, is_real: false, _claim: claim }
+    }
+
+    /// With no proxy, on a network that has no delays and that nobody cuts.
+    fn real(faults: &str) -> Self {
+        Self { is_real: true, ..Self::new(faults) }
     }
 
     fn command(&self) -> Command {
@@ -50,10 +57,15 @@ impl Fleet {
     fn launch_for(&self, start: u64, index: usize) -> Child {
         let flags = [format!("--index={index}"), format!("--start={start}")];
         // Each way of dialling a listener is tried.
-        let flags = flags.into_iter().chain((index == 1).then(|| "--gates".into()));
+        let network: &[_] = match index {
+            _ if self.is_real => &["--set=network.latency=local"],
+            1 => &["--emulate", "--gates"],
+            _ => &["--emulate"],
+        };
         self.command()
             .args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=.", "--binary", LAB])
             .args(flags)
+            .args(network)
             .spawn()
             .unwrap()
     }
@@ -158,4 +170,30 @@ fn a_backlog_that_comes_after_its_time_is_caught() {
     let fleet = Fleet::new(&format!("[{}, {}]\nlimits.heal = '1s'", cut("0s"), cut("4s")));
     let merged = fleet.merge(&[0, 1, 2].map(|index| fleet.launch(index)).map(finish));
     merged.expect(false, &["healed"]);
+}
+
+#[test]
+fn without_a_proxy_every_node_is_counted_through_a_kill_and_a_crash() {
+    let fleet = Fleet::real("[{ kind = 'kill', at = '1s', lasting = '1s', share = 0.3 }]");
+    let [first, second, third] = [0, 1, 2].map(|index| fleet.launch(index));
+    fleet.crash(1, second);
+    let merged = fleet.merge(&[fleet.launch(1), first, third].map(finish));
+    merged.expect(true, &["complete", "order", "bodies", "durable", "answers", "alive", "machines"]);
+    let (costs, text) = (&merged.report["costs"], &merged.text);
+    assert_eq!(costs["all"]["nodes"], 7, "{text}");
+    assert!((0.0..200.0).contains(&costs["all"]["overhead"].as_f64().unwrap()), "{text}");
+    assert!(merged.report["links_held"].as_u64().unwrap() > 0, "{text}");
+    assert!(text.contains("The slowest machines") && text.contains("TCP RTT"), "{text}");
+    assert!(fs::read_to_string(fleet.folder.path().join("report.html")).unwrap().contains("All 3 machines"));
+}
+
+#[test]
+fn a_real_network_that_nobody_cuts_is_no_pass_for_a_partition() {
+    let fleet = Fleet::real("[{ kind = 'partition', at = '0s', lasting = '8s', share = 0.43 }]");
+    let merged = fleet.merge(&[0, 1, 2].map(|index| fleet.launch(index)).map(finish));
+    merged.expect(false, &["apart"]);
+    assert!(merged.text.contains("machines did not see the network cut"), "{}", merged.text);
+    // The kernel's count is the nodes' own. If it missed links, or had them twice, it would be out by whole transactions.
+    let unattributed = merged.report["costs"]["overhead_by_kind"]["unattributed"].as_f64().unwrap();
+    assert!(unattributed.abs() < 50.0, "{}", merged.text);
 }

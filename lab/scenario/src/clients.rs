@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Transaction;
 
-use crate::Checker;
 use crate::fleet::Note;
 use crate::load::Generator;
 use crate::plan::Stream;
+use crate::{Checker, Plan};
 use restamps::Restamps;
 
 /// How long a driver waits before it gives [`Answer::None`]. A node may wait 10 s for a parent.
@@ -89,6 +89,11 @@ impl Clients {
             submissions: 0,
             reach: None,
         }
+    }
+
+    /// Has them make the load of the run as it was planned, if the checker's plan has since been corrected.
+    pub(crate) fn with_load_of(self, plan: Plan) -> Self {
+        Self { generator: Generator::new(Arc::new(plan), self.checker.epoch_ms()), ..self }
     }
 
     /// Makes them keep to their first stamps, for a driver that must know every transaction beforehand.

@@ -14,7 +14,8 @@ use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use crate::file::require;
-use crate::{Episode, FaultKind, Plan, Scenario, ScenarioError};
+use crate::topology::{REGIONS, ROUND_TRIPS_MS};
+use crate::{Episode, FaultKind, Latency, Plan, Scenario, ScenarioError};
 pub(crate) use holdings::Holding;
 pub use holdings::Holdings;
 pub use record::{Arrivals, Attempt, ClockReading, Ending, Mark, Note, Outage, Record, Second};
@@ -25,6 +26,8 @@ pub(crate) const SAMPLED_MIN: usize = 2000;
 const SAMPLED: f64 = 2500.0;
 /// Each partition adds four [`Mark`]s to a record, of up to 7 kB each.
 const PARTITIONS_MAX: usize = 3;
+/// A real cut may end this much earlier than the scenario's.
+pub(crate) const CUT_SHIFT_MAX: Duration = Duration::from_secs(15);
 
 /// What all the machines of a run must agree on.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -33,19 +36,23 @@ pub struct Fleet {
     pub scenario: Scenario,
     /// The machines' names. The nodes are dealt out in this order, in even blocks.
     pub hosts: Vec<String>,
+    /// The region of each, if they all have one.
+    regions: Option<Vec<usize>>,
     /// When the load begins, in milliseconds since 1970.
     pub epoch_ms: u64,
-    /// Whether someone else makes the scenario's partitions, in the real network.
-    pub real_partitions: bool,
+    /// Whether the nodes dial each other directly, so that delays and partitions are those of the real network.
+    pub real_network: bool,
 }
 
 impl Fleet {
     /// Checks that machines which cannot compare notes can run and judge a scenario. Its seed defaults to the time.
+    ///
+    /// Each host is a name, which may be followed by a space and its region.
     pub fn new(
         mut scenario: Scenario,
         hosts: Vec<String>,
         epoch_ms: u64,
-        real_partitions: bool,
+        real_network: bool,
     ) -> Result<Self, ScenarioError> {
         use FaultKind::{Kill, OneWayPartition, Partition, Pause, PowerLoss};
         scenario.seed.get_or_insert(epoch_ms / 1000);
@@ -60,10 +67,30 @@ impl Fleet {
             let is_known = matches!(fault.kind, Partition | OneWayPartition | Pause | Kill | PowerLoss);
             require(&format!("fault.{index}.kind"), is_known, one_machine)?;
         }
-        let fleet = Self { scenario, hosts, epoch_ms, real_partitions };
+        let region = |host: &String| REGIONS.iter().position(|&it| host.split_whitespace().nth(1) == Some(it));
+        let regions = hosts.iter().map(region).collect();
+        let hosts = hosts.iter().map(|host| host.split_whitespace().next().unwrap_or_default().into()).collect();
+        let fleet = Self { scenario, hosts, regions, epoch_ms, real_network };
         let is_few = partitions(&fleet.plan([])).count() <= PARTITIONS_MAX;
         require("fault", is_few, &format!("makes more than {PARTITIONS_MAX} partitions"))?;
+        if real_network {
+            fleet.check_real_network()?;
+        }
         Ok(fleet)
+    }
+
+    /// A real network knows machines, and not nodes.
+    fn check_real_network(&self) -> Result<(), ScenarioError> {
+        let has_regions = self.scenario.network.latency == Latency::Local || self.regions.is_some();
+        let problem = format!("is worldwide, so each host needs one of the regions {}", REGIONS.join(", "));
+        require("network.latency", has_regions, &problem)?;
+        require("network.distant", self.scenario.network.distant == 0.0, "is for an emulated network")?;
+        let plan = self.plan([]);
+        require("fault", partitions(&plan).count() <= 1, "makes more than one partition of a real network")?;
+        let is_whole =
+            |cut: &Episode, node| cut.strikes(node) == cut.strikes(self.nodes_of(self.machine_of(node)).start);
+        let are_whole = partitions(&plan).all(|cut| (0..plan.topology.nodes()).all(|node| is_whole(cut, node)));
+        require("fault", are_whole, "makes a partition that runs through a machine")
     }
 
     /// The plan, in which each outage of a machine is a loss of power to its nodes. They change nothing else in it.
@@ -91,6 +118,29 @@ impl Fleet {
         node * self.hosts.len() / self.scenario.network.nodes
     }
 
+    /// A machine's name, and its region if it has one.
+    pub fn name_of(&self, machine: usize) -> String {
+        let words = [Some(self.hosts[machine].as_str()), self.region_of(machine)];
+        words.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    /// The name of a machine's region.
+    pub fn region_of(&self, machine: usize) -> Option<&'static str> {
+        REGIONS.get(*self.regions.as_ref()?.get(machine)?).copied()
+    }
+
+    /// The time there and back that the real network is meant to add between two machines.
+    pub fn round_trip(&self, one: usize, other: usize) -> Duration {
+        let is_far = self.real_network && self.scenario.network.latency == Latency::Worldwide && one != other;
+        let regions = self.regions.as_ref().filter(|_| is_far);
+        Duration::from_millis(regions.map_or(0, |regions| ROUND_TRIPS_MS[regions[one]][regions[other]]))
+    }
+
+    /// The partition that someone else is to make, as the scenario has it.
+    pub fn real_partition(&self) -> Option<Episode> {
+        partitions(&self.plan([])).next().filter(|_| self.real_network).cloned()
+    }
+
     /// One in so many transactions is timed.
     pub fn sample(&self) -> u32 {
         ((self.scenario.load.rate * self.scenario.duration.as_secs_f64() / SAMPLED) as u32).max(1)
@@ -107,18 +157,25 @@ impl Fleet {
         self.scenario.load_end() + self.scenario.drain / 4
     }
 
-    /// When the bytes of every node are noted: at the deadline, and through each heal.
+    /// When the bytes of every node are noted: at the deadline, and through each heal. That of a real partition may
+    /// come at any second.
     pub fn marks(&self) -> BTreeSet<Duration> {
         let (heal, deadline) = (self.scenario.limits.heal, self.scenario.deadline());
+        if let Some(cut) = self.real_partition() {
+            let seconds = cut.until.saturating_sub(CUT_SHIFT_MAX).as_secs().max(1)..deadline.as_secs();
+            return seconds.map(Duration::from_secs).chain([deadline]).collect();
+        }
         let plan = self.plan([]);
         let in_heals = partitions(&plan).flat_map(|it| [0, 1, 2, 3].map(|thirds| it.until + heal * thirds / 3));
         in_heals.filter(|&time| time < deadline).chain([deadline]).collect()
     }
 
-    /// For each partition whose time to heal ends before the run does: when it ended, and when that time does.
-    pub fn heals(&self) -> Vec<Range<Duration>> {
+    /// For each partition whose time to heal ends before the run does: when it ended, and when that time does. A real
+    /// one has such times only if it is known to have ended.
+    pub fn heals(&self, real_end: Option<Duration>) -> Vec<Range<Duration>> {
         let plan = self.plan([]);
-        let heals = partitions(&plan).map(|it| it.until..it.until + self.scenario.limits.heal);
+        let ends = partitions(&plan).filter_map(|it| if self.real_network { real_end } else { Some(it.until) });
+        let heals = ends.map(|end| end..end + self.scenario.limits.heal);
         heals.filter(|heal| heal.end < self.scenario.deadline()).collect()
     }
 }
@@ -144,6 +201,19 @@ mod tests {
             assert!(blocks().all(|block| block.len().abs_diff(23 / machines) <= 1));
             assert!((0..23).all(|node| fleet.nodes_of(fleet.machine_of(node)).contains(&node)));
         }
+    }
+
+    #[test]
+    fn a_real_network_needs_regions_and_is_cut_between_machines() {
+        let real = |text, hosts: [&str; 3]| {
+            Fleet::new(Scenario::parse(text, &[]).unwrap(), hosts.map(String::from).into(), 0, true)
+        };
+        let hosts = ["a europe", "b asia", "c asia"];
+        let fleet = real("", hosts).unwrap();
+        assert_eq!([(0, 1), (1, 2), (1, 1)].map(|(one, other)| fleet.round_trip(one, other).as_millis()), [200, 50, 0]);
+        assert!(real("", ["a europe", "b mars", "c"]).unwrap_err().to_string().contains("needs one of the regions"));
+        let halves = "fault = [{ kind = 'partition', lasting = '1s', share = 0.5 }]";
+        assert!(real(halves, hosts).unwrap_err().to_string().contains("runs through a machine"));
     }
 
     #[test]

@@ -2,12 +2,15 @@
 //!
 //! Times are in seconds. *Never* is infinity, which JSON writes as `null`, as it does a figure that was not measured.
 
+mod machines;
 mod text;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
 use crate::{Answer, FaultKind, Scenario};
+pub(crate) use machines::median;
+pub use machines::{Gauge, Machine, Machines, Readings};
 
 /// The results of one run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -51,6 +54,9 @@ pub struct Report {
     pub counters: BTreeMap<String, u64>,
     /// How hard the driver itself was pressed.
     pub driver: BTreeMap<String, f64>,
+    /// How each machine fared, if the run was on a fleet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machines: Option<Machines>,
     /// One for each episode of a fault.
     pub heals: Vec<Heal>,
     /// What was run, seed included.

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use crate::{Hostile, Latency, Network, Scenario, Way};
 
-/// Between eastern North America, western North America, Europe, Asia and South America.
-const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+/// The regions, as a [fleet](crate::fleet)'s list of hosts names them.
+pub(crate) const REGIONS: [&str; 5] = ["america-east", "america-west", "europe", "asia", "america-south"];
+/// Between those.
+pub(crate) const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [25, 70, 85, 190, 130],
     [70, 25, 145, 130, 180],
     [85, 145, 25, 200, 210],

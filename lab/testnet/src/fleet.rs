@@ -1,18 +1,22 @@
 //! One machine's part in a run on many.
 //!
 //! All that holds the machines together is the clock: each starts its nodes a little before the load begins, and looks
-//! at what they hold at the scenario's deadline. A link is carried by the proxy of the machine that dialled it, wherever
-//! it leads, so it is delayed, capped, cut and counted exactly once.
+//! at what they hold at the scenario's deadline. On a [real network](real) the nodes dial each other directly. On an
+//! emulated one, a link is carried by the proxy of the machine that dialled it, wherever it leads, so it is delayed,
+//! capped, cut and counted exactly once.
 //!
 //! Watching costs little, so that the cores go to the nodes. While the load runs only a sample of admissions is read.
 //! Everything else is proved afterwards, by [digests](audit).
 
 mod audit;
 mod clock;
+mod cores;
 mod heals;
 mod journal;
 mod member;
 mod meters;
+mod real;
+mod trial;
 mod watch;
 
 use anyhow::{Context, Result, ensure};
@@ -30,14 +34,17 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
-use crate::node::Site;
-use crate::ports::{Ports, bindable};
+use crate::node::{Node, Site};
+use crate::ports::{PORTS, Ports, bindable};
 use crate::run::Run;
 use crate::setup::{self, Options};
+use crate::wan::Wan;
 use crate::{load, progress};
 use journal::Journal;
 pub use journal::read_result;
 use member::Member;
+use real::{Block, RealNetwork};
+pub use trial::Trial;
 
 /// A machine that has no nodes by this long after the load began has spoilt the run.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
@@ -49,11 +56,13 @@ pub struct Part {
     pub fleet: Fleet,
     /// This machine's place among its hosts.
     pub machine: usize,
-    /// Every machine tells the time at this UDP port, and its nodes listen at the TCP ports from here up.
+    /// Every machine answers at this UDP port and the next, and its nodes have the TCP ports from here up.
     pub port: u16,
     /// How long before the load the nodes are started.
     pub lead: Duration,
-    /// Whether listeners are held to their cap over all machines' links together, which takes a second proxy.
+    /// On a real network, whether the kernel holds the nodes to their caps.
+    pub is_shaped: bool,
+    /// On an emulated one, whether listeners are held to their cap over all machines' links together, which takes a second proxy.
     pub has_gates: bool,
     /// The folder for the result, and for the notes from which an interrupted machine goes on.
     pub results: PathBuf,
@@ -101,9 +110,15 @@ fn network_name(fleet: &Fleet) -> NetworkName {
 
 /// Each host's address, at the first port.
 fn resolve(part: &Part) -> Result<Vec<SocketAddr>> {
-    let (machines, ports) = (part.fleet.hosts.len(), part.fleet.nodes_of(0).len());
+    let (machines, ports) = (part.fleet.hosts.len(), part.fleet.nodes_of(0).len() * usize::from(Block::SIZE));
     ensure!(part.machine < machines, "there are {machines} hosts, so the index must be from 0 to {}", machines - 1);
-    ensure!(usize::from(part.port) + ports <= 1 << 16, "there are not {ports} ports from {} up", part.port);
+    let has_room = usize::from(part.port) + ports <= PORTS.start.into();
+    ensure!(
+        has_room,
+        "the nodes need {ports} ports from {} up, and their APIs have those from {}",
+        part.port,
+        PORTS.start
+    );
     let address = |host: &String| {
         let mut found = (host.as_str(), part.port).to_socket_addrs().with_context(|| format!("cannot find {host}"))?;
         found.find(SocketAddr::is_ipv4).with_context(|| format!("{host} has no IPv4 address"))
@@ -120,25 +135,24 @@ struct Setting<'a> {
 
 impl Setting<'_> {
     async fn run(&self, journal: Journal, earlier: Vec<Note>, wires: &Handle) -> Result<Record> {
-        let Part { ref fleet, machine, lead, has_gates, .. } = *self.part;
+        let Part { ref fleet, machine, lead, .. } = *self.part;
         let nodes = fleet.nodes_of(machine);
         let outages = journal.read(|record| record.outages.clone());
         let plan = Arc::new(fleet.plan(outages.iter().map(|&outage| (machine, outage))));
-        let clock = clock::Comparer::start(self.hosts[machine], self.hosts[0]).await?;
+        let clock = clock::Comparer::start(self.hosts[machine], self.hosts[0], fleet.round_trip(machine, 0)).await?;
         progress::say(&format!("{}\nThis is machine {machine}, with nodes {nodes:?}", plan.scenario));
 
         let mut ports = Ports::default();
-        let listeners = self.listeners(&plan);
-        let wan = setup::wire(&plan, &listeners, self.site.folder)?;
-        for (&node, &address) in listeners.iter().filter(|(node, _)| has_gates && nodes.contains(node)) {
-            let gate = wan.open_gate(node, bindable(address), ports.take()?, wires);
-            gate.with_context(|| format!("cannot listen at {address}"))?;
-        }
-        let own = setup::lay_out(&wan, nodes.clone(), &listeners, self.site, &mut ports, wires)?;
+        let (real, (wan, own)) = if fleet.real_network {
+            let (real, own) = RealNetwork::open(self, &plan, &mut ports).await?;
+            (Some(real), (Wan::new(plan.clone(), HashMap::new()), own))
+        } else {
+            (None, self.emulate(&plan, &mut ports, wires)?)
+        };
         let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
         let run = Arc::new(Run::new(plan, checker, wan, own, Vec::new(), self.began_at));
         let seen = nodes.clone().map(|_| Mutex::default()).collect();
-        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, seen });
+        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, real, seen });
         let run = &member.run;
 
         sleep_until(self.began_at - lead).await;
@@ -156,12 +170,24 @@ impl Setting<'_> {
         Ok(member.journal.read(|record| record.clone().ended(ending)))
     }
 
+    /// Opens the proxies, and prepares the nodes that dial through them.
+    fn emulate(&self, plan: &Arc<Plan>, ports: &mut Ports, wires: &Handle) -> Result<(Arc<Wan>, Vec<Arc<Node>>)> {
+        let (nodes, listeners) = (self.part.fleet.nodes_of(self.part.machine), self.listeners(plan));
+        let wan = setup::wire(plan, &listeners, self.site.folder)?;
+        for (&node, &address) in listeners.iter().filter(|(node, _)| self.part.has_gates && nodes.contains(node)) {
+            let gate = wan.open_gate(node, bindable(address), ports.take()?, wires);
+            gate.with_context(|| format!("cannot listen at {address}"))?;
+        }
+        let own = setup::lay_out(&wan, nodes, &listeners, self.site, ports, wires)?;
+        Ok((wan, own))
+    }
+
     /// Where every listener of the run is dialled.
     fn listeners(&self, plan: &Plan) -> HashMap<usize, SocketAddr> {
         let address = |node| {
             let machine = self.part.fleet.machine_of(node);
             let (host, place) = (self.hosts[machine], node - self.part.fleet.nodes_of(machine).start);
-            (node, SocketAddr::new(host.ip(), host.port() + place as u16))
+            (node, Block::of(host, place).first)
         };
         plan.topology.listeners().map(address).collect()
     }
@@ -187,18 +213,19 @@ impl Member {
         run.sleep_until(Duration::ZERO).await;
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().send(clients));
-        if !self.fleet.real_partitions {
+        tasks.spawn(heals::note_ends(self.clone()));
+        if self.real.is_none() {
             tasks.spawn(watch::partition(run.clone()));
         }
         for node in &run.nodes {
             tasks.spawn(watch::follow(self.clone(), node.clone()));
             tasks.spawn(watch::strike(self.clone(), node.clone()));
-            tasks.spawn(heals::note_ends(self.clone(), node.clone()));
         }
         let mut ending = meters::read_until_deadline(self, host, wires).await?;
 
         progress::say("Taking digests");
-        ending.holdings = audit::take_stock(self).await;
+        ending.silence = self.real.as_ref().and_then(|real| real.prober.silence());
+        (ending.holdings, ending.recovered) = audit::take_stock(self).await;
         ending.unhealed = heals::find_late(self).await;
         tasks.shutdown().await;
         run.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::KILL));

@@ -2,6 +2,7 @@
 //!
 //! Everything is done to the nodes from outside. They dial each other through SOCKS5 ports of this process, where
 //! latency, caps and partitions are applied and bytes are counted; clients use their HTTP API; and faults are signals.
+//! On many machines they may dial directly instead, and leave the rest to the real network and the kernel.
 //! Only a faulty disk or clock has to be inside the process: see [`start_faulty_node`].
 
 mod abuse;
@@ -26,7 +27,7 @@ use std::sync::Arc;
 use tidewire_scenario::{Plan, Report};
 
 pub use faulty::start_faulty_node;
-pub use fleet::{Part, read_result, run_part};
+pub use fleet::{Part, Trial, read_result, run_part};
 pub use hostile::start_hostile_node;
 pub use node::Programs;
 pub use setup::Options;

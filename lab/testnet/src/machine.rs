@@ -52,8 +52,8 @@ struct Meter {
 
 impl Gauges {
     /// Starts feeling the pulse of some runtimes.
-    pub fn new(nodes: usize, runtimes: [(&'static str, &Handle); 2]) -> Self {
-        let pulses = runtimes.map(|(name, runtime)| {
+    pub fn new<'a>(nodes: usize, runtimes: impl IntoIterator<Item = (&'static str, &'a Handle)>) -> Self {
+        let pulses = runtimes.into_iter().map(|(name, runtime)| {
             let lateness = Arc::default();
             runtime.spawn(feel_pulse(Arc::clone(&lateness)));
             (name, lateness)
@@ -68,7 +68,7 @@ impl Gauges {
             measured: Duration::ZERO,
             read_at,
             busy: BusyPercents::default(),
-            pulses: pulses.into(),
+            pulses: pulses.collect(),
         }
     }
 
@@ -99,6 +99,12 @@ impl Gauges {
             self.footprints
                 .push(Footprint { memory, disk: nodes.iter().map(|node| node.disk_used()).max().unwrap_or(0) });
         }
+    }
+
+    /// The CPU time that has counted so far: the nodes', and this process's.
+    pub fn cpu_so_far(&self) -> [Duration; 2] {
+        let (nodes, own) = self.meters.split_at(self.meters.len() - 1);
+        [nodes, own].map(|meters| meters.iter().map(|meter| meter.usage.cpu).sum())
     }
 
     /// What the nodes used, and whether the machine kept up.

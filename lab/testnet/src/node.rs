@@ -57,7 +57,15 @@ pub(crate) struct Addresses {
     pub listen: Option<SocketAddr>,
     /// Where it is dialled, if that is elsewhere.
     pub advertise: Option<SocketAddr>,
-    pub proxy: SocketAddr,
+    pub route: Route,
+}
+
+/// How a node dials.
+pub(crate) enum Route {
+    /// Through this port of the harness.
+    Proxy(SocketAddr),
+    /// By itself, from this address and these ports.
+    Direct(String),
 }
 
 /// A node, running or not. Dropping it kills it.
@@ -289,7 +297,10 @@ fn flags(network: Option<NetworkName>, addresses: &Addresses, settings: &NodeSet
         ("api", Some(text(addresses.api))),
         ("listen", addresses.listen.map(text)),
         ("advertise", addresses.advertise.map(text)),
-        ("proxy", Some(text(addresses.proxy))),
+        match &addresses.route {
+            Route::Proxy(proxy) => ("proxy", Some(text(proxy))),
+            Route::Direct(source) => ("dial-from", Some(text(source))),
+        },
         ("outbound", Some(text(settings.outbound))),
         ("max-inbound", Some(text(settings.max_inbound))),
         ("ttl", Some(time(settings.ttl))),

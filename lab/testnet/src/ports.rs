@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
-const PORTS: Range<u16> = 12_288..32_768;
+pub(crate) const PORTS: Range<u16> = 12_288..32_768;
 const BLOCK: u16 = 256;
 
 /// Ports that are ours until this is dropped.

@@ -9,15 +9,15 @@ use crate::run::Run;
 const LOG_EVERY: u64 = 5;
 
 pub(crate) fn show(run: &Run, backlog: &Backlog) {
-    show_with(run, &format!("backlog {:.0}, at worst {}", backlog.mean, backlog.worst));
+    show_with(run, run.wan.links_held(), &format!("backlog {:.0}, at worst {}", backlog.mean, backlog.worst));
 }
 
 /// One machine of several cannot know the backlog.
-pub(crate) fn show_holding(run: &Run, least: u64) {
-    show_with(run, &format!("every node has {least}"));
+pub(crate) fn show_holding(run: &Run, links: usize, least: u64) {
+    show_with(run, links, &format!("every node has {least}"));
 }
 
-fn show_with(run: &Run, delivery: &str) {
+fn show_with(run: &Run, links: usize, delivery: &str) {
     let (scenario, now) = (&run.plan.scenario, run.now());
     let fault = run.plan.episodes.iter().find(|episode| (episode.from..episode.until).contains(&now));
     let phase = match fault {
@@ -26,7 +26,7 @@ fn show_with(run: &Run, delivery: &str) {
         None if now < scenario.load_end() => "measuring",
         None => "draining",
     };
-    let (answers, links) = (run.checker.answers(), run.wan.links_held());
+    let answers = run.checker.answers();
     let (seconds, end) = (now.as_secs(), scenario.load_end().as_secs());
     let line = format!(
         "{seconds:>4} of {end} s  {phase:<10}  {links} links  {} accepted  {} busy  {delivery}",

@@ -17,6 +17,7 @@ use crate::wan::Wan;
 pub(crate) struct Run {
     pub plan: Arc<Plan>,
     pub checker: Arc<Checker>,
+    /// It carries nothing if a fleet is on a real network.
     pub wan: Arc<Wan>,
     /// Those on this machine, in order.
     pub nodes: Vec<Arc<Node>>,

@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
-use crate::node::{self, Addresses, Node, Programs, Site};
+use crate::node::{self, Addresses, Node, Programs, Route, Site};
 use crate::ports::{Ports, bindable};
 use crate::wan::Wan;
 use crate::{load, machine};
@@ -88,9 +88,14 @@ fn runtime(name: &str) -> std::io::Result<Runtime> {
 
 /// Prepares a network whose listeners are at these addresses.
 pub(crate) fn wire(plan: &Arc<Plan>, listeners: &HashMap<usize, SocketAddr>, folder: &Path) -> Result<Arc<Wan>> {
-    let seeds: String = plan.topology.seeds().map(|node| format!("{}\n", listeners[&node])).collect();
-    std::fs::write(node::seeds_file(folder), seeds).context("cannot write the seeds file")?;
+    write_seeds(folder, plan.topology.seeds().map(|node| listeners[&node]))?;
     Ok(Wan::new(plan.clone(), listeners.iter().map(|(&node, &address)| (address, node)).collect()))
+}
+
+/// Tells the nodes in this folder where to start from.
+pub(crate) fn write_seeds(folder: &Path, seeds: impl Iterator<Item = SocketAddr>) -> Result<()> {
+    let lines: String = seeds.map(|seed| format!("{seed}\n")).collect();
+    std::fs::write(node::seeds_file(folder), lines).context("cannot write the seeds file")
 }
 
 /// Prepares some of its nodes.
@@ -107,7 +112,7 @@ pub(crate) fn lay_out(
         let dialled = listeners.get(&index).copied();
         let listen = wan.behind_gate(index).or(dialled.map(bindable));
         let advertise = dialled.filter(|_| dialled != listen);
-        let addresses = Addresses { api: ports.take()?, listen, advertise, proxy };
+        let addresses = Addresses { api: ports.take()?, listen, advertise, route: Route::Proxy(proxy) };
         let role = Role::of(&wan.plan, index, |node| listeners[&node].to_string());
         Node::new(index, site, &addresses, &wan.plan, role).map(Arc::new)
     };

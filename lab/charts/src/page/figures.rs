@@ -88,7 +88,7 @@ impl Page<'_> {
 }
 
 /// The names of the series go into the legend here, and not into the SVG.
-fn figure(chart: &Chart) -> Result<Markup> {
+pub(super) fn figure(chart: &Chart) -> Result<Markup> {
     Ok(html! {
         figure {
             figcaption {
@@ -110,6 +110,6 @@ fn curve(report: &Report) -> Vec<(f64, f64)> {
     report.delivery_curve.iter().map(|point| (point.share, point.seconds)).collect()
 }
 
-fn faults(report: &Report) -> Vec<Shade> {
+pub(super) fn faults(report: &Report) -> Vec<Shade> {
     report.heals.iter().map(|it| Shade { name: it.kind.name(), span: it.from_seconds..it.until_seconds }).collect()
 }

@@ -47,6 +47,7 @@ impl Checker {
             driver: measurements.driver.clone(),
             overloads: [&measurements.overloads[..], &measurements.strains].concat(),
             scenario: self.plan.scenario.clone(),
+            machines: None,
             command: None,
             delivery_curve,
             backlog,

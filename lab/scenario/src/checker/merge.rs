@@ -4,7 +4,9 @@
 //! client was told, so nodes that agree with each other prove nothing. Only the transactions that are timed are given
 //! an acceptance, which leaves the others out of every distribution and in everything else.
 
+mod cut;
 mod figures;
+mod machines;
 #[cfg(test)]
 mod tests;
 
@@ -18,8 +20,9 @@ use super::{Acceptance, Checker, Entry, Latest, Rule};
 use crate::fleet::{self, Attempt, Fleet, Holding, Record};
 use crate::report::{Outcome, Report, Verdict};
 use crate::{ANSWER_TIMEOUT, Answer, Clients, Submission};
+use cut::Cut;
 
-/// A partition that someone else makes may take this long to come into force.
+/// A partition may take this long to come into force on every path.
 const CUT_SLACK: Duration = Duration::from_secs(3);
 /// A verdict names only so many machines.
 const NAMED_MAX: usize = 8;
@@ -71,7 +74,9 @@ struct Merge<'a> {
     records: &'a [Record],
     /// The same, by machine.
     machines: Vec<Option<&'a Record>>,
+    /// It has the faults as they really were.
     checker: Arc<Checker>,
+    cut: Option<Cut>,
     /// What no client is known to have sent, since its machine was down or is missing, and its descendants.
     unsent: FixedBitSet,
 }
@@ -92,10 +97,12 @@ impl<'a> Merge<'a> {
             }
         }
         let outages = records.iter().flat_map(|record| record.outages.iter().map(|&outage| (record.machine, outage)));
-        let checker = Arc::new(Checker::new(Arc::new(fleet.plan(outages)), fleet.epoch_ms));
+        let (mut plan, cut) = (fleet.plan(outages), Cut::of(records));
+        cut.iter().for_each(|cut| cut.correct(&mut plan));
+        let checker = Arc::new(Checker::new(Arc::new(plan), fleet.epoch_ms));
         checker.adopt(records.iter().flat_map(|record| record.findings.iter().cloned()));
         checker.audited.store(records.iter().map(|record| record.ending.bodies).sum(), Relaxed);
-        Ok(Self { fleet, records, machines, checker, unsent: FixedBitSet::default() })
+        Ok(Self { fleet, records, machines, checker, cut, unsent: FixedBitSet::default() })
     }
 
     /// Makes the load, and finds out what each client was told.
@@ -105,7 +112,7 @@ impl<'a> Merge<'a> {
             record.attempts.iter().for_each(|it| attempts.entry((record.machine, it.number)).or_default().push(it));
         }
         let (mut numbers, mut timed, mut sent) = (vec![0; self.machines.len()], Vec::new(), FixedBitSet::default());
-        let mut clients = Clients::new(self.checker.clone());
+        let mut clients = Clients::new(self.checker.clone()).with_load_of(self.fleet.plan([]));
         while let Some(submission) = clients.poll(Duration::MAX) {
             let machine = self.fleet.machine_of(submission.node);
             let number = numbers[machine];
@@ -155,10 +162,16 @@ impl<'a> Merge<'a> {
         }
     }
 
+    /// The transactions that are timed, in the order of the load.
+    fn timed(&self) -> Vec<&Entry> {
+        let entries = self.checker.entries.iter().map(|(_, entry)| entry);
+        entries.filter(|entry| self.fleet.is_sampled(&entry.id)).collect()
+    }
+
     /// Times the arrivals, and finds out from them whether the partitions were real.
     fn replay_arrivals(&self) -> Option<Verdict> {
-        let entries = self.checker.entries.iter().map(|(_, entry)| entry);
-        let timed: Vec<&Entry> = entries.filter(|entry| self.fleet.is_sampled(&entry.id)).collect();
+        let timed = self.timed();
+        let is_whole_at = |from| self.cut.as_ref().map_or(from, |cut| *cut.began.end()) + CUT_SLACK;
         let early = Duration::from_secs_f64(self.clock_error_ms().unwrap_or(0.0) / 1e3);
         let (mut cut_off, mut crossed) = (FixedBitSet::default(), FixedBitSet::default());
         for record in self.records {
@@ -168,7 +181,7 @@ impl<'a> Merge<'a> {
                     let at = delay_ms.map_or(Latest::NEVER, |ms| entry.made_at + Duration::from_millis(ms.into()));
                     self.checker.time_arrival(at, node, entry);
                     let mut cuts = fleet::partitions(&self.checker.plan).filter(|it| it.cuts(origin, node));
-                    if let Some(cut) = cuts.find(|it| it.from + CUT_SLACK <= entry.made_at && accepted_at < it.until) {
+                    if let Some(cut) = cuts.find(|it| is_whole_at(it.from) <= entry.made_at && accepted_at < it.until) {
                         cut_off.grow_and_insert(place);
                         crossed.extend((at + early < cut.until).then_some(place));
                     }
@@ -176,13 +189,15 @@ impl<'a> Merge<'a> {
             }
         }
         let (cut_off, crossed) = (cut_off.count_ones(..), crossed.count_ones(..));
-        let detail = format!("{crossed} of {cut_off} timed transactions crossed a partition before its end");
+        let mut detail = format!("{crossed} of {cut_off} timed transactions crossed a partition before its end");
+        detail.extend(self.cut.iter().map(|cut| format!(". {}", cut.describe())));
         (cut_off > 0).then(|| Verdict { promise: "apart".into(), kept: crossed == 0, detail })
     }
 
     /// The time to heal is that of the timed transactions. This holds all the others to the limit too.
     fn healed(&self) -> Option<Verdict> {
-        let (heals, limit) = (self.fleet.heals(), self.fleet.scenario.limits.heal);
+        let real_end = self.cut.as_ref().map(|cut| *cut.ended.start());
+        let (heals, limit) = (self.fleet.heals(real_end), self.fleet.scenario.limits.heal);
         let mut late: Vec<usize> = Vec::new();
         for (nodes, heal) in self.records.iter().flat_map(|record| record.ending.unhealed.iter().zip(&heals)) {
             late.extend(nodes.iter().filter(|&&node| !self.checker.plan.is_stopped(node, heal.start, heal.end)));

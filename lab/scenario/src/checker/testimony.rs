@@ -61,6 +61,12 @@ impl Checker {
         self.serial(id).map(|serial| self.entries[serial].made_at)
     }
 
+    /// How many of these transactions are of the load, and their bytes.
+    pub fn weigh<'a>(&self, ids: impl IntoIterator<Item = &'a TransactionId>) -> (u64, u64) {
+        let sizes = ids.into_iter().filter_map(|id| self.serial(id)).map(|serial| self.entries[serial].size);
+        sizes.fold((0, 0), |(count, bytes), size| (count + 1, bytes + size))
+    }
+
     /// Judges the list of all that a node holds, in the order admitted, and returns the rest of the load.
     pub fn lacking(&self, now: Duration, node: usize, ids: impl IntoIterator<Item = TransactionId>) -> BTreeSet<usize> {
         self.restarted(now, node, FaultKind::Kill, ids);

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Fleet, Holdings};
 use crate::checker::Finding;
-use crate::report::Answers;
+use crate::report::{Answers, Readings};
 use crate::{Answer, Measurements, Submission};
 
 const ACCEPTED: u8 = b'+';
@@ -34,8 +35,12 @@ pub struct Record {
     /// For each of its nodes, the bytes that it has said OK to.
     #[serde(skip)]
     accepted_bytes: Vec<u64>,
+    /// The same when its last outage ended.
+    pub(crate) accepted_before_restart: Vec<u64>,
     pub(crate) marks: Vec<(Mark, Vec<u64>)>,
     pub(crate) seconds: Vec<Second>,
+    /// By the second that they end with.
+    pub(crate) readings: BTreeMap<u64, Readings>,
     /// When it was last known to be running.
     #[serde(skip)]
     last_seen_at: Duration,
@@ -59,6 +64,7 @@ pub enum Note {
         is_sampled: bool,
     },
     Second(Second),
+    Readings(u64, Readings),
     Mark(Mark),
     EndAtHeal {
         heal: usize,
@@ -103,8 +109,8 @@ pub struct Second {
 pub struct Mark {
     /// Which.
     pub at: Duration,
-    /// Any node, and the bytes that it has received and sent since the load began, over the links that this machine
-    /// carries. Those are the links that its own nodes dialled.
+    /// A node, and the bytes that it has received and sent since the load began or the machine restarted. On a real
+    /// network those are its own nodes. Otherwise they are any, over the links that its own nodes dialled.
     pub traffic: Vec<(usize, u64, u64)>,
     /// How many transactions each of its own nodes says that it holds.
     pub held: Vec<u64>,
@@ -119,6 +125,10 @@ pub struct Ending {
     pub holdings: Holdings,
     /// For each of the [heals](Fleet::heals), the nodes that admitted some of its backlog after the time allowed.
     pub unhealed: Vec<Vec<usize>>,
+    /// When it heard nothing from the other side of a real partition.
+    pub silence: Option<Range<Duration>>,
+    /// After an outage, how many transactions each of its nodes came back with, and their bytes.
+    pub recovered: Vec<(u64, u64)>,
     /// For each transaction that is timed, in the order of the load.
     pub arrivals: Vec<Arrivals>,
     /// How many bodies were checked against their IDs.
@@ -155,8 +165,10 @@ impl Record {
             told: String::new(),
             answers: Answers::default(),
             attempts: Vec::new(),
+            accepted_before_restart: Vec::new(),
             marks: Vec::new(),
             seconds: Vec::new(),
+            readings: BTreeMap::new(),
             last_seen_at: Duration::ZERO,
             findings: Vec::new(),
             ending: Ending::default(),
@@ -169,6 +181,7 @@ impl Record {
             Note::Restarted(until) => {
                 self.outages.push(Outage { from: self.last_seen_at.min(until), until, resumed_at: until });
                 self.last_seen_at = until;
+                self.accepted_before_restart = self.accepted_bytes.clone();
             }
             Note::Resumed(at) => self.outages.last_mut().into_iter().for_each(|outage| outage.resumed_at = at),
             Note::Attempt { attempt, size, is_sampled } => {
@@ -180,9 +193,9 @@ impl Record {
             }
             Note::Second(second) => {
                 self.last_seen_at = Duration::from_secs(second.second);
-                let every = self.fleet.scenario.deadline().as_secs().div_ceil(SECONDS_MAX);
-                self.seconds.extend(second.second.is_multiple_of(every).then_some(second));
+                self.seconds.extend(self.keeps(second.second).then_some(second));
             }
+            Note::Readings(second, readings) => self.readings.extend(self.keeps(second).then_some((second, readings))),
             Note::Mark(mark) => self.marks.push((mark, self.accepted_bytes.clone())),
             Note::EndAtHeal { heal, node, cursor } => _ = self.ends_at_heal.insert((heal, node), cursor),
             Note::Finding(finding) => finding.add_to(&mut self.findings),
@@ -197,6 +210,10 @@ impl Record {
     /// Whether the client of this machine's submission with this number was ever told OK.
     pub(crate) fn was_accepted(&self, number: usize) -> bool {
         self.told.as_bytes().get(number) == Some(&ACCEPTED)
+    }
+
+    fn keeps(&self, second: u64) -> bool {
+        second.is_multiple_of(self.fleet.scenario.deadline().as_secs().div_ceil(SECONDS_MAX))
     }
 
     fn accept(&mut self, Attempt { number, node, .. }: Attempt, size: u64) {

@@ -85,6 +85,7 @@ impl Display for Report {
         write_pairs(out, "Overhead by kind of message, B per transaction", kinds)?;
         write_pairs(out, "Counters, summed over nodes", self.counters.iter().filter(|(_, count)| **count > 0))?;
         write_pairs(out, "The harness", self.driver.iter().map(|(name, value)| (name, format!("{value:.1}"))))?;
+        self.machines.iter().try_for_each(|machines| write!(out, "\n{machines}"))?;
         self.write_heals(out)?;
         writeln!(out)?;
         self.verdicts.iter().try_for_each(|verdict| writeln!(out, "{verdict}"))?;

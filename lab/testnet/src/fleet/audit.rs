@@ -23,8 +23,8 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// minutes to say so.
 const LISTINGS_LAST_MAX: Duration = Duration::from_secs(30);
 
-/// Returns what the nodes held at the deadline, which is now.
-pub(super) async fn take_stock(member: &Arc<Member>) -> Holdings {
+/// Returns what the nodes held at the deadline, which is now, and what they had come back with after an outage.
+pub(super) async fn take_stock(member: &Arc<Member>) -> (Holdings, Vec<(u64, u64)>) {
     let run = &member.run;
     let ask = |node: Arc<Node>| async move { (node.index, digest(&node).await) };
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -36,7 +36,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> Holdings {
     }
     // This reuses the checker's record of a node, so it comes before the listings.
     let restarts = run.nodes.iter().map(|node| check_restarts(member.clone(), node.clone()));
-    restarts.collect::<JoinSet<_>>().join_all().await;
+    let recovered: BTreeMap<_, _> = restarts.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect();
 
     let (mut holdings, give_up_at) = (Holdings::default(), Instant::now() + LISTINGS_LAST_MAX);
     // The fullest come first, since only they can be complete.
@@ -57,7 +57,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> Holdings {
         }
         holdings.add(nodes, count, lacking);
     }
-    holdings
+    (holdings, recovered.into_values().collect())
 }
 
 async fn digest(node: &Node) -> Result<Digest> {
@@ -95,15 +95,16 @@ fn digest_of(ids: &[TransactionId]) -> Digest {
     Digest { count: ids.len() as u64, sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())) }
 }
 
-/// Holds a node that was restarted to the OKs that it had given before.
+/// Holds a node that was restarted to the OKs that it had given before. If its machine had an outage, returns the
+/// node, and how many transactions and bytes it had after the last.
 ///
 /// It cannot be kept from its peers and asked at once, as on one machine, since those on other machines reach it by
-/// their own proxies. But what it lost and fetched again has a new place in its log, and a new time of admission.
-async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
+/// themselves. But what it lost and fetched again has a new place in its log, and a new time of admission.
+async fn check_restarts(member: Arc<Member>, node: Arc<Node>) -> Option<(usize, (u64, u64))> {
     let run = &member.run;
     let restarts: Vec<_> =
         run.plan.episodes.iter().filter(|it| it.kind.is_restart() && it.strikes(node.index)).collect();
-    let Some(last) = restarts.last() else { return };
+    let last = restarts.last()?;
     let (query, mut log) = (AdmissionsQuery::default(), Vec::new());
     let listing = node.list_while(&query, |admission| {
         let at = Duration::from_millis(admission.admitted_at_ms.saturating_sub(member.fleet.epoch_ms));
@@ -111,18 +112,21 @@ async fn check_restarts(member: Arc<Member>, node: Arc<Node>) {
         at < last.until
     });
     if let Err(error) = listing.await {
-        return member.blame(node.index, &error);
+        member.blame(node.index, &error);
+        return None;
     }
+    let kept = |until| log.iter().take_while(move |(_, at)| *at < until).map(|(id, _)| id);
     for restart in restarts {
-        let kept = log.iter().take_while(|(_, at)| *at < restart.until).map(|(id, _)| *id);
-        run.checker.restarted(restart.until, node.index, restart.kind, kept);
+        run.checker.restarted(restart.until, node.index, restart.kind, kept(restart.until).copied());
     }
+    let outage = member.journal.read(|record| record.outages.last().copied())?;
+    Some((node.index, run.checker.weigh(kept(outage.until))))
 }
 
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::node::{Addresses, Site};
+    use crate::node::{Addresses, Route, Site};
     use serde_json::json;
     use std::path::Path;
     use tidewire_scenario::{Plan, Scenario};
@@ -152,8 +156,10 @@ pub(super) mod tests {
                 stream.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{body}").as_bytes()).await.unwrap();
             }
         });
-        let (addresses, plan) =
-            (Addresses { api, listen: None, advertise: None, proxy: api }, Plan::new(Scenario::default(), 1));
+        let (addresses, plan) = (
+            Addresses { api, listen: None, advertise: None, route: Route::Proxy(api) },
+            Plan::new(Scenario::default(), 1),
+        );
         let site = Site { programs: &Default::default(), folder: Path::new(""), network: None };
         Node::new(0, site, &addresses, &plan, None).unwrap()
     }

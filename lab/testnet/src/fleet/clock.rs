@@ -1,7 +1,8 @@
 //! How far this machine's clock is from the first machine's, which every machine compares its own with.
 //!
 //! The other clock was read between the sending of a question and the coming of its answer. That bounds the difference
-//! on both sides, whatever the network's delays, and each exchange narrows the bounds.
+//! on both sides, whatever the network's delays, and each exchange narrows the bounds. Where the network is meant to add a
+//! round trip, each way is taken to have half of it, or far machines could never be known to agree.
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -24,12 +25,12 @@ pub(super) struct Comparer {
 }
 
 impl Comparer {
-    pub async fn start(own: SocketAddr, first: SocketAddr) -> Result<Self> {
+    pub async fn start(own: SocketAddr, first: SocketAddr, round_trip: Duration) -> Result<Self> {
         let teller = UdpSocket::bind(bindable(own)).await.with_context(|| format!("cannot listen at {own}"))?;
         let asker = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?;
         let (bounds, mut tasks) = (Arc::default(), JoinSet::new());
         tasks.spawn(tell(teller));
-        tasks.spawn(ask(asker, first, Arc::clone(&bounds)));
+        tasks.spawn(ask(asker, first, round_trip.as_secs_f64() * 1e3 / 2.0, Arc::clone(&bounds)));
         Ok(Self { bounds, _tasks: tasks })
     }
 
@@ -54,7 +55,7 @@ async fn tell(socket: UdpSocket) {
 }
 
 /// Questions and answers are not paired off, or one late answer would make all the rest seem late.
-async fn ask(socket: UdpSocket, first: SocketAddr, bounds: Arc<Mutex<Option<ClockReading>>>) {
+async fn ask(socket: UdpSocket, first: SocketAddr, way_ms: f64, bounds: Arc<Mutex<Option<ClockReading>>>) {
     let (mut turns, mut answer) = (interval(ASK_EVERY), Packet::default());
     turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -64,7 +65,7 @@ async fn ask(socket: UdpSocket, first: SocketAddr, bounds: Arc<Mutex<Option<Cloc
             }
             Ok(16) = socket.recv(answer.as_flattened_mut()) => {
                 let [asked_ms, theirs_ms] = answer.map(f64::from_be_bytes);
-                let new = ClockReading { least_ms: asked_ms - theirs_ms, most_ms: unix_ms() - theirs_ms };
+                let new = ClockReading { least_ms: asked_ms + way_ms - theirs_ms, most_ms: unix_ms() - way_ms - theirs_ms };
                 narrow(&mut bounds.lock(), new);
             }
         }
@@ -87,7 +88,8 @@ mod tests {
     #[tokio::test]
     async fn an_answer_that_comes_late_does_not_hold_up_the_next() {
         let first = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let comparer = Comparer::start("127.0.0.1:0".parse().unwrap(), first.local_addr().unwrap()).await.unwrap();
+        let comparer =
+            Comparer::start("127.0.0.1:0".parse().unwrap(), first.local_addr().unwrap(), Duration::ZERO).await.unwrap();
         let mut questions = [Packet::default(); 3];
         let (_, asker) = first.recv_from(questions[0].as_flattened_mut()).await.unwrap();
         first.recv(questions[1].as_flattened_mut()).await.unwrap();

@@ -10,20 +10,36 @@ use std::time::Duration;
 use tidewire_client::AdmissionsQuery;
 use tidewire_scenario::fleet::Note;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::member::Member;
 use crate::node::Node;
 
-/// Notes where a node's log ends when the time for each heal is up.
-pub(super) async fn note_ends(member: Arc<Member>, node: Arc<Node>) {
-    let heals = member.fleet.heals().into_iter().enumerate();
-    for (heal, time) in heals.filter(|(_, time)| time.end > member.present_since) {
-        member.run.sleep_until(time.end).await;
-        let after = member.seen_of(node.index).cursor.clone();
-        if let Ok(cursor) = end_at(&node, after, member.fleet.epoch_ms + time.end.as_millis() as u64).await {
-            member.journal.note(Note::EndAtHeal { heal, node: node.index, cursor });
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The machines agree on the end of a real partition within this long.
+const AGREEING: Duration = Duration::from_secs(3);
+
+/// Notes where each node's log ends when the time for each heal is up.
+pub(super) async fn note_ends(member: Arc<Member>) {
+    let (run, limit) = (&member.run, member.fleet.scenario.limits.heal);
+    if member.fleet.real_partition().is_some() {
+        while member.cut_end().is_none_or(|end| run.now() < end + AGREEING.min(limit)) {
+            sleep(LOOK_EVERY).await;
         }
     }
+    let mut notes = JoinSet::new();
+    for (heal, time) in member.heals().into_iter().enumerate().filter(|(_, time)| time.end > member.present_since) {
+        run.sleep_until(time.end).await;
+        for node in run.nodes.iter().cloned() {
+            let (member, after) = (member.clone(), member.seen_of(node.index).cursor.clone());
+            notes.spawn(async move {
+                if let Ok(cursor) = end_at(&node, after, member.fleet.epoch_ms + time.end.as_millis() as u64).await {
+                    member.journal.note(Note::EndAtHeal { heal, node: node.index, cursor });
+                }
+            });
+        }
+    }
+    notes.join_all().await;
 }
 
 /// Where a node's log ended at a time, which is not before the cursor. The listing takes time, and what the node admits
@@ -43,8 +59,11 @@ async fn end_at(node: &Node, mut cursor: Option<String>, time_ms: u64) -> Result
 
 /// For each heal, the nodes that are not known to have had all of its backlog in time.
 pub(super) async fn find_late(member: &Arc<Member>) -> Vec<Vec<usize>> {
+    if member.fleet.real_partition().is_some() && member.cut_end().is_none() {
+        return vec![member.run.nodes.iter().map(|node| node.index).collect()];
+    }
     let mut late = Vec::new();
-    for (heal, time) in member.fleet.heals().into_iter().enumerate() {
+    for (heal, time) in member.heals().into_iter().enumerate() {
         let look = |node: &Arc<Node>| {
             let (member, node, time) = (member.clone(), node.clone(), time.clone());
             async move { was_late(&member, &node, heal, time).await.unwrap_or(true).then_some(node.index) }

@@ -2,12 +2,14 @@
 
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_scenario::fleet::{Fleet, Note};
 use tidewire_transaction::TransactionId;
 
 use super::journal::Journal;
+use super::real::RealNetwork;
 use crate::run::Run;
 
 /// What the tasks of this machine share.
@@ -15,6 +17,8 @@ pub(super) struct Member {
     pub run: Arc<Run>,
     pub fleet: Fleet,
     pub journal: Journal,
+    /// Unless the network is emulated.
+    pub real: Option<RealNetwork>,
     /// When this process began to watch.
     pub present_since: Duration,
     /// For each of its nodes.
@@ -33,6 +37,16 @@ pub(super) struct Seen {
 impl Member {
     pub fn seen_of(&self, node: usize) -> MutexGuard<'_, Seen> {
         self.seen[node - self.run.nodes[0].index].lock()
+    }
+
+    /// The [heals](Fleet::heals), as far as they are known by now.
+    pub fn heals(&self) -> Vec<Range<Duration>> {
+        self.fleet.heals(self.cut_end())
+    }
+
+    /// When a real partition ended, if it has.
+    pub fn cut_end(&self) -> Option<Duration> {
+        self.real.as_ref()?.prober.cut_end()
     }
 
     pub fn note_findings(&self) {

@@ -3,12 +3,12 @@
 //! Bytes are taken over the whole run, warm-up and drain included, since only at its two ends is it known to the byte
 //! what each node holds. A figure per second is per second of load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Merge;
+use super::{Merge, cut};
 use crate::checker::traffic::{Sample, Totals};
-use crate::fleet::{Holding, Record, SAMPLED_MIN};
+use crate::fleet::{Holding, Mark, Record, SAMPLED_MIN};
 use crate::report::{Answers, Backlog, Report, Spread};
 use crate::{Measurements, Usage};
 
@@ -38,6 +38,7 @@ impl Merge<'_> {
         report.answers = self.records.iter().map(|record| record.answers).fold(Answers::default(), Answers::plus);
         report.unexcused_answers = report.answers;
         report.backlog = self.backlog();
+        report.machines = Some(self.machines());
         report.heals.iter_mut().filter(|heal| !heal.kind.is_partition()).for_each(|heal| heal.storm = None);
         let doubts = self.doubts(&report, are_bytes_known);
         report.costs = costs;
@@ -87,7 +88,8 @@ impl Merge<'_> {
     /// Reasons why the figures cannot bear a pass, whatever they are.
     fn doubts(&self, report: &Report, are_bytes_known: bool) -> Vec<String> {
         let (limits, timed) = (&self.fleet.scenario.limits, report.time_to_last_node.count);
-        let are_bytes_judged = limits.overhead.or(limits.storm).is_some() || limits.memory.is_some();
+        let are_bytes_judged =
+            limits.overhead.or(limits.mean_overhead).or(limits.storm).is_some() || limits.memory.is_some();
         let mut holdings = self.records.iter().flat_map(|record| record.ending.holdings.iter());
         let doubts = [
             (
@@ -104,13 +106,16 @@ impl Merge<'_> {
                 format!("the clocks are not known to agree within {CLOCK_ERROR_MAX_MS} ms"),
             ),
         ];
-        doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect()
+        let episodes = self.checker.plan.episodes.iter().enumerate();
+        let healed_at = episodes.filter(|(_, it)| it.kind.is_partition()).map(|(it, _)| self.checker.heal_span(it).1);
+        let cut = cut::shortfall(self.fleet, self.records, healed_at.max().unwrap_or_default());
+        doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).chain(cut).collect()
     }
 
     /// Every node's totals at the start and at each mark, and for which nodes the last are exact.
     ///
-    /// If a machine's counts are lost, so are those of its nodes, and those of the listeners, since it may have carried
-    /// links to any. Their totals are left blank.
+    /// If a machine's counts are lost, so are those of its nodes. If it emulated the network, so are those of the
+    /// listeners, since it may have carried links to any. Their totals are left blank.
     fn samples(&self) -> (Vec<Sample>, Vec<bool>) {
         let (checker, bytes_made) = (&self.checker, self.bytes_made());
         let mean_size = bytes_made as f64 / checker.entries.count().max(1) as f64;
@@ -121,12 +126,22 @@ impl Merge<'_> {
         };
         let marks = self.fleet.marks();
         let mut samples: Vec<_> = [Duration::ZERO].into_iter().chain(marks.iter().copied()).map(blank).collect();
-        let is_whole = |it: &&Record| it.outages.is_empty() && it.marks.iter().map(|(mark, _)| &mark.at).eq(&marks);
-        let whole: Vec<_> = self.records.iter().filter(is_whole).collect();
-        let is_known = |&node: &usize| whole.len() == self.machines.len() || !checker.plan.topology.listens(node);
+        let whole: Vec<_> = self.records.iter().filter(|record| self.has_all_counts(record, &marks)).collect();
+        let are_all_whole = self.fleet.real_network || whole.len() == self.machines.len();
+        let is_known = |&node: &usize| are_all_whole || !checker.plan.topology.listens(node);
         let mut is_exact = vec![false; checker.nodes.len()];
         for record in &whole {
-            for (Sample { totals, .. }, (mark, accepted_bytes)) in samples[1..].iter_mut().zip(&record.marks) {
+            // Up to its first mark, a machine that restarted stands where its nodes came back.
+            let recovered = record.ending.recovered.iter().zip(&record.accepted_before_restart);
+            for (node, (&(admitted, admitted_bytes), &accepted_bytes)) in
+                self.fleet.nodes_of(record.machine).zip(recovered)
+            {
+                let totals = Totals { admitted, admitted_bytes, accepted_bytes, ..Totals::default() };
+                samples.iter_mut().for_each(|sample| sample.totals[node] = totals);
+            }
+            for (Sample { totals, .. }, (mark, accepted_bytes)) in
+                samples[1..].iter_mut().rev().zip(latest_marks(record))
+            {
                 for &(node, received, sent) in &mark.traffic {
                     totals[node].traffic.received += received;
                     totals[node].traffic.sent += sent;
@@ -150,6 +165,17 @@ impl Merge<'_> {
             }
         }
         (samples, is_exact)
+    }
+
+    /// A machine that restarts on a real network counts afresh, from what its nodes came back with.
+    fn has_all_counts(&self, record: &Record, marks: &BTreeSet<Duration>) -> bool {
+        let noted = || latest_marks(record).map(|(mark, _)| &mark.at);
+        if record.outages.is_empty() {
+            return noted().eq(marks.iter().rev());
+        }
+        let is_recovered =
+            self.fleet.real_network && record.ending.recovered.len() == record.accepted_before_restart.len();
+        is_recovered && noted().eq(marks.iter().rev().take(noted().count().max(1)))
     }
 
     /// Each second, how many fewer transactions the nodes held than had been made of those that were accepted.
@@ -182,4 +208,10 @@ impl Merge<'_> {
     fn bytes_made(&self) -> u64 {
         self.checker.entries.iter().map(|(_, entry)| entry.size).sum()
     }
+}
+
+/// Those since the machine last restarted, the last one first.
+fn latest_marks(record: &Record) -> impl Iterator<Item = &(Mark, Vec<u64>)> {
+    let restarted_at = record.outages.last().map_or(Duration::ZERO, |outage| outage.until);
+    record.marks.iter().rev().take_while(move |(mark, _)| mark.at >= restarted_at)
 }

@@ -1,5 +1,7 @@
 //! Each test has three machines keep records of a make-believe network with one thing wrong, and merges them.
 
+mod real;
+
 use super::*;
 use crate::Scenario;
 use crate::fleet::{ClockReading, Ending, Holdings, Mark, Note, Second};
@@ -63,7 +65,15 @@ fn records(
     answer: impl Fn(&TransactionId) -> Answer,
     admits: impl Fn(&Sent, usize) -> Option<Duration>,
 ) -> Vec<Record> {
-    let (fleet, load) = (fleet(), load());
+    records_of(fleet(), answer, admits)
+}
+
+fn records_of(
+    fleet: Fleet,
+    answer: impl Fn(&TransactionId) -> Answer,
+    admits: impl Fn(&Sent, usize) -> Option<Duration>,
+) -> Vec<Record> {
+    let load = load();
     let by_id: HashMap<_, _> = load.iter().map(|sent| (sent.id, sent)).collect();
     let record = |machine| {
         let (nodes, mut record) = (fleet.nodes_of(machine), Record::new(fleet.clone(), machine));
@@ -76,8 +86,9 @@ fn records(
         let held = |node, by| load.iter().filter(move |sent| admits(sent, node).is_some_and(|at| at <= by));
         for at in fleet.marks() {
             let bytes = |node| held(node, at).map(|it| 10 + if it.node == node { 0 } else { it.size }).sum();
-            // Each machine carries the links of its own nodes that only dial, and of the next one's listeners.
-            let carrier = |node| (fleet.machine_of(node) + 2 * usize::from(checker.plan.topology.listens(node))) % 3;
+            // A proxy carries the links of its own nodes that only dial, and of the next machine's listeners.
+            let is_dialled = |node| !fleet.real_network && checker.plan.topology.listens(node);
+            let carrier = |node| (fleet.machine_of(node) + 2 * usize::from(is_dialled(node))) % 3;
             let traffic = (0..6).filter(|&node| carrier(node) == machine).map(|node| (node, bytes(node), 0)).collect();
             let held = nodes.clone().map(|node| held(node, at).count() as u64).collect();
             record.note(Note::Mark(Mark { at, traffic, held }));
@@ -95,7 +106,7 @@ fn records(
             ..Ending::default()
         })
     };
-    (0..3).map(record).collect()
+    (0..fleet.hosts.len()).map(record).collect()
 }
 
 fn good_records() -> Vec<Record> {

@@ -1,0 +1,186 @@
+//! How each machine of a [fleet](crate::fleet) fared. None of it is judged: it says who slowed a run, and why.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use super::Spread;
+
+/// Something that is read on every machine, every second.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gauge {
+    /// From the OK, anywhere, to the last node here: the median of what was accepted in this second and no fault held back.
+    Lag,
+    /// The share of the cores' time that was not idle.
+    Busy,
+    /// The share for which the hypervisor ran something else. It counts as busy too.
+    Stolen,
+    /// The share that was idle while something waited for the disk.
+    DiskWait,
+    /// The cores that the nodes used.
+    Nodes,
+    /// The cores that the harness used.
+    Harness,
+    /// How long the slowest node took to give its status, which waits its turn with the node's other work.
+    Answer,
+    /// What the nodes' sockets had received and the nodes had not read.
+    Unread,
+    /// The segments that those sockets received.
+    Packets,
+    /// The segments that they sent again.
+    Resent,
+    /// TCP's smoothed round trip, as the mean over links. It includes delayed acknowledgements.
+    RoundTrip,
+    /// The scenario's round trip for the same links.
+    Intended,
+    /// How much longer than intended the harness's own probes of other machines took.
+    PathExcess,
+}
+
+/// The gauges of one machine. Those that could not be read are left out.
+pub type Readings = BTreeMap<Gauge, f32>;
+
+impl Gauge {
+    /// In the order of a table's columns.
+    pub const ALL: [Self; 13] = {
+        use Gauge::*;
+        [Lag, Busy, Stolen, DiskWait, Nodes, Harness, Answer, Unread, Packets, Resent, RoundTrip, Intended, PathExcess]
+    };
+
+    /// A column's heading, and its unit.
+    pub fn heading(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Lag => ("lag", "ms"),
+            Self::Busy => ("busy", "%"),
+            Self::Stolen => ("stolen", "%"),
+            Self::DiskWait => ("disk", "%"),
+            Self::Nodes => ("nodes", "cores"),
+            Self::Harness => ("harness", "cores"),
+            Self::Answer => ("answer", "ms"),
+            Self::Unread => ("unread", "kB"),
+            Self::Packets => ("packets", "a second"),
+            Self::Resent => ("resent", "a second"),
+            Self::RoundTrip => ("TCP RTT", "ms"),
+            Self::Intended => ("intended", "ms"),
+            Self::PathExcess => ("probes", "ms over"),
+        }
+    }
+
+    /// Its reading among these, with as many digits as are worth reading.
+    pub fn show(self, readings: &Readings) -> String {
+        let digits = if matches!(self, Self::Nodes | Self::Harness) { 2 } else { 0 };
+        readings.get(&self).map_or("-".into(), |value| format!("{value:.digits$}"))
+    }
+}
+
+/// All the machines of a run, while the load lasted.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Machines {
+    /// Each gauge's median over the machines.
+    pub median: Machine,
+    /// By their lag, the longest first.
+    pub each: Vec<Machine>,
+}
+
+/// One machine.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its name, and its region if it has one.
+    pub name: String,
+    /// The share of the timed transactions that reached it last.
+    pub last_for: f32,
+    /// The means over its seconds.
+    pub means: Readings,
+    /// Only for the median and the slowest. The machines' own results have those of all.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub seconds: BTreeMap<u64, Readings>,
+}
+
+impl Machines {
+    /// So many of the slowest are shown second by second.
+    pub const SLOWEST: usize = 4;
+
+    /// Compares machines, of which there is at least one.
+    pub(crate) fn new(mut each: Vec<Machine>) -> Self {
+        let lag = |machine: &Machine| machine.means.get(&Gauge::Lag).copied().unwrap_or(0.0);
+        each.sort_by(|one, other| lag(other).total_cmp(&lag(one)));
+        let mut by_second: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        each.iter().flat_map(|it| &it.seconds).for_each(|(&second, it)| by_second.entry(second).or_default().push(it));
+        let median = Machine {
+            name: "median".into(),
+            last_for: median(each.iter().map(|machine| machine.last_for).collect()),
+            means: sum_up(each.iter().map(|machine| &machine.means), median),
+            seconds: by_second.into_iter().map(|(second, all)| (second, sum_up(all, median))).collect(),
+        };
+        each.iter_mut().skip(Self::SLOWEST).for_each(|machine| machine.seconds.clear());
+        Self { median, each }
+    }
+
+    /// Those that are shown second by second, but for the median.
+    pub fn slowest(&self) -> &[Machine] {
+        &self.each[..self.each.len().min(Self::SLOWEST)]
+    }
+
+    /// When a machine lagged most, and which of its gauges were out of line then.
+    pub fn explain(&self, machine: &Machine) -> Option<String> {
+        /// The seconds after an OK in which its transaction is on its way.
+        const SPAN: u64 = 3;
+        let lags = machine.seconds.iter().filter_map(|(&second, it)| Some((second, *it.get(&Gauge::Lag)?)));
+        let (second, lag) = lags.max_by(|one, other| one.1.total_cmp(&other.1))?;
+        let usual = Gauge::Lag.show(self.median.seconds.get(&second)?);
+        let then = sum_up(machine.seconds.range(second..).take(SPAN as usize + 1).map(|(_, it)| it), mean);
+        let suspects = [
+            (Gauge::Stolen, 10.0, "the hypervisor took {}% of its cores"),
+            (Gauge::Busy, 90.0, "its cores were {}% busy"),
+            (Gauge::DiskWait, 20.0, "it waited for its disk {}% of the time"),
+            (Gauge::Answer, 100.0, "a node took {} ms to answer"),
+            (Gauge::PathExcess, 30.0, "its round trips were {} ms too long"),
+            (Gauge::Resent, 200.0, "it sent {} segments a second again"),
+        ];
+        let found = suspects.iter().filter(|(gauge, limit, _)| then.get(gauge).is_some_and(|value| value >= limit));
+        let causes: Vec<_> = found.map(|(gauge, _, words)| words.replace("{}", &gauge.show(&then))).collect();
+        let cause =
+            if causes.is_empty() { "Nothing was amiss on it".into() } else { format!("Then {}", causes.join(", ")) };
+        Some(format!("{} lagged most at {second} s: {lag:.0} ms, and the median {usual}. {cause}.", machine.name))
+    }
+}
+
+impl Machine {
+    pub(crate) fn new(name: String, last_for: f32, seconds: BTreeMap<u64, Readings>) -> Self {
+        Self { name, last_for, means: sum_up(seconds.values(), mean), seconds }
+    }
+}
+
+/// One figure for each gauge that any of these have.
+fn sum_up<'a>(all: impl IntoIterator<Item = &'a Readings>, figure: fn(Vec<f32>) -> f32) -> Readings {
+    let mut values: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    all.into_iter().flatten().for_each(|(&gauge, &value)| values.entry(gauge).or_default().push(value));
+    values.into_iter().map(|(gauge, values)| (gauge, figure(values))).collect()
+}
+
+fn mean(values: Vec<f32>) -> f32 {
+    values.iter().sum::<f32>() / values.len() as f32
+}
+
+pub(crate) fn median(values: Vec<f32>) -> f32 {
+    Spread::of(values.into_iter().map(f64::from).collect()).p50 as f32
+}
+
+impl Display for Machines {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let shown = || [&self.median].into_iter().chain(self.slowest());
+        let mut row = |name: &str, cell: &dyn Fn(&Machine) -> String| {
+            writeln!(out, "{name:<26}{}", shown().map(|it| format!("{:>14.13}", cell(it))).collect::<String>())
+        };
+        let word = |machine: &Machine, place| machine.name.split(' ').nth(place).unwrap_or_default().to_owned();
+        row("The slowest machines", &|machine| word(machine, 0))?;
+        row("  as means under load", &|machine| word(machine, 1))?;
+        row("  reached last, %", &|machine| format!("{:.1}", 100.0 * machine.last_for))?;
+        for gauge in Gauge::ALL.into_iter().filter(|gauge| self.median.means.contains_key(gauge)) {
+            let (name, unit) = gauge.heading();
+            row(&format!("  {name}, {unit}"), &|machine| gauge.show(&machine.means))?;
+        }
+        self.slowest().iter().filter_map(|it| self.explain(it)).try_for_each(|line| writeln!(out, "  {line}"))
+    }
+}
