@@ -8,14 +8,17 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
+use rustix::io::{FdFlags, fcntl_setfd};
 use std::fs::{self, File};
 use std::io::{BufReader, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_scenario::fleet::{Note, Record};
 
 const SYNC_EVERY: Duration = Duration::from_millis(50);
+/// How long the nodes of a harness that was killed may take to follow it.
+const DYING_MAX: Duration = Duration::from_secs(15);
 
 /// A record, and a file with the run in its first line and then the notes that made the record, one to a line.
 pub(super) struct Journal {
@@ -33,7 +36,7 @@ impl Journal {
     pub fn open(path: &Path, mut record: Record, now: Duration) -> Result<(Self, Vec<Note>)> {
         let context = || format!("cannot keep notes in {}", path.display());
         let mut file = File::options().create(true).read(true).append(true).open(path).with_context(context)?;
-        file.try_lock().context("this machine is doing its part of the run already")?;
+        claim(&file).context("this machine is doing its part of the run already")?;
         let (heading, mut bytes) = (serde_json::to_string(&record.fleet)? + "\n", Vec::new());
         if file.read_to_end(&mut bytes).with_context(context)? == 0 {
             file.write_all(heading.as_bytes()).with_context(context)?;
@@ -82,6 +85,16 @@ impl Journal {
         ensure!(!self.state.lock().has_failed && Arc::weak_count(&self.file) > 0, "cannot write this machine's notes");
         Ok(())
     }
+}
+
+/// Locks the notes. The nodes inherit the lock, so whoever gets it next finds their folders and ports free.
+fn claim(file: &File) -> Result<()> {
+    let began_at = Instant::now();
+    while file.try_lock().is_err() && began_at.elapsed() < DYING_MAX {
+        std::thread::sleep(SYNC_EVERY);
+    }
+    file.try_lock()?;
+    Ok(fcntl_setfd(file, FdFlags::empty())?)
 }
 
 /// Writes a result whole or not at all.
