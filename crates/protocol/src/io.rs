@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::wire::{Message, Reason};
-use crate::{Address, NetworkName, Remembered};
+use crate::{Address, NetworkName, Policy, Remembered};
 
 /// Something that happened.
 #[derive(Debug, Clone)]
@@ -13,8 +13,14 @@ use crate::{Address, NetworkName, Remembered};
 pub enum Input {
     /// A client sent a transaction. Exactly one [`Output::Answer`] follows, at once or within seconds.
     Submitted { ticket: Ticket, transaction: Transaction },
-    /// The operator named a listener.
+    /// One more listener to start from, for a driver that has no [`Policy`].
     Seed(Address),
+    /// The operator has said this about peers, in place of what was said before.
+    Policy(Box<Policy>),
+    /// The operator wants this link closed.
+    Drop(LinkId),
+    /// The name in an [`Output::Dial`] has several addresses. It comes before the dial's outcome.
+    Resolved { name: Address, addresses: Vec<Address> },
     /// An earlier run [remembered](crate::Relay::remembered) this. It comes after the seeds, and before the first tick.
     Recalled(Remembered),
     /// A link finished its handshake.
@@ -155,6 +161,8 @@ pub enum Mismatch {
         Duration::from_millis(.0.max_clock_error_ms)
     )]
     Lifetime(Lifetime),
+    #[error("the peer has another key than the one that was given with its address: {0}")]
+    Key(NodeKey),
 }
 
 /// Why the protocol ended a link.
@@ -167,12 +175,16 @@ pub enum CloseReason {
     Duplicate,
     #[error("there is already a link into that range of addresses")]
     SameRange,
-    #[error("it was only for passing on addresses")]
+    #[error("it was only for testing an address, or passing some on")]
     Visited,
     #[error(transparent)]
     Incompatible(Mismatch),
     #[error("there is no room for it")]
     NoRoom,
+    #[error("the operator dropped it")]
+    Dropped,
+    #[error("the peer is banned")]
+    Banned,
     #[error("the peer fell silent")]
     Silent,
     #[error("the peer does not read what it asked for")]

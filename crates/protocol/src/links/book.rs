@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::time::Duration;
 
+use super::bans::Bans;
 use super::remembered::{Remembered, Trust};
 use crate::address::Range;
 use crate::context::Context;
@@ -46,6 +47,7 @@ const REACHED_FAILURES_MAX: u8 = 64;
 pub(super) struct Book {
     /// In order of range, and then of address.
     entries: Vec<Entry>,
+    bans: Bans,
 }
 
 struct Entry {
@@ -55,6 +57,8 @@ struct Entry {
     trust: Trust,
     /// The operator named it. It is never forgotten, and may share its range.
     is_seed: bool,
+    /// It is neither dialled nor passed on. The answer is kept, since every draw asks it of every entry.
+    is_banned: bool,
     /// The dialer has it, and will give it back.
     is_out: bool,
     /// The last dial found no sound listener.
@@ -115,6 +119,34 @@ impl Book {
         if let Ok(at) = at {
             self.entries[at].is_seed = true;
         }
+    }
+
+    /// A link to it is left alone, and keeps it in the book like any other listener.
+    pub fn remove_seed(&mut self, address: &Address) {
+        match self.find(address) {
+            Ok(at) if self.entries[at].is_out => self.entries[at].is_seed = false,
+            Ok(at) => _ = self.entries.remove(at),
+            Err(_) => {}
+        }
+    }
+
+    /// Takes the addresses of a seed's name. They have its quota and no privilege, or whoever answers for the name
+    /// could fill every slot from one range.
+    pub fn add_from_seed(&mut self, random: &mut impl Rng, name: &Address, addresses: impl Iterator<Item = Address>) {
+        self.add(random, name.range(), Trust::Heard, addresses);
+    }
+
+    pub fn is_banned(&self, address: &Address) -> bool {
+        self.bans.has_address(address)
+    }
+
+    pub fn set_bans(&mut self, bans: Bans) {
+        self.entries.iter_mut().for_each(|entry| entry.is_banned = bans.has_address(&entry.address));
+        self.bans = bans;
+    }
+
+    pub fn end_pauses(&mut self, now: Instant) {
+        self.entries.iter_mut().for_each(|entry| entry.not_before = entry.not_before.min(now));
     }
 
     /// Takes what a source says. Returns whether any of it was news.
@@ -206,7 +238,7 @@ impl Book {
 
     /// Hands out this address, if it is here.
     pub fn take(&mut self, address: &Address) -> Option<Address> {
-        self.find(address).ok().filter(|&at| !self.entries[at].is_out).map(|at| self.hand_out(at))
+        self.find(address).ok().filter(|&at| self.entries[at].is_free()).map(|at| self.hand_out(at))
     }
 
     /// Notes that a listener of this network has answered at an address.
@@ -234,7 +266,7 @@ impl Book {
         let entry = &mut self.entries[at];
         let pause = match finding {
             Finding::Misbehaving => PAUSE_IN_DISGRACE,
-            _ => (PAUSE_MIN * (1 << entry.failures.saturating_sub(1).min(8))).min(PAUSE_MAX),
+            _ => pause_after(entry.failures),
         };
         (entry.is_out, entry.not_before) = (false, context.after_about(pause));
         let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
@@ -253,7 +285,7 @@ impl Book {
     /// Addresses to pass on: none that was last found dead or full. Local ones are only for a peer that is local too.
     pub fn sample(&self, random: &mut impl Rng, with_local: bool) -> Vec<Address> {
         let known_as = |trust| {
-            let sound = self.entries.iter().filter(move |entry| entry.trust == trust && entry.failures == 0);
+            let sound = self.entries.iter().filter(move |entry| entry.trust == trust && entry.failures == 0 && !entry.is_banned);
             sound.map(|entry| &entry.address).filter(|address| with_local || !address.is_local()).collect::<Vec<_>>()
         };
         let (mut rest, mut introduced) = (known_as(Trust::Reached), known_as(Trust::Introduced));
@@ -282,8 +314,9 @@ impl Book {
             self.entries.reserve_exact(ADDRESSES_MAX.max(self.len() / 8));
         }
         let (range, (is_seed, is_out, is_silent, failures, not_before)) = (address.range(), Default::default());
-        self.entries
-            .insert(at, Entry { address, range, source, trust, is_seed, is_out, is_silent, failures, not_before });
+        let is_banned = self.is_banned(&address);
+        let entry = Entry { address, range, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
+        self.entries.insert(at, entry);
         at
     }
 
@@ -312,13 +345,22 @@ impl Book {
     }
 }
 
+/// How long to leave an address alone after so many dials in a row have failed.
+pub(super) fn pause_after(failures: u8) -> Duration {
+    (PAUSE_MIN * (1 << failures.saturating_sub(1).min(8))).min(PAUSE_MAX)
+}
+
 impl Entry {
+    fn is_free(&self) -> bool {
+        !self.is_out && !self.is_banned
+    }
+
     fn is_ready(&self, now: Instant) -> bool {
-        !self.is_out && self.not_before <= now
+        self.is_free() && self.not_before <= now
     }
 
     fn is_promising(&self) -> bool {
-        !self.is_out && self.failures == 0 && self.trust != Trust::Introduced
+        self.is_free() && self.failures == 0 && self.trust != Trust::Introduced
     }
 
     fn is_vouched_for(&self) -> bool {

@@ -78,6 +78,7 @@ pub(super) enum Ending {
     Unanswered,
     /// One end did not want the link.
     Unwelcome,
+    /// It broke the protocol, or the operator does not want it.
     Misbehaved,
     Foreign,
     /// It led to this node, to a peer that it has already, or into such a peer's range.
@@ -203,6 +204,10 @@ impl Dialer {
 
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
+        let is_banned = |address: &Address, lost: &mut Lost| lost.dial_at.is_some() && self.book.is_banned(address);
+        for (address, _) in self.lost.extract_if(.., is_banned).collect::<Vec<_>>() {
+            self.book.give_back(context, &address, Finding::Unreachable);
+        }
         for (address, lost) in &mut self.lost {
             if lost.dial_at.take_if(|&mut at| at <= now).is_some() {
                 context.output(Output::Dial(address.clone()));

@@ -14,7 +14,7 @@ use super::{Link, Links, Peer};
 use crate::address::{Range, is_local};
 use crate::context::{Context, Violation};
 use crate::measure::RoundTrip;
-use crate::wire::Hello;
+use crate::wire::{Features, Hello};
 use crate::{Address, CloseReason, Connection, LinkId, Message, Mismatch, NodeKey, Output};
 
 /// Inbound links whose greeting has yet to come. It follows the handshake at once, so honest ones hardly ever wait here.
@@ -25,7 +25,36 @@ pub(crate) type Unwanted = Option<(LinkId, CloseReason)>;
 
 impl Links {
     pub fn connected(&mut self, context: &mut Context, connection: Connection) -> Unwanted {
-        let Connection { link: id, dialled, key, ip, round_trip } = connection;
+        let id = connection.link;
+        if connection.dialled.as_ref().is_some_and(|address| self.reachability.take(address)) {
+            context.output(Output::Close { link: id, reason: CloseReason::Visited });
+            return None;
+        }
+        let link = self.new_link(context, connection);
+        if let Some(reason) = self.objection(&link) {
+            self.greeting.insert(id, link);
+            return Some((id, reason));
+        }
+        if let Some((original, reason)) = self.find_original(&link) {
+            self.dial_ended(context, &link, Ending::AliasOf(original));
+            context.output(Output::Close { link: id, reason });
+            return None;
+        }
+        if link.greets_first {
+            let slots = context.config.outbound;
+            let insists = link.is_for_pin || link.dialled.as_ref().is_none_or(|it| self.dialer.insists(it, slots));
+            let advertised = context.config.advertised.clone();
+            let hello = Hello { wants_addresses: link.has_asked, insists, advertised, ..self.hello(context, &link) };
+            context.send(id, Message::Hello(hello));
+        } else {
+            self.reachability.confirm(context.now);
+        }
+        self.greeting.insert(id, link);
+        self.surplus_ungreeted()
+    }
+
+    /// Works out what a connection was dialled for. If two dials went to one address, it is all one which this was.
+    fn new_link(&mut self, context: &mut Context, Connection { dialled, key, ip, round_trip, .. }: Connection) -> Link {
         // A name is judged by where it led.
         let is_local = ip.map_or_else(|| dialled.as_ref().is_some_and(Address::is_local), is_local);
         let range = match (ip, &dialled) {
@@ -33,32 +62,22 @@ impl Links {
             (None, Some(address)) => address.range(),
             _ => Range::of(&key.0),
         };
-        let is_visit = dialled.as_ref().is_some_and(|address| self.dialer.visits.take(address));
+        let is_for_pin = dialled.as_ref().is_some_and(|address| self.pins.take(context, address, Some(key)));
+        let is_visit = !is_for_pin && dialled.as_ref().is_some_and(|address| self.dialer.visits.take(address));
         let greets_first = dialled.is_some();
-        let dialled = dialled.filter(|address| is_visit || self.dialer.expects(address));
+        let dialled = dialled.filter(|address| is_for_pin || is_visit || self.dialer.expects(address));
         let seniority = dialled.as_ref().and_then(|address| self.dialer.seniority(address)).unwrap_or(context.now);
         let is_wanting = |address| self.dialer.wants_addresses(&mut context.random, address, is_visit);
         let has_asked = context.config.discovers && dialled.as_ref().is_some_and(is_wanting);
         let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
-        let (round_trip, has_answered, supplied_at) = (RoundTrip::new(context.now, round_trip), false, None);
+        let round_trip = RoundTrip::new(context.now, round_trip);
+        let (has_answered, supplied_at, dialled_back_at) = Default::default();
         #[rustfmt::skip]
         let link = Link {
-            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, has_asked,
-            has_answered, seniority, supplied_at,
+            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, is_for_pin,
+            has_asked, has_answered, seniority, supplied_at, dialled_back_at,
         };
-        if let Some((original, reason)) = self.find_original(&link) {
-            self.dial_ended(context, &link, Ending::AliasOf(original));
-            context.output(Output::Close { link: id, reason });
-            return None;
-        }
-        if greets_first {
-            let insists = link.dialled.as_ref().is_none_or(|it| self.dialer.insists(it, context.config.outbound));
-            let advertised = context.config.advertised.clone();
-            let hello = Hello { wants_addresses: has_asked, insists, advertised, ..self.hello(context, &link) };
-            context.send(id, Message::Hello(hello));
-        }
-        self.greeting.insert(id, link);
-        self.surplus_ungreeted()
+        link
     }
 
     /// Takes a message from a peer that has not greeted yet.
@@ -91,7 +110,7 @@ impl Links {
         let config = &context.config;
         Hello {
             versions: config.versions.clone(),
-            features: config.features,
+            features: if config.discovers { config.features } else { config.features.without(Features::DIAL_BACK) },
             network: config.network,
             lifetime: config.lifetime,
             listens: config.listens,
@@ -115,7 +134,8 @@ impl Links {
             return Some((link.key, CloseReason::Duplicate));
         }
         let neighbour = outbound().find(|other| other.range == link.range);
-        neighbour.filter(|_| !self.dialer.book.is_seed(address)).map(|other| (other.key, CloseReason::SameRange))
+        let is_operators = link.is_for_pin || self.dialer.book.is_seed(address);
+        neighbour.filter(|_| !is_operators).map(|other| (other.key, CloseReason::SameRange))
     }
 
     /// The range with the most links that have not greeted loses its oldest.
@@ -147,7 +167,8 @@ impl Links {
     /// A listener has greeted, and so has room. Only now may the link displace another.
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
-        let surplus = self.dialer.linked(link.dialled.as_ref()?, link.range, link.seniority, context.config.outbound);
+        let in_slot = link.dialled.as_ref().filter(|_| !link.is_for_pin);
+        let surplus = in_slot.and_then(|it| self.dialer.linked(it, link.range, link.seniority, context.config.outbound));
         self.peers.insert(id, Peer::new(context, link, &hello));
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
@@ -167,7 +188,7 @@ impl Links {
             let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }
-        if let Some(address) = link.introduction(&theirs).filter(|_| context.config.discovers) {
+        if let Some(address) = theirs.advertised.clone().and_then(|it| link.locate(it)).filter(|_| context.config.discovers) {
             self.dialer.book.add(&mut context.random, link.range, Trust::Introduced, [address]);
         }
         match room {
@@ -187,14 +208,16 @@ impl Links {
 
     fn find_room(&mut self, context: &mut Context, link: &mut Link, insists: bool) -> Result<Unwanted, CloseReason> {
         let inbound = self.peers.iter().filter(|(_, peer)| !peer.is_outbound());
-        let inbound: Vec<_> = inbound.map(|(&id, peer)| (id, &peer.link)).collect();
+        let mut inbound: Vec<_> = inbound.map(|(&id, peer)| (id, &peer.link)).collect();
         let missed_since = self.eviction.welcome_back(link.key);
         link.seniority = missed_since.unwrap_or(link.seniority);
         // A peer that dials again knows better than we do that its old link is dead.
         if let Some(&(old, _)) = inbound.iter().find(|(_, other)| other.key == link.key) {
             return Ok(Some((old, CloseReason::Duplicate)));
         }
-        if inbound.len() < context.config.max_inbound {
+        // Pinned peers take no slot, and never make way.
+        inbound.retain(|(_, other)| self.pins.address_of(other).is_none());
+        if inbound.len() < context.config.max_inbound || self.pins.address_of(link).is_some() {
             return Ok(None);
         }
         let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some(), insists);
@@ -208,9 +231,8 @@ impl Link {
         address.is_unicast() && (self.is_local || !address.is_local())
     }
 
-    /// Where a dialler says that it listens. 0.0.0.0 stands for wherever it has dialled from.
-    fn introduction(&self, hello: &Hello) -> Option<Address> {
-        let advertised = hello.advertised.clone()?;
+    /// Where the peer says that it listens, if that may be dialled. 0.0.0.0 stands for wherever it has dialled from.
+    pub(super) fn locate(&self, advertised: Address) -> Option<Address> {
         let address = match advertised.socket().filter(|socket| socket.ip().is_unspecified()) {
             Some(socket) => SocketAddr::new(self.ip?, socket.port()).into(),
             None => advertised,

@@ -9,10 +9,14 @@
 //!
 //! `docs/discovery.md` says how the parts below keep an attacker from choosing a node's peers.
 
+mod bans;
 mod book;
 mod dialer;
 mod eviction;
 mod greeting;
+mod operator;
+mod pins;
+mod reachability;
 mod referral;
 mod remembered;
 mod visits;
@@ -25,9 +29,12 @@ use crate::address::Range;
 use crate::context::Context;
 use crate::measure::{RoundTrip, Window};
 use crate::wire::{Features, Hello, Naming, Report, Strain};
-use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Salt};
+use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Policy, Salt};
+use bans::Bans;
 use dialer::{Dialer, Ending};
 use eviction::Eviction;
+use pins::Pins;
+use reachability::Reachability;
 pub use remembered::{MalformedEntry, Remembered};
 
 /// Every link carries a probe and its echo more often than this.
@@ -45,6 +52,10 @@ pub(crate) struct Links {
     peers: BTreeMap<LinkId, Peer>,
     dialer: Dialer,
     eviction: Eviction,
+    policy: Policy,
+    pins: Pins,
+    bans: Bans,
+    reachability: Reachability,
 }
 
 /// What is known of a link from its handshake.
@@ -62,6 +73,8 @@ pub(crate) struct Link {
     greets_first: bool,
     /// This node dialled without wanting a link.
     is_visit: bool,
+    /// This node dialled for a pin, so the dialer knows nothing of it.
+    is_for_pin: bool,
     /// This node has asked for addresses. It keeps none that come unasked, though it may dial one.
     has_asked: bool,
     /// The listener has sent its addresses.
@@ -70,6 +83,8 @@ pub(crate) struct Link {
     seniority: Instant,
     /// When it last brought a transaction that was new.
     supplied_at: Option<Instant>,
+    /// When this node last dialled back at its request.
+    dialled_back_at: Option<Instant>,
 }
 
 /// A link whose greetings are done.
@@ -138,8 +153,8 @@ impl Peer {
 
 impl Links {
     pub fn new(key: NodeKey, naming: Naming) -> Self {
-        let (greeting, peers, dialer, eviction) = Default::default();
-        Self { key, naming, greeting, peers, dialer, eviction }
+        let (greeting, peers, dialer, eviction, policy, pins, bans, reachability) = Default::default();
+        Self { key, naming, greeting, peers, dialer, eviction, policy, pins, bans, reachability }
     }
 
     pub fn get(&self, link: LinkId) -> Option<&Peer> {
@@ -193,7 +208,14 @@ impl Links {
         self.dialer.book.len()
     }
 
+    pub fn is_reachable(&self) -> Option<bool> {
+        self.reachability.verdict
+    }
+
     pub fn dial_failed(&mut self, context: &mut Context, address: &Address) {
+        if self.reachability.take(address) || self.pins.take(context, address, None) {
+            return;
+        }
         match self.dialer.visits.take(address) {
             true => self.dialer.visit_ended(context, address, Ending::Unanswered),
             false => self.dialer.ended(context, address, Ending::Unanswered),
@@ -213,7 +235,7 @@ impl Links {
             Some(CloseReason::Silent) => Ending::Unanswered,
             Some(CloseReason::Visited) => Ending::Visited,
             Some(CloseReason::Incompatible(_)) => Ending::Foreign,
-            Some(CloseReason::Violation(_)) => Ending::Misbehaved,
+            Some(CloseReason::Violation(_) | CloseReason::Dropped | CloseReason::Banned) => Ending::Misbehaved,
             _ => Ending::Unwelcome,
         };
         context.counters.count(Event::PeerIncompatible, matches!(ending, Ending::Foreign).into());
@@ -230,6 +252,7 @@ impl Links {
 
     fn dial_ended(&mut self, context: &mut Context, link: &Link, ending: Ending) {
         match &link.dialled {
+            Some(_) if link.is_for_pin => {}
             Some(address) if link.is_visit => self.dialer.visit_ended(context, address, ending),
             Some(address) => self.dialer.ended(context, address, ending),
             None => {}
@@ -238,7 +261,9 @@ impl Links {
 
     /// Dials as needed, and returns the links that have fallen silent.
     pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
+        self.dial_pins(context);
         self.dialer.tick(context);
+        self.check_reachability(context);
         let mut round_trips: Vec<_> = self.outbound().map(|(_, peer)| peer.round_trip().smoothed()).collect();
         round_trips.sort_unstable();
         let common = round_trips.get(round_trips.len() / 4).copied().unwrap_or_default();

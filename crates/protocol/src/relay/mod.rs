@@ -102,6 +102,12 @@ impl<P: Pool> Relay<P> {
                 self.spread_admissions();
             }
             Input::Seed(address) => self.links.add_seed(address),
+            Input::Policy(policy) => {
+                let unwanted = self.links.set_policy(&self.context, *policy);
+                unwanted.into_iter().for_each(|(link, reason)| self.close(link, Some(reason)));
+            }
+            Input::Drop(link) => self.close(link, Some(CloseReason::Dropped)),
+            Input::Resolved { name, addresses } => self.links.resolved(&mut self.context, &name, addresses),
             Input::Recalled(remembered) => self.links.recall(remembered),
             Input::Connected(connection) => {
                 if let Some((link, reason)) = self.links.connected(&mut self.context, connection) {
@@ -148,6 +154,7 @@ impl<P: Pool> Relay<P> {
         let peers = self.links.iter().map(|(link, peer)| PeerStatus {
             link,
             dialled: peer.link.dialled.clone(),
+            pinned_as: self.links.pinned_as(&peer.link),
             round_trip: peer.round_trip().smoothed(),
             is_upstream: self.flood.is_upstream(link),
             is_downstream: self.flood.is_downstream(link),
@@ -156,6 +163,7 @@ impl<P: Pool> Relay<P> {
         Status {
             peers: peers.collect(),
             known_addresses: self.links.known_addresses(),
+            is_reachable: self.links.is_reachable(),
             backlog: self.repair.backlog(self.context.now, &self.links),
             // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.
             caught_up: self.repair.is_caught_up() && self.clock.refutation().is_none(),

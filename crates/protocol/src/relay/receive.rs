@@ -26,6 +26,7 @@ impl<P: Pool> Relay<P> {
         match message {
             Message::Hello(_) | Message::OldHello(_) => return Err(Violation("a second greeting")),
             Message::Addresses(_) => return Err(Violation("addresses after the greeting")),
+            Message::DialBack(address) => self.links.dial_back(&mut self.context, link, address),
             // A sign of life is all that they are.
             Message::KeepAlive | Message::Unknown { .. } => {}
             Message::Subscribe { insists } => self.flood.subscribed(sender, link, insists, is_available),

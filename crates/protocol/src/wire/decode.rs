@@ -66,6 +66,7 @@ impl Reader {
     fn message(&mut self) -> Result<Message> {
         Ok(match self.byte()? {
             tag::HELLO => self.greeting()?,
+            tag::DIAL_BACK => Message::DialBack(self.address()?),
             tag::ADDRESSES => Message::Addresses(self.until_end(ADDRESSES_MAX, Self::address)?),
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,

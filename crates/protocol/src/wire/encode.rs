@@ -70,6 +70,10 @@ trait Writer {
                 self.byte(tag::HELLO);
                 self.number(*version);
             }
+            Message::DialBack(address) => {
+                self.bytes(&[tag::DIAL_BACK]);
+                self.address(address);
+            }
             Message::Addresses(addresses) => {
                 self.byte(tag::ADDRESSES);
                 addresses.iter().for_each(|address| self.address(address));

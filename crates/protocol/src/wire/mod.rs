@@ -41,6 +41,8 @@ pub enum Message {
     OldHello(u64),
     /// Other listeners. Only a listener sends it: once, before its greeting or in place of one.
     Addresses(Vec<Address>),
+    /// Dial me here, and hang up after the handshake, so that I know that I can be reached.
+    DialBack(Address),
     /// A message of a later version, of this type and with so many bytes. It is skipped.
     Unknown { kind: u8, size: usize },
 
@@ -113,8 +115,15 @@ pub struct Features(pub u64);
 impl Features {
     /// Bodies may be sent unannounced, within the credit that the receiver grants.
     pub const PUSH: Self = Self(1);
+    /// The sender carries out [`Message::DialBack`].
+    pub const DIAL_BACK: Self = Self(2);
     /// All that this crate has.
-    pub const ALL: Self = Self::PUSH;
+    pub const ALL: Self = Self(Self::PUSH.0 | Self::DIAL_BACK.0);
+
+    /// All but these.
+    pub fn without(self, features: Self) -> Self {
+        Self(self.0 & !features.0)
+    }
 
     /// Those that both have.
     pub fn common(self, other: Self) -> Self {
@@ -203,6 +212,7 @@ mod tag {
     pub const PULL: u8 = 19;
     pub const PULL_END: u8 = 20;
     pub const STRAIN: u8 = 21;
+    pub const DIAL_BACK: u8 = 22;
 }
 
 /// The first byte of an address. Any other is the length of a name.
@@ -222,7 +232,7 @@ impl Message {
         match self {
             Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } | Self::Strain(_) => Traffic::Control,
             Self::Subscribe { .. } | Self::Unsubscribe | Self::KeepAlive | Self::Ack { .. } => Traffic::Control,
-            Self::Addresses(_) => Traffic::Addresses,
+            Self::Addresses(_) | Self::DialBack(_) => Traffic::Addresses,
             Self::Announce(_) => Traffic::Announcements,
             Self::Request { .. } => Traffic::Requests,
             Self::Bodies { .. } => Traffic::Framing,

@@ -146,6 +146,11 @@ impl Network {
         self.give_seed(node, address_of(listener));
     }
 
+    /// Does what an operator or a driver might.
+    pub fn tell(&mut self, node: usize, input: Input) {
+        self.handle(node, input);
+    }
+
     pub fn give_seed(&mut self, node: usize, address: Address) {
         self.handle(node, Input::Seed(address));
     }

@@ -1,0 +1,70 @@
+//! Holding the links to the operator's [`Policy`].
+
+use std::collections::BTreeSet;
+
+use super::bans::Bans;
+use super::{Link, Links};
+use crate::context::Context;
+use crate::{Address, CloseReason, LinkId, Mismatch, NodeKey, Policy};
+
+impl Links {
+    /// Returns the links that the new policy does not allow.
+    pub fn set_policy(&mut self, context: &Context, policy: Policy) -> Vec<(LinkId, CloseReason)> {
+        let seeds: BTreeSet<_> = policy.seeds.iter().map(|seed| &seed.address).collect();
+        let book = &mut self.dialer.book;
+        self.policy.seeds.iter().filter(|it| !seeds.contains(&it.address)).for_each(|it| book.remove_seed(&it.address));
+        policy.seeds.iter().for_each(|seed| book.add_seed(seed.address.clone()));
+        // The book does not know which addresses led to a banned key, so all get another chance.
+        let banned: BTreeSet<_> = policy.banned.iter().collect();
+        if self.policy.banned.iter().any(|target| !banned.contains(target)) {
+            book.end_pauses(context.now);
+        }
+        self.bans = Bans::new(&policy.banned);
+        book.set_bans(self.bans.clone());
+        self.pins.replace(&policy.pinned);
+        self.policy = policy;
+        self.all().filter_map(|(id, link)| Some((id, self.objection(link)?))).collect()
+    }
+
+    /// A name that was dialled has these addresses. If it is a seed, they are as good as named by one.
+    pub fn resolved(&mut self, context: &mut Context, name: &Address, addresses: Vec<Address>) {
+        // A name that comes with a key stands for one node.
+        if self.dialer.book.is_seed(name) && self.required_key(name).is_none() {
+            let others = addresses.into_iter().filter(Address::is_unicast);
+            self.dialer.book.add_from_seed(&mut context.random, name, others);
+        }
+    }
+
+    /// The address under which this link's peer is pinned.
+    pub fn pinned_as(&self, link: &Link) -> Option<Address> {
+        self.pins.address_of(link).cloned()
+    }
+
+    /// Why the policy does not allow this link.
+    pub(super) fn objection(&self, link: &Link) -> Option<CloseReason> {
+        let dialled = link.dialled.as_ref();
+        let is_in_banned_subnet =
+            link.ip.is_some_and(|ip| self.bans.has_ip(ip)) || dialled.is_some_and(|it| self.bans.has_address(it));
+        if is_in_banned_subnet || self.bans.has_key(link.key) {
+            Some(CloseReason::Banned)
+        } else if self.required_key(dialled?).is_some_and(|key| key != link.key) {
+            Some(CloseReason::Incompatible(Mismatch::Key(link.key)))
+        } else {
+            (link.is_for_pin && !self.pins.contains(dialled?)).then_some(CloseReason::Dropped)
+        }
+    }
+
+    pub(super) fn dial_pins(&mut self, context: &mut Context) {
+        let greeted = self.peers.values().map(|peer| (&peer.link, true));
+        let all = greeted.chain(self.greeting.values().map(|link| (link, false)));
+        let outbound = all.filter(|(link, _)| link.dialled.is_some() && !link.is_visit);
+        // A list of pins may be shared by all the nodes in it.
+        self.pins.tick(context, outbound, |address, key| {
+            !self.bans.has_address(address) && key.is_none_or(|key| key != self.key && !self.bans.has_key(key))
+        });
+    }
+
+    fn required_key(&self, address: &Address) -> Option<NodeKey> {
+        self.policy.pinned.iter().chain(&self.policy.seeds).filter(|it| it.address == *address).find_map(|it| it.key)
+    }
+}

@@ -1,0 +1,83 @@
+//! Peers that the operator wants a link to, whatever else the node has.
+//!
+//! They are dialled beside the dialer's slots, and never given up. The dialer may have found the same peer by itself, so
+//! a pin does not own a link: it is dialled whenever no outbound link leads to its peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Link;
+use super::book::pause_after;
+use crate::context::Context;
+use crate::{Address, Instant, NodeKey, Output, PeerAddress};
+
+#[derive(Default)]
+pub(super) struct Pins {
+    pins: BTreeMap<Address, Pin>,
+    /// Dials under way. One may outlast its pin.
+    dialling: BTreeSet<Address>,
+}
+
+#[derive(Default)]
+struct Pin {
+    /// The key that the operator gave, or else the last that answered.
+    key: Option<NodeKey>,
+    is_key_given: bool,
+    /// Dials since it last had a link.
+    dials: u8,
+    not_before: Instant,
+}
+
+impl Pins {
+    pub fn replace(&mut self, pinned: &[PeerAddress]) {
+        let mut old = std::mem::take(&mut self.pins);
+        for PeerAddress { address, key } in pinned {
+            let pin = match (key, old.remove(address)) {
+                (None, Some(pin)) if !pin.is_key_given => pin,
+                _ => Pin { key: *key, is_key_given: key.is_some(), ..Pin::default() },
+            };
+            self.pins.insert(address.clone(), pin);
+        }
+    }
+
+    pub fn contains(&self, address: &Address) -> bool {
+        self.pins.contains_key(address)
+    }
+
+    /// The address under which this link's peer is pinned.
+    pub fn address_of(&self, link: &Link) -> Option<&Address> {
+        self.pins.iter().find(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)
+    }
+
+    /// Whether the dial that has just ended, perhaps with this key's answer, was for a pin.
+    pub fn take(&mut self, context: &mut Context, address: &Address, answered: Option<NodeKey>) -> bool {
+        let was_dialling = self.dialling.remove(address);
+        if let Some(pin) = self.pins.get_mut(address).filter(|_| was_dialling) {
+            pin.key = if pin.is_key_given { pin.key } else { answered.or(pin.key) };
+            pin.dials = pin.dials.saturating_add(1);
+            pin.not_before = context.after_about(pause_after(pin.dials));
+        }
+        was_dialling
+    }
+
+    /// Dials those that have no link. Each outbound link comes with whether its peer has greeted.
+    pub fn tick<'a>(
+        &mut self,
+        context: &mut Context,
+        outbound: impl Iterator<Item = (&'a Link, bool)> + Clone,
+        may_dial: impl Fn(&Address, Option<NodeKey>) -> bool,
+    ) {
+        for (address, pin) in &mut self.pins {
+            if let Some((_, has_greeted)) = outbound.clone().find(|(link, _)| pin.leads_to(address, link)) {
+                pin.dials = if has_greeted { 0 } else { pin.dials };
+            } else if pin.not_before <= context.now && may_dial(address, pin.key) && self.dialling.insert(address.clone()) {
+                context.output(Output::Dial(address.clone()));
+            }
+        }
+    }
+}
+
+impl Pin {
+    fn leads_to(&self, address: &Address, link: &Link) -> bool {
+        self.key == Some(link.key) || link.dialled.as_ref() == Some(address)
+    }
+}

@@ -1,0 +1,92 @@
+//! Whether anybody can dial this listener.
+//!
+//! Waiting tells little, since a sound listener that is new to a large network may not be dialled for a long time. So one
+//! that has no inbound peer asks its outbound peers to dial it back, as libp2p's AutoNAT does.
+//!
+//! - The proof is the handshake that comes in, so there is no answer for a peer to falsify. One that does not dial can
+//!   only cause a warning: nothing else goes by the verdict.
+//! - A request may name somebody else's address. So a link gets one dial a minute, of a few hundred bytes at most, and a
+//!   peer on the open network gets none into a private one.
+
+use std::time::Duration;
+
+use super::{Link, Links};
+use crate::context::Context;
+use crate::wire::Features;
+use crate::{Address, DIAL_TIMEOUT, Instant, LinkId, Message, Output};
+
+/// The time for a dial and its handshake. The first request waits as long, since somebody may dial in unasked.
+const TIMEOUT: Duration = DIAL_TIMEOUT.saturating_mul(2);
+/// After so many requests in a row have brought nobody, the listener counts as unreachable.
+const REQUESTS_TO_JUDGE: usize = 3;
+/// How often one link's requests are carried out.
+const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a listener that has a verdict, and no inbound peer, asks again.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(70);
+const DIAL_BACKS_MAX: usize = 4;
+
+const _: () = assert!(REVIEW_INTERVAL.as_secs() > DIAL_BACK_INTERVAL.as_secs(), "a sole peer must oblige each time");
+
+#[derive(Default)]
+pub(super) struct Reachability {
+    /// `None` until somebody has dialled in, or enough peers have failed to.
+    pub verdict: Option<bool>,
+    /// Requests since somebody last dialled in.
+    requests: usize,
+    ask_at: Option<Instant>,
+    /// The dials that this node is making for its peers.
+    dialling: Vec<Address>,
+}
+
+impl Reachability {
+    /// Somebody has dialled in.
+    pub fn confirm(&mut self, now: Instant) {
+        (self.verdict, self.requests, self.ask_at) = (Some(true), 0, Some(now + REVIEW_INTERVAL));
+    }
+
+    /// Whether the dial that has just ended was made for a peer.
+    pub fn take(&mut self, address: &Address) -> bool {
+        self.dialling.iter().position(|it| it == address).map(|at| self.dialling.swap_remove(at)).is_some()
+    }
+
+    /// Asks the next of these peers, if it is time.
+    fn tick(&mut self, context: &mut Context, helpers: &[LinkId]) {
+        if helpers.is_empty() || context.now < *self.ask_at.get_or_insert(context.now + TIMEOUT) {
+            return;
+        }
+        if self.requests >= REQUESTS_TO_JUDGE {
+            self.verdict = Some(false);
+        }
+        // A listener that advertises nothing has nothing to ask for, and gets the same verdict.
+        if let Some(address) = context.config.advertised.clone() {
+            context.send(helpers[self.requests % helpers.len()], Message::DialBack(address));
+        }
+        self.requests += 1;
+        self.ask_at = Some(context.now + if self.verdict == Some(false) { REVIEW_INTERVAL } else { TIMEOUT });
+    }
+}
+
+impl Links {
+    pub(super) fn check_reachability(&mut self, context: &mut Context) {
+        if self.iter().any(|(_, peer)| !peer.link.greets_first) {
+            self.reachability.confirm(context.now);
+        } else if context.config.listens {
+            let helpers = self.outbound().filter(|(_, peer)| peer.features.has(Features::DIAL_BACK));
+            let helpers: Vec<_> = helpers.map(|(id, _)| id).collect();
+            self.reachability.tick(context, &helpers);
+        }
+    }
+
+    /// A peer asks to be dialled at this address.
+    pub fn dial_back(&mut self, context: &mut Context, id: LinkId, advertised: Address) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| context.config.discovers) else { return };
+        let Link { dialled_back_at, .. } = peer.link;
+        let is_due = dialled_back_at.is_none_or(|at| context.now - at >= DIAL_BACK_INTERVAL);
+        let address = peer.link.locate(advertised).filter(|address| !self.bans.has_address(address));
+        if let Some(address) = address.filter(|_| is_due && self.reachability.dialling.len() < DIAL_BACKS_MAX) {
+            peer.link.dialled_back_at = Some(context.now);
+            self.reachability.dialling.push(address.clone());
+            context.output(Output::Dial(address));
+        }
+    }
+}

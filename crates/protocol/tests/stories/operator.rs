@@ -1,0 +1,152 @@
+//! Pins, keys, drops and bans.
+
+use std::net::SocketAddr;
+use tidewire_protocol::{Address, CloseReason, Config, Input, Mismatch, NodeKey, PeerAddress, PeerStatus, Policy};
+
+use crate::network::{Network, address_of};
+use crate::*;
+
+fn is_outbound(peer: &PeerStatus) -> bool {
+    peer.dialled.is_some()
+}
+
+fn key_of(node: usize) -> NodeKey {
+    NodeKey([node as u8; 32])
+}
+
+fn with_key(node: usize) -> PeerAddress {
+    PeerAddress { address: address_of(node), key: Some(key_of(node)) }
+}
+
+/// Gives a node a policy, and some seconds to act on it.
+fn decree(network: &mut Network, node: usize, policy: Policy) {
+    network.tell(node, Input::Policy(Box::new(policy)));
+    network.run_for(seconds(8));
+}
+
+fn pin(pinned: impl IntoIterator<Item = PeerAddress>) -> Policy {
+    Policy { pinned: pinned.into_iter().collect(), ..Policy::default() }
+}
+
+fn ban(target: impl ToString) -> Policy {
+    Policy { banned: vec![target.to_string().parse().unwrap()], ..Policy::default() }
+}
+
+#[test]
+fn a_pinned_peer_takes_no_slot_and_is_dialled_until_it_is_unpinned() {
+    let mut network = Network::new(&[&[BOB], &[], &[]], |_, config| config.outbound = 1);
+    decree(&mut network, ALICE, pin([with_key(CAROL)]));
+    assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
+    assert_eq!(network.peers(ALICE, |peer| peer.pinned_as == Some(address_of(CAROL))), [CAROL].into());
+
+    network.cut_off([CAROL]);
+    let transactions = network.load(&[CAROL], 1, seconds(600));
+    network.heal();
+    network.run_for(seconds(15));
+    network.assert_everywhere(&transactions);
+
+    decree(&mut network, ALICE, Policy::default());
+    assert_eq!(network.peers(ALICE, is_outbound), [BOB].into());
+}
+
+#[test]
+fn a_pin_that_is_taken_back_during_its_dial_gives_no_link() {
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    network.tell(ALICE, Input::Policy(Box::new(pin([with_key(BOB)]))));
+    network.run_for(seconds(1) / 8);
+    decree(&mut network, ALICE, Policy::default());
+    assert_eq!((network.dials(ALICE), network.close_reasons(ALICE)), (1, &[CloseReason::Dropped][..]));
+}
+
+#[test]
+fn pins_of_the_node_itself_and_of_a_peer_that_it_has_cost_one_dial_each() {
+    let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
+    decree(&mut network, ALICE, pin([address_of(ALICE).into(), "11.1.0.1:7401".parse().unwrap()]));
+    network.run_for(seconds(120));
+    assert_eq!((network.dials(ALICE), network.peers(ALICE, |peer| peer.pinned_as.is_some())), (3, [BOB].into()));
+}
+
+#[test]
+fn a_full_listener_has_room_for_a_pinned_key_and_never_displaces_it() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.max_inbound = 2);
+    network.join(Config::default(), &[ALICE]);
+    let friend = PeerAddress { address: "192.0.2.1:1".parse().unwrap(), key: Some(key_of(3)) };
+    decree(&mut network, ALICE, pin([friend]));
+    let friend = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    (0..4).for_each(|_| _ = network.join(Config::default(), &[ALICE]));
+    for _ in 0..60 {
+        network.run_for(seconds(1));
+        assert!(network.peers(ALICE, |_| true).contains(&friend) && network.status(ALICE).peers.len() == 3);
+    }
+    assert_eq!(network.dials(friend), 1);
+}
+
+#[test]
+fn whoever_answers_in_the_place_of_a_seed_or_a_pin_is_not_even_greeted() {
+    let impostor = PeerAddress { address: address_of(BOB), key: Some(key_of(CAROL)) };
+    for policy in [pin([impostor.clone()]), Policy { seeds: vec![impostor], ..Policy::default() }] {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        network.meddle(ALICE, |_, message| panic!("{message:?} was sent"));
+        decree(&mut network, ALICE, policy);
+        assert!(network.status(ALICE).peers.is_empty());
+        assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Key(key_of(BOB))));
+    }
+}
+
+#[test]
+fn a_dropped_peer_is_not_dialled_straight_back() {
+    let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
+    network.tell(ALICE, Input::Drop(network.status(ALICE).peers[0].link));
+    network.run_for(seconds(50));
+    assert_eq!((network.dials(ALICE), network.status(BOB).peers.len()), (1, 0));
+}
+
+#[test]
+fn a_ban_ends_links_both_ways_until_it_is_lifted() {
+    for target in ["11.1.0.0/16".to_owned(), key_of(BOB).to_string()] {
+        let mut network = Network::mesh(3, |_, _| {});
+        let dials = network.dials(ALICE);
+        decree(&mut network, ALICE, Policy { pinned: vec![with_key(BOB)], ..ban(&target) });
+        network.run_for(seconds(40));
+        assert_eq!((network.peers(ALICE, |_| true), network.dials(ALICE)), ([CAROL].into(), dials));
+        decree(&mut network, ALICE, Policy::default());
+        assert_eq!(network.status(ALICE).peers.len(), 4);
+    }
+}
+
+#[test]
+fn a_banned_subnet_is_never_dialled_though_it_was_lost_or_is_heard_of_later() {
+    let mut network = Network::new(&[&[BOB], &[], &[]], |_, _| {});
+    network.cut_off([BOB]);
+    network.run_for(seconds(20));
+    decree(&mut network, ALICE, ban("11.0.0.0/8"));
+    let dials = network.dials(ALICE);
+    network.heal();
+    network.introduce(ALICE, CAROL);
+    network.run_for(seconds(600));
+    assert_eq!(network.dials(ALICE), dials);
+}
+
+#[test]
+fn a_seed_that_is_taken_back_is_no_longer_dialled() {
+    let mut network = Network::new(&[&[], &[]], |_, config| config.max_inbound = 0);
+    decree(&mut network, ALICE, Policy { seeds: vec![address_of(BOB).into()], ..Policy::default() });
+    decree(&mut network, ALICE, Policy::default());
+    assert_eq!(network.status(ALICE).known_addresses, 0);
+}
+
+#[test]
+fn the_addresses_of_a_seeds_name_give_one_link_for_each_range() {
+    let name: Address = "seed.example.org:7400".parse().unwrap();
+    // Each of five listeners under two addresses.
+    let sockets = (0..10).map(|it| SocketAddr::from(([11, 1 + it / 2, 0, 1], 7400 + u16::from(it % 2))));
+    let addresses: Vec<Address> = sockets.map(Into::into).collect();
+    let seed = |key| vec![PeerAddress { address: name.clone(), key }];
+    for (seeds, links) in [(seed(None), 5), (seed(Some(key_of(BOB))), 0), (Vec::new(), 0)] {
+        let mut network = Network::new(&[&[][..]; 6], |_, _| {});
+        network.tell(ALICE, Input::Policy(Box::new(Policy { seeds, ..Policy::default() })));
+        network.tell(ALICE, Input::Resolved { name: name.clone(), addresses: addresses.clone() });
+        network.run_for(seconds(8));
+        assert_eq!((network.status(ALICE).peers.len(), network.close_reasons(ALICE)), (links, &[][..]));
+    }
+}

@@ -1,0 +1,69 @@
+//! A listener finds out whether it can be dialled.
+
+use tidewire_protocol::{Address, Config, Message};
+
+use crate::network::{Network, address_of};
+use crate::*;
+
+/// Alice, and Bob, who dials her and advertises this. Neither wants another link, so nobody dials him unasked.
+fn bob_advertises(address: Option<Address>, is_alice_helpful: bool) -> Network {
+    Network::new(&[&[], &[ALICE]], |node, config| {
+        let is_bob = node == BOB;
+        *config = Config { outbound: is_bob.into(), discovers: !is_bob && is_alice_helpful, ..config.clone() };
+        config.advertised = address.clone().filter(|_| is_bob);
+    })
+}
+
+#[test]
+fn a_listener_that_nobody_has_dialled_learns_whether_anybody_could() {
+    let at = |text: &str| text.parse().ok();
+    let cases = [
+        (Some(address_of(BOB)), true),
+        (at("0.0.0.0:7400"), true),
+        (at("192.0.2.1:7400"), false),
+        (Some(address_of(ALICE)), false),
+        (at("10.0.0.1:7400"), false),
+        (None, false),
+    ];
+    for (address, is_reachable) in cases {
+        let mut network = bob_advertises(address.clone(), true);
+        assert_eq!(network.status(BOB).is_reachable, None);
+        for _ in 0..30 {
+            network.run_for(seconds(20));
+            assert_eq!(network.status(BOB).is_reachable, Some(is_reachable), "{address:?}");
+        }
+    }
+}
+
+#[test]
+fn the_verdict_follows_the_firewall() {
+    let mut network = bob_advertises(Some(address_of(BOB)), true);
+    network.run_for(seconds(10));
+    let astray = Message::DialBack("192.0.2.1:7400".parse().unwrap());
+    network.meddle(BOB, move |_, it| Some(if matches!(it, Message::DialBack(_)) { astray.clone() } else { it }));
+    network.run_for(seconds(90));
+    assert_eq!(network.status(BOB).is_reachable, Some(false));
+    network.meddle(BOB, |_, message| Some(message));
+    network.run_for(seconds(75));
+    assert_eq!(network.status(BOB).is_reachable, Some(true));
+}
+
+#[test]
+fn peers_that_dial_their_seeds_alone_are_no_evidence() {
+    let mut network = bob_advertises(Some(address_of(BOB)), false);
+    network.forge(BOB, ALICE, Message::DialBack(address_of(BOB)));
+    network.run_for(seconds(300));
+    assert_eq!((network.status(BOB).is_reachable, network.dials(ALICE)), (None, 0));
+}
+
+#[test]
+fn a_peer_gets_one_dial_a_minute_and_none_into_a_private_network() {
+    for (victim, dials) in [("192.0.2.1:80", 1), ("10.0.0.1:80", 0)] {
+        let mut network = bob_advertises(None, true);
+        for _ in 0..50 {
+            network.forge(BOB, ALICE, Message::DialBack(victim.parse().unwrap()));
+            network.run_for(seconds(1));
+        }
+        assert_eq!(network.dials(ALICE), dials);
+    }
+}
