@@ -88,6 +88,22 @@ groups:
           summary: "{{ $labels.instance }} has under half of its outbound links"
           runbook: docs/runbook.md#too-few-peers
 
+      - alert: TidewirePinnedPeerMissing
+        expr: tidewire_pinned_peers{state="unlinked"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to {{ $value }} of its pinned peers"
+          runbook: docs/runbook.md#a-pinned-peer-is-missing
+
+      - alert: TidewireUnreachable
+        expr: tidewire_reachable == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} listens, but peers cannot dial it"
+          runbook: docs/runbook.md#nobody-can-dial-a-listener
+
       # A node whose peers all withhold looks healthy to itself. This needs three nodes or more.
       - alert: TidewireCutOff
         expr: |

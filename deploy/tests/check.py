@@ -35,6 +35,7 @@ EXPECTED_ALERTS = {
     "full": {"TidewireBusy", "TidewirePoolNearlyFull", "TidewireRefusingSubmissions"},
     "early": {"TidewireWrongClock"},
     "damaged": {"TidewireDamage"},
+    "hidden": {"TidewireUnreachable", "TidewirePinnedPeerMissing"},
 }
 
 
@@ -142,6 +143,8 @@ def stage_ailments(network):
     """The dead node is simply never started. One run of the damaged node is traced, for check_unit."""
     for name in SOUND:
         network.start_node(name, "--listen", network.listen[name])
+    nowhere = network.api["dead"]
+    network.start_node("hidden", "--listen", network.reserve(), "--advertise", nowhere, "--peer", nowhere)
     network.start_node("lonely", seeds=network.api["dead"])
     network.start_node("early", under=["faketime", "-m", "--exclude-monotonic", "-f", "+60s"])
     network.start_node("full", "--max-pool-size", "4MiB")

@@ -155,7 +155,7 @@ impl Client {
         Ok(String::from_utf8_lossy(&read(self.get("/metrics").await?).await?).into_owned())
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         Ok(serde_json::from_slice(&read(self.get(path).await?).await?)?)
     }
 
@@ -167,7 +167,7 @@ impl Client {
         }
     }
 
-    async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>, Error> {
+    pub(crate) async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>, Error> {
         let mut request = Request::builder().uri(format!("http://{}{path}", self.address));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
@@ -180,7 +180,7 @@ impl Client {
     }
 }
 
-async fn read(response: Response<Incoming>) -> Result<Bytes, Error> {
+pub(crate) async fn read(response: Response<Incoming>) -> Result<Bytes, Error> {
     Ok(Limited::new(response.into_body(), REPLY_BYTES_MAX).collect().await.map_err(Error::Connection)?.to_bytes())
 }
 
@@ -195,7 +195,7 @@ fn answer(status: StatusCode, body: &[u8]) -> Result<Answer, Error> {
     }
 }
 
-fn refusal(status: StatusCode, body: &[u8]) -> Error {
+pub(crate) fn refusal(status: StatusCode, body: &[u8]) -> Error {
     #[derive(Deserialize)]
     struct Problem {
         detail: String,

@@ -21,11 +21,13 @@
 //! Beneath it, a [`Client`] is one node, and each of its calls is one request that neither retries nor gives up. That is
 //! for tools that must see every answer, and for sending batches.
 
+mod admin;
 mod admissions;
 mod client;
 mod network;
 mod replies;
 
+pub use admin::Ban;
 pub use admissions::{Admission, Admissions, AdmissionsQuery};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
 pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};

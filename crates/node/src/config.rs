@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use tidewire_protocol::Address;
+use tidewire_protocol::{Address, PeerAddress};
 
 use crate::{ApiToken, RelayConfig, Source, Validator};
 
@@ -24,7 +24,11 @@ pub struct Config {
     /// The address at which others reach it, if that is not `listen`.
     pub advertise: Option<Address>,
     /// Listeners to start from. Its own address may be among them.
-    pub seeds: Vec<Address>,
+    pub seeds: Vec<PeerAddress>,
+    /// Listeners to stay linked to, beside its usual links.
+    pub pinned: Vec<PeerAddress>,
+    /// Where it keeps its secret key. Without one, it has a new key at each start.
+    pub key_file: Option<PathBuf>,
     /// A SOCKS5 proxy to dial through.
     pub proxy: Option<SocketAddr>,
     /// The near end of its dials, if it has no proxy and the system is not to choose.
@@ -50,6 +54,8 @@ impl Config {
             listen: Some(any_port),
             advertise: None,
             seeds: Vec::new(),
+            pinned: Vec::new(),
+            key_file: None,
             proxy: None,
             dial_from: None,
             relay: RelayConfig::default(),

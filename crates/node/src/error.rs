@@ -7,6 +7,8 @@ use tidewire_protocol::MalformedNetworkName;
 use tidewire_store::OpenError;
 use tidewire_transaction::TransactionId;
 
+use crate::TooMany;
+
 /// Why a node could not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
@@ -24,10 +26,26 @@ pub enum StartError {
     Unfit(TransactionId, String),
     #[error("the network and its validity rule together are called {0:?}")]
     RuleName(String, #[source] MalformedNetworkName),
+    #[error("cannot use the key file {0}")]
+    Key(PathBuf, #[source] io::Error),
+    #[error("cannot read the bans in {0}; mend the file, or delete it")]
+    Bans(PathBuf, #[source] io::Error),
+    #[error(transparent)]
+    Pins(#[from] TooMany),
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot start the node's threads")]
     System(#[from] io::Error),
+}
+
+/// Why a running node did not take new settings.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum ReloadError {
+    #[error(transparent)]
+    Pins(#[from] TooMany),
+    #[error("the API's token can be replaced, but to begin or stop asking for one takes a restart")]
+    Token,
 }
 
 /// The settings that differ from those that a pool was filled under.

@@ -1,11 +1,16 @@
-//! The key pair by which peers know this node for as long as it runs.
+//! The key pair by which peers know this node.
 //!
-//! Peers use it only to notice a second link to one node, or a link to themselves. Nobody trusts a key, so nothing is
-//! gained by keeping one, and a key in the data folder would be shared by every node whose folder or image was copied.
+//! By default it is drawn at each start, because a key in the data folder would be shared by every node whose folder or
+//! image was copied. A node that others are to pin by its key keeps it in a file that its operator names.
 
+use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver};
+use std::io;
+use std::path::Path;
 use tidewire_protocol::NodeKey;
+
+use crate::{StartError, small_file};
 
 /// An X25519 key pair.
 #[derive(Clone)]
@@ -20,4 +25,24 @@ impl Identity {
         pair.set(&secret);
         Self { secret, key: NodeKey(pair.pubkey().try_into().expect("X25519 keys are 32 bytes long")) }
     }
+
+    /// The one in this file, which is made if there is none. Without a file, a new one.
+    pub fn load(key_file: Option<&Path>) -> Result<Self, StartError> {
+        let read = |path: &Path| read_or_make(path).map_err(|error| StartError::Key(path.into(), error));
+        Ok(Self::from_secret(key_file.map(read).transpose()?.unwrap_or_else(rand::random)))
+    }
+}
+
+/// The public key of a node that has this key file. The file is made if there is none.
+pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
+    Identity::load(Some(key_file)).map(|identity| identity.key)
+}
+
+fn read_or_make(path: &Path) -> io::Result<[u8; 32]> {
+    let Some(text) = small_file::read(path)? else {
+        let secret: [u8; 32] = rand::random();
+        return small_file::create_secret(path, &(HEX.encode(&secret) + "\n")).map(|()| secret);
+    };
+    let secret = HEX.decode(text.trim().as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+    secret.ok_or_else(|| io::Error::other("a secret key is 64 hex digits"))
 }

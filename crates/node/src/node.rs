@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use tidewire_protocol::Input;
 use tidewire_store::{Directory, Disk, DiskError, OpenError, Store, Verification};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -14,16 +13,17 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
-use crate::api::{Api, Keys};
+use crate::api::{Api, Keys, SharedToken};
 use crate::crowd::Crowd;
 use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
 use crate::identity::Identity;
-use crate::link::Network;
+use crate::link::{Network, News};
 use crate::pace::Pace;
+use crate::peering::Peering;
 use crate::time_file::TimeFile;
 use crate::validator::Checker;
-use crate::{Adoption, Config, RelayConfig, StartError, SystemClock, WallClock, network_file, socket};
+use crate::{Adoption, Config, RelayConfig, ReloadError, StartError, SystemClock, WallClock, network_file, socket};
 
 /// The pool's folder, within the node's.
 pub const POOL_FOLDER: &str = "pool";
@@ -40,6 +40,8 @@ const REQUESTS_MAX: usize = 64;
 pub struct Node {
     api_address: SocketAddr,
     listen_address: Option<SocketAddr>,
+    peering: Arc<Peering>,
+    token: Option<SharedToken>,
     /// Closes when the relay's thread ends.
     relaying: watch::Receiver<()>,
     threads: Option<Threads>,
@@ -79,6 +81,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         let store = claim_pool(&mut config, disk)?;
         let checker = start_checker(&config)?;
+        let (peering, token) = (Arc::new(Peering::load(&config)?), config.api_token.map(SharedToken::new));
 
         let mut relay_runtime = runtime(READERS_MAX + LOOKUPS_MAX);
         let pace = Pace::set_on(&mut relay_runtime);
@@ -89,25 +92,13 @@ impl Node {
         let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
 
         let advertised = config.advertised(listen_address);
-        let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
-        let network = Network {
-            identity: Identity::from_secret(rand::random()),
-            proxy: config.proxy,
-            source: config.dial_from.clone(),
-            bodies: store.reader(),
-            reads: Errands::at_most(READS_MAX),
-            lookups: Errands::at_most(LOOKUPS_MAX),
-            meter: Arc::default(),
-            checker: checker.clone(),
-            inbox: news,
-            backlog_places: Arc::new(tokio::sync::Semaphore::new(crate::link::BACKLOG_PARCELS_MAX)),
-            pace,
-        };
+        let (network, inbox) = prepare_links(&config, &store, checker.clone(), pace)?;
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay.clone() };
         let addresses = AddressFile::new(&config.data_dir);
-        let known = known_listeners(&config, &addresses);
-        let vitals = Vitals::new(known.is_empty(), relay.listens, store.reader().stats().damage_found);
+        let recalled = if config.relay.discovers { addresses.load() } else { Vec::new() };
+        let is_first = recalled.is_empty() && config.seeds.is_empty() && config.pinned.is_empty();
+        let vitals = Vitals::new(is_first, relay.listens, store.reader().stats().damage_found);
         let api = Arc::new(Api {
             milestones: vitals.milestones.clone(),
             crowd: Crowd::with_files_max(rlimit::Resource::NOFILE.get_soft()?),
@@ -126,24 +117,26 @@ impl Node {
             advertised: relay.advertised.as_ref().map(ToString::to_string),
             meter: network.meter.clone(),
             checker,
+            peering: peering.clone(),
+            token: token.clone(),
             submissions: Default::default(),
         });
 
         if let Some(listener) = listener {
             relay_runtime.spawn(network.clone().accept(listener));
         }
-        api_runtime.spawn(api.clone().serve(api_listener, api_address, config.api_token));
+        api_runtime.spawn(api.clone().serve(api_listener, api_address));
         let (reader, pool) = (store.reader(), DiskPool::new(store, TimeFile::load(&config.data_dir, &relay.lifetime)));
-        let mut driver = Driver::new(relay, pool, network, addresses, clock, vitals);
+        let mut driver = Driver::new(relay, pool, network, addresses, peering.clone(), clock, vitals);
         driver.go_between = go_between;
         log_start(&config, api_address, listen_address, reader.stats().transactions);
 
         let (alive, relaying) = watch::channel(());
         let threads = Threads::start(api, api_runtime, relay_runtime, async move {
             let _alive = alive;
-            driver.run(known, inbox, requests).await
+            driver.run(recalled, inbox, requests).await
         })?;
-        Ok(Self { api_address, listen_address, relaying, threads: Some(threads) })
+        Ok(Self { api_address, listen_address, peering, token, relaying, threads: Some(threads) })
     }
 
     /// Where it serves HTTP.
@@ -154,6 +147,17 @@ impl Node {
     /// Where it accepts links, if it does.
     pub fn listen_address(&self) -> Option<SocketAddr> {
         self.listen_address
+    }
+
+    /// Takes the seeds, the pinned peers and the API's token from these settings, and nothing else. On an error it takes
+    /// none of them.
+    pub fn reload(&self, config: &Config) -> Result<(), ReloadError> {
+        if self.token.is_some() != config.api_token.is_some() {
+            return Err(ReloadError::Token);
+        }
+        self.peering.configure(config)?;
+        self.token.iter().zip(config.api_token).for_each(|(shared, token)| shared.replace(token));
+        Ok(())
     }
 
     /// Waits until the node cannot go on, because its disk has failed. [`Node::stop`] then says how.
@@ -251,10 +255,28 @@ fn log_start(config: &Config, api: SocketAddr, listen: Option<SocketAddr>, trans
     }
 }
 
-/// The seeds, and what earlier runs learnt.
-fn known_listeners(config: &Config, addresses: &AddressFile) -> Vec<Input> {
-    let recalled = if config.relay.discovers { addresses.load() } else { Vec::new() };
-    config.seeds.iter().cloned().map(Input::Seed).chain(recalled.into_iter().map(Input::Recalled)).collect()
+/// What all links share, and the queue on which they report.
+fn prepare_links(
+    config: &Config,
+    store: &Store,
+    checker: Option<Arc<Checker>>,
+    pace: Arc<Pace>,
+) -> Result<(Network, mpsc::Receiver<News>), StartError> {
+    let (news, inbox) = mpsc::channel(driver::INBOX_SIZE);
+    let network = Network {
+        identity: Identity::load(config.key_file.as_deref())?,
+        proxy: config.proxy,
+        source: config.dial_from.clone(),
+        bodies: store.reader(),
+        reads: Errands::at_most(READS_MAX),
+        lookups: Errands::at_most(LOOKUPS_MAX),
+        meter: Arc::default(),
+        checker,
+        inbox: news,
+        backlog_places: Arc::new(tokio::sync::Semaphore::new(crate::link::BACKLOG_PARCELS_MAX)),
+        pace,
+    };
+    Ok((network, inbox))
 }
 
 fn start_checker(config: &Config) -> io::Result<Option<Arc<Checker>>> {

@@ -4,7 +4,7 @@
 //! `Option`, or have `#[serde(default)]`.
 
 use serde::{Deserialize, Serialize};
-use tidewire_protocol::{PeerStatus, Status};
+use tidewire_protocol::{PeerAddress, PeerStatus, Status};
 use utoipa::ToSchema;
 
 /// Peers' clocks are known only to a second or so, and links may lag by several.
@@ -20,6 +20,8 @@ pub struct Report {
     pub key: String,
     /// The address that it advertises, if it accepts links.
     pub address: Option<String>,
+    /// Whether peers can dial it there. Null if it does not listen, or has not found out yet.
+    pub reachable: Option<bool>,
     /// How long it has been running.
     pub uptime_ms: u64,
     /// Its clock, to stamp transactions by.
@@ -42,6 +44,12 @@ pub struct Report {
     pub peers: PeerCounts,
     /// Each of them.
     pub links: Vec<Link>,
+    /// The peers that its operator has pinned.
+    #[serde(default)]
+    pub pins: Vec<Pin>,
+    /// How many bans are in force.
+    #[serde(default)]
+    pub bans: usize,
     /// How many listeners are in its address book.
     pub known_addresses: usize,
     /// Its traffic of late.
@@ -104,10 +112,31 @@ pub struct Link {
     pub upstream: bool,
     /// The peer has subscribed to this node.
     pub downstream: bool,
+    /// The operator has pinned the peer.
+    #[serde(default)]
+    pub pinned: bool,
     /// All that has come over it.
     pub received_bytes: u64,
     /// All that has gone over it.
     pub sent_bytes: u64,
+}
+
+/// A peer that the node is to stay linked to.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pin {
+    /// `HOST:PORT`, or `KEY@HOST:PORT`.
+    pub peer: String,
+    /// Whether there is a link to it, in either direction, or it is this very node.
+    pub linked: bool,
+}
+
+/// A peer that the node is to have no link with.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ban {
+    /// A subnet or a key.
+    pub target: String,
+    /// When the ban ends.
+    pub until_ms: u64,
 }
 
 /// What happened in the last half minute or so.
@@ -134,6 +163,12 @@ pub struct CatchUp {
     pub fetched: u64,
     /// About how many are left.
     pub lacking: u64,
+}
+
+impl Pin {
+    pub(crate) fn of(peer: &PeerAddress, status: &Status) -> Self {
+        Self { peer: peer.to_string(), linked: !status.missing_pins.contains(&peer.address) }
+    }
 }
 
 impl PeerCounts {

@@ -11,6 +11,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The listeners in its address book.
     pub known_addresses: usize,
+    /// The pinned peers that it has no link to.
+    pub missing_pins: Vec<Address>,
     /// Whether others can dial it. `None` if it does not listen, or has not found out yet.
     pub is_reachable: Option<bool>,
     /// About how many transactions the node lacks, those in flight aside. `None` before the first comparison.
@@ -38,8 +40,8 @@ pub struct PeerStatus {
     pub link: LinkId,
     /// The address that was dialled, if the link is outbound.
     pub dialled: Option<Address>,
-    /// The address under which the peer is pinned, if it is.
-    pub pinned_as: Option<Address>,
+    /// The operator has pinned the peer.
+    pub is_pinned: bool,
     /// Smoothed, and with the queues at both ends.
     pub round_trip: Duration,
     /// This node has subscribed to the peer.

@@ -26,7 +26,9 @@ mod adopt;
 mod connect;
 mod logs;
 pub mod node;
+mod peers;
 mod pipes;
+mod reload;
 mod settings;
 mod status;
 mod verify;
@@ -53,15 +55,18 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run one node in the foreground, until SIGTERM or SIGINT
+    /// Run one node in the foreground, until SIGTERM or SIGINT. SIGHUP has it read its settings again
     Node(Box<node::Flags>),
     /// Show how a running node is doing
     #[command(
         after_help = "The exit status is 0 if it is ready, 1 if it could not be asked, and 3 if it is not ready."
     )]
     Status(status::Flags),
-    /// List a running node's links
-    Peers(status::Flags),
+    /// List a running node's links, or add, drop or ban a peer
+    #[command(mut_args = |flag| flag.global(true))]
+    Peers(peers::Flags),
+    /// Print the public key that others can pin a node by. Makes the key file if there is none
+    Key(node::KeyFlags),
     /// Read all of a stopped node's folder, and report any damage. It changes nothing
     Verify(verify::Flags),
     /// Let a stopped node's pool be used with another network, ttl, max-clock-error or validity rule. Takes the flags of `node`
@@ -111,10 +116,12 @@ pub fn run_command<A: Parser>(work: impl FnOnce(A, Listing) -> Result<ExitCode>)
     if let Err(error) = rlimit::increase_nofile_limit(65_536) {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
-    settings::parse().and_then(|(arguments, listing)| work(arguments, listing)).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    settings::parse_from(std::env::args_os().collect())
+        .and_then(|(arguments, listing)| work(arguments, listing))
+        .unwrap_or_else(|error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        })
 }
 
 fn run(
@@ -125,10 +132,11 @@ fn run(
     match command {
         Command::Node(flags) => {
             let validator = rule(flags.rule_file())?;
-            node::run(*flags, |config| Ok(Node::start(Config { validator, ..config })?))
+            node::run(*flags, &listing, |config| Ok(Node::start(Config { validator, ..config })?))
         }
         Command::Status(flags) => status::status(flags),
-        Command::Peers(flags) => status::peers(flags),
+        Command::Peers(flags) => peers::run(flags),
+        Command::Key(flags) => print(format!("{}\n", tidewire_node::public_key(&flags.key_file()?)?)),
         Command::Verify(flags) => verify::run(flags),
         Command::Adopt(flags) => adopt::run(&Config { validator: rule(flags.rule_file())?, ..flags.into_config()? }),
         Command::Config(flags) => {

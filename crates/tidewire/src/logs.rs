@@ -24,7 +24,7 @@ use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::{Writer, debug_fn};
 use tracing_subscriber::layer::Context;
 use tracing_subscriber::prelude::*;
-use tracing_subscriber::{Layer, Registry};
+use tracing_subscriber::{Layer, Registry, reload};
 
 /// One place may write five lines at once, and then one a minute.
 const QUOTA: Quota = Quota::per_minute(NonZeroU32::MIN).allow_burst(NonZeroU32::new(5).unwrap());
@@ -51,11 +51,16 @@ enum Format {
 }
 
 impl Flags {
+    pub fn level(&self) -> LevelFilter {
+        self.log_level
+    }
+
     /// Starts the process's log.
-    pub fn start(&self) -> Result<()> {
+    pub fn start(&self) -> Result<Verbosity> {
+        let (level, handle) = reload::Layer::new(self.log_level);
         let limits = Limits::default();
         let output = self.log_format.layer(std::io::stderr);
-        tracing_subscriber::registry().with(output).with(limits.clone()).with(self.log_level).init();
+        tracing_subscriber::registry().with(output).with(limits.clone()).with(level).init();
         let report = move || {
             loop {
                 std::thread::sleep(REPORT_INTERVAL);
@@ -63,9 +68,12 @@ impl Flags {
             }
         };
         std::thread::Builder::new().name("log".into()).spawn(report).context("cannot start the log's thread")?;
-        Ok(())
+        Ok(Box::new(move |level| handle.reload(level).expect("the log lasts as long as the process")))
     }
 }
+
+/// Sets how much the running log says.
+pub type Verbosity = Box<dyn Fn(LevelFilter)>;
 
 impl Format {
     /// Where there is no journal, as when a service's settings are tried in a terminal, that format falls back to text.

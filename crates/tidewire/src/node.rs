@@ -6,13 +6,14 @@ use clap::{Args, value_parser};
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, RelayConfig};
+use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, PeerAddress, RelayConfig};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{logs, settings};
+use crate::{Listing, logs, reload, settings};
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 /// A node's settings.
@@ -32,7 +33,7 @@ pub struct Flags {
     #[arg(long, value_name = "SIZE", default_value = "32GiB")]
     max_pool_size: ByteSize,
     #[command(flatten)]
-    logs: logs::Flags,
+    pub(crate) logs: logs::Flags,
     #[command(flatten)]
     links: LinkFlags,
     #[command(flatten)]
@@ -49,6 +50,15 @@ pub(crate) struct DataDir {
 }
 
 #[derive(Args)]
+pub(crate) struct KeyFlags {
+    #[command(flatten)]
+    source: settings::Source,
+    /// Where the node keeps its secret key
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
 #[command(next_help_heading = "Links")]
 struct LinkFlags {
     /// Accept inbound links here. Without it the node only dials
@@ -57,13 +67,19 @@ struct LinkFlags {
     /// The address at which others reach this node [default: as --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
-    /// A listener to start from. May be repeated
-    #[arg(long, value_name = "HOST:PORT")]
-    seed: Vec<Address>,
+    /// A listener to start from. With a key, no other may answer there. A name may stand for many. May be repeated
+    #[arg(long, value_name = "[KEY@]HOST:PORT")]
+    seed: Vec<PeerAddress>,
     /// Listeners to start from, one a line. A # starts a comment
     #[arg(long, value_name = "FILE")]
     seeds_file: Option<PathBuf>,
-    /// Dial the seeds alone, and neither learn nor pass on other addresses
+    /// A listener to stay linked to, beside the usual links. With a key, no other may answer there. May be repeated
+    #[arg(long, value_name = "[KEY@]HOST:PORT")]
+    peer: Vec<PeerAddress>,
+    /// Keep the node's secret key here, so that others can pin it. Made if missing [default: a new key at each start]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Dial the seeds and pinned peers alone, and neither learn nor pass on other addresses
     #[arg(long)]
     no_discovery: bool,
     /// How many links to dial and keep
@@ -125,18 +141,22 @@ struct TuningFlags {
     validator_threads: Option<NonZeroUsize>,
 }
 
-/// Has `start` make a node from these settings, and runs it until it fails or a signal comes.
-pub fn run(flags: Flags, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
+/// Has `start` make a node from these settings, and runs it until it fails or is told to stop. SIGHUP reloads them.
+pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
     use_one_heap();
-    flags.logs.start()?;
+    let set_level = flags.logs.start()?;
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
-        let signal = stop_signal().context("cannot listen for signals")?;
+        let mut stop = pin!(stop_signal().context("cannot listen for signals")?);
+        let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
         let node = start(config)?;
-        tokio::select! {
-            () = signal => {}
-            () = node.failed() => {}
+        loop {
+            tokio::select! {
+                () = &mut stop => break,
+                () = node.failed() => break,
+                _ = hang_up.recv() => reload::reload(&node, &set_level, listing),
+            }
         }
         node.stop()?;
         Ok(ExitCode::SUCCESS)
@@ -204,12 +224,21 @@ impl Flags {
             listen: links.listen,
             advertise: links.advertise,
             seeds,
+            pinned: links.peer,
+            key_file: links.key_file,
             proxy: links.proxy,
             dial_from: links.dial_from,
             relay,
             validator: None,
             validator_threads: tuning.validator_threads,
         })
+    }
+}
+
+impl KeyFlags {
+    pub fn key_file(self) -> Result<PathBuf> {
+        self.key_file
+            .context("a node without --key-file has a new key at each start; `tidewire status --json` shows it")
     }
 }
 
@@ -227,7 +256,7 @@ fn read_token(path: &Path) -> Result<ApiToken> {
     read().with_context(|| format!("cannot use the token in {}", path.display()))
 }
 
-fn read_seeds(path: &Path) -> Result<Vec<Address>> {
+fn read_seeds(path: &Path) -> Result<Vec<PeerAddress>> {
     let text = std::fs::read_to_string(path)?;
     let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(seed, _comment)| seed).trim());
     (1..)

@@ -13,6 +13,7 @@ mod listing;
 use anyhow::Result;
 use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, Parser};
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use file::File;
@@ -29,19 +30,19 @@ pub struct Source {
     config: Option<PathBuf>,
 }
 
-/// Reads the command line, the environment and the file. Like clap, it exits on `--help` and on a bad flag.
-pub fn parse<A: Parser>() -> Result<(A, Listing)> {
+/// Reads a command line, the environment and the file. Like clap, it exits on `--help` and on a bad flag.
+pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
     let declared = A::command();
     let full_set = find(&declared, FULL_SET);
     let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
-    let mut matches = command.clone().try_get_matches().unwrap_or_else(|error| blame_variable(error).exit());
+    let mut matches = command.clone().try_get_matches_from(&words).unwrap_or_else(|error| blame_variable(error).exit());
     let (name, chosen) = subcommand(&matches);
     let name = name.to_owned();
     let mut file = File::default();
     if let Ok(Some(path)) = chosen.try_get_one::<PathBuf>("config") {
         file = File::read(path, full_set)?;
         command = command.mut_subcommand(&name, |subcommand| file.apply(subcommand));
-        matches = command.clone().get_matches();
+        matches = command.clone().get_matches_from(&words);
     }
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), listing))

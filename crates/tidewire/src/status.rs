@@ -9,10 +9,11 @@ use clap::Args;
 use serde_json::Value;
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_client::{Client, Error};
+use tidewire_client::Error;
 use tidewire_node::status::Report;
 
 use crate::{connect, print};
+pub use peers::name;
 
 const UNREACHABLE: u8 = 1;
 const NOT_READY: u8 = 3;
@@ -20,12 +21,13 @@ const NOT_READY: u8 = 3;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
+#[group(id = "view")]
 pub struct Flags {
     /// Print JSON instead, a line for each node
     #[arg(long)]
-    json: bool,
+    pub json: bool,
     #[command(flatten)]
-    nodes: connect::Flags,
+    pub nodes: connect::Flags,
 }
 
 pub fn status(flags: Flags) -> Result<ExitCode> {
@@ -48,7 +50,7 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut exit_status, mut gap) = (0, "");
     for (address, client) in flags.nodes.addresses().iter().zip(flags.nodes.clients()?) {
-        let shown = runtime.block_on(fetch(&client)).and_then(|document| {
+        let shown = runtime.block_on(patiently(async { Ok(client.status_json().await?) })).and_then(|document| {
             view(address, document).context("its answer is not that of a release that this one can read")
         });
         let status = match shown {
@@ -63,13 +65,14 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
     Ok(exit_status.into())
 }
 
-async fn fetch(client: &Client) -> Result<Value> {
-    let answer = tokio::time::timeout(PATIENCE, client.status_json()).await;
-    answer.map_err(|_| anyhow!("there was no answer within {PATIENCE:?}"))?.map_err(|error| match error {
-        Error::Refused { status: 401, detail } => anyhow!("{detail}; name its file with --api-token-file"),
-        Error::Connection(_) => {
-            anyhow!("{}; is a node running, with its API there?", anyhow::Error::from(error).root_cause())
+/// Gives a node some seconds to answer, and says what to do if it does not.
+pub async fn patiently<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
+    let answer = tokio::time::timeout(PATIENCE, request).await;
+    answer.map_err(|_| anyhow!("there was no answer within {PATIENCE:?}"))?.map_err(|error| {
+        match error.downcast_ref() {
+            Some(Error::Refused { status: 401, detail }) => anyhow!("{detail}; name its file with --api-token-file"),
+            Some(Error::Connection(_)) => anyhow!("{}; is a node running, with its API there?", error.root_cause()),
+            _ => error,
         }
-        other => other.into(),
     })
 }

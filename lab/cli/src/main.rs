@@ -10,7 +10,7 @@ mod testnet;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
-use tidewire::node;
+use tidewire::{Listing, node};
 use tidewire_node::Node;
 
 /// Runs networks of Tidewire nodes, real or simulated, and judges them against the promises.
@@ -50,10 +50,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    tidewire::run_command(|Arguments { command }, _| run(command))
+    tidewire::run_command(|Arguments { command }, listing| run(command, &listing))
 }
 
-fn run(command: Command) -> Result<ExitCode> {
+fn run(command: Command, listing: &Listing) -> Result<ExitCode> {
     match command {
         Command::Testnet(flags) => Ok(testnet::run(*flags)),
         Command::Fleet(command) => Ok(command.run()),
@@ -62,8 +62,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Scale(flags) => tidewire_scale::measure(flags).map(|()| ExitCode::SUCCESS),
         Command::Report(flags) => report::run(flags),
         Command::Charts => tidewire_charts::draw_for_readme().map(|()| ExitCode::SUCCESS),
-        Command::FaultyNode(flags) => node::run(*flags, tidewire_testnet::start_faulty_node),
-        Command::HostileNode(flags) => node::run(*flags, tidewire_testnet::start_hostile_node),
-        Command::Node(flags) => node::run(*flags, |config| Ok(Node::start(config)?)),
+        Command::FaultyNode(flags) => node::run(*flags, listing, tidewire_testnet::start_faulty_node),
+        Command::HostileNode(flags) => node::run(*flags, listing, tidewire_testnet::start_hostile_node),
+        Command::Node(flags) => node::run(*flags, listing, |config| Ok(Node::start(config)?)),
     }
 }

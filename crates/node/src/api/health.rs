@@ -2,12 +2,11 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use data_encoding::HEXLOWER;
 
 use super::Shared;
 use super::answer::{JSON, Problem, respond, to_json};
 use crate::driver::Request;
-use crate::status::{PeerCounts, Report};
+use crate::status::{PeerCounts, Pin, Report};
 
 /// The node's clock, pool and links
 #[utoipa::path(get, path = "/v1/status", tag = "Watching", responses(
@@ -19,8 +18,9 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
     let status = &snapshot.status;
     let report = Report {
         version: env!("CARGO_PKG_VERSION").into(),
-        key: HEXLOWER.encode(&api.key.0),
+        key: api.key.to_string(),
         address: api.advertised.clone(),
+        reachable: status.is_reachable,
         uptime_ms: snapshot.uptime.as_millis() as u64,
         time_ms: api.clock.unix_ms(),
         clock_ahead_ms: status.clock_ahead_ms,
@@ -32,6 +32,8 @@ pub(super) async fn status(State(api): Shared) -> Result<Response, Problem> {
         damage_found: pool.damage_found,
         peers: PeerCounts::of(status, &api.relay),
         links: snapshot.links,
+        pins: api.peering.pinned().iter().map(|peer| Pin::of(peer, status)).collect(),
+        bans: api.peering.bans().len(),
         recent: snapshot.recent,
         known_addresses: status.known_addresses,
         backlog: status.backlog,

@@ -11,7 +11,7 @@ use super::answer::{Code, Problem, respond};
 use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
 use crate::driver::{Request, Snapshot};
-use crate::status::PeerCounts;
+use crate::status::{PeerCounts, Pin};
 
 /// How many submissions got each answer, and how soon.
 #[derive(Default)]
@@ -52,6 +52,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     metrics.add_health(&snapshot);
     metrics.add_traffic(&api, &snapshot);
     metrics.add_relay(&api, &snapshot);
+    metrics.add_peering(&api, &snapshot);
     metrics.add_validator(&api);
     metrics.add_pool(&api, api.pool.stats());
     metrics.prefix = "process";
@@ -104,6 +105,17 @@ impl Metrics {
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
         self.gauge("unbroadcast_transactions", "Submissions that no peer is known to hold", status.unbroadcast as u64);
         self.gauge("orphan_bytes", "Bytes of transactions that wait for a parent", status.orphan_bytes as u64);
+    }
+
+    fn add_peering(&mut self, api: &Api, Snapshot { status, .. }: &Snapshot) {
+        if let Some(is_reachable) = status.is_reachable {
+            self.gauge("reachable", "Whether peers can dial this listener, once it knows", u8::from(is_reachable));
+        }
+        let pinned = api.peering.pinned();
+        let linked = pinned.iter().filter(|peer| Pin::of(peer, status).linked).count();
+        let states = [("linked", linked as u64), ("unlinked", (pinned.len() - linked) as u64)];
+        self.gauges("pinned_peers", "Peers that the operator has pinned", "state", states);
+        self.gauge("bans", "Subnets and keys that the operator has banned", api.peering.bans().len());
     }
 
     fn add_validator(&mut self, api: &Api) {

@@ -1,5 +1,6 @@
 //! The HTTP API.
 
+mod admin;
 mod admissions;
 mod ancestors;
 mod answer;
@@ -42,11 +43,13 @@ use crate::errands::Errands;
 use crate::link::Meter;
 use crate::milestones::{CaughtUp, Milestones};
 use crate::pace::Pace;
+use crate::peering::Peering;
 use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use keys::Keys;
 use query::Query;
+pub(crate) use token::SharedToken;
 pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -80,6 +83,8 @@ pub(crate) struct Api {
     pub advertised: Option<String>,
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
+    pub peering: Arc<Peering>,
+    pub token: Option<SharedToken>,
     pub submissions: metrics::Submissions,
 }
 
@@ -87,21 +92,21 @@ type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
     /// Serves those who show the token, or if there is none, everyone but web pages.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, address: SocketAddr, token: Option<ApiToken>) {
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, address: SocketAddr) {
         let routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
             .method_not_allowed_fallback(async |method: Method| {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
             })
             .with_state(self.clone());
-        let routes = match token {
+        let routes = match self.token.clone() {
             Some(token) => routes.layer(from_fn_with_state(token, token::require)),
             None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
         };
         tokio::spawn(self.clone().watch());
         loop {
-            let ((stream, _), routes) = (socket::accept(&listener).await, routes.clone());
-            tokio::spawn(self.crowd.seat(|client| converse(stream, client, routes)));
+            let ((stream, from), routes) = (socket::accept(&listener).await, routes.clone());
+            tokio::spawn(self.crowd.seat(move |client| converse(stream, from, client, routes)));
             // Those who are in get their turn between any two newcomers, or a request could lose its seat unread.
             tokio::task::yield_now().await;
         }
@@ -134,13 +139,14 @@ impl Api {
     }
 }
 
-async fn converse(mut stream: TcpStream, client: Client, routes: Router) {
+async fn converse(mut stream: TcpStream, from: SocketAddr, client: Client, routes: Router) {
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         client.note_activity();
         request.extensions_mut().insert(client.clone());
+        request.extensions_mut().insert(from);
         // A submission makes its own reservation, once its body has come.
         let reservation = (request.method() == Method::GET).then(|| client.reserve_seat(Purpose::Reading));
         routes.call(request).inspect(|_| drop(reservation))

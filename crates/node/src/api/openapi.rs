@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, admissions, health, metrics, read, submit};
+use super::{Api, admin, admissions, health, metrics, read, submit};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -42,15 +42,21 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(metrics::scrape))
+        .routes(routes!(admin::pin, admin::unpin))
+        .routes(routes!(admin::drop_link))
+        .routes(routes!(admin::bans, admin::ban, admin::unban))
         .split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, token);
     for (path, item) in &mut document.paths.paths {
-        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
             if !super::token::is_open(path) {
                 describe_token(operation);
             }
-            let refusal = Response::new("`forbidden`: this node has no token, and the request may be a web page's");
+            let refusal = Response::new(match path.starts_with("/v1/admin/") {
+                true => "`forbidden`: it may be a web page's, or this node has no token and it is from another machine",
+                false => "`forbidden`: this node has no token, and the request may be a web page's",
+            });
             operation.responses.responses.insert("403".into(), refusal.into());
             let unknown = || Response::new("`invalid`: there is no such parameter").into();
             operation.responses.responses.entry("400".into()).or_insert_with(unknown);

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use sha2::{Digest, Sha256};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::{Arc, Mutex};
 
 use super::answer::{Code, Problem};
 
@@ -37,16 +38,34 @@ impl fmt::Debug for ApiToken {
     }
 }
 
+/// The token in force, which a reload may replace.
+#[derive(Clone)]
+pub(crate) struct SharedToken(Arc<Mutex<ApiToken>>);
+
+impl SharedToken {
+    pub fn new(token: ApiToken) -> Self {
+        Self(Arc::new(Mutex::new(token)))
+    }
+
+    pub fn replace(&self, token: ApiToken) {
+        *self.0.lock().expect("panics abort") = token;
+    }
+
+    fn get(&self) -> ApiToken {
+        *self.0.lock().expect("panics abort")
+    }
+}
+
 /// Load balancers' probes cannot always send a token, and the API's description is no secret.
 pub(super) fn is_open(path: &str) -> bool {
     matches!(path, "/healthz" | "/readyz" | "/openapi.json")
 }
 
 /// Turns a stranger away before any of the body is read.
-pub(super) async fn require(State(token): State<ApiToken>, request: Request, next: Next) -> Response {
+pub(super) async fn require(State(token): State<SharedToken>, request: Request, next: Next) -> Response {
     let detail = match request.headers().get(header::AUTHORIZATION).and_then(bearer) {
         _ if is_open(request.uri().path()) => return next.run(request).await,
-        Some(shown) if shown.parse() == Ok(token) => return next.run(request).await,
+        Some(shown) if shown.parse() == Ok(token.get()) => return next.run(request).await,
         Some(_) => "the token is wrong",
         None => "this node needs a token, sent as `Authorization: Bearer TOKEN`",
     };

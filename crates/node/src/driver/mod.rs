@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay};
+use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay, Remembered};
 use tidewire_store::DiskError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use tracing::{debug, info, warn};
 use crate::address_file::AddressFile;
 use crate::identity::Identity;
 use crate::link::{Channel, Facts, Network, News, Outbox, Outgoing};
+use crate::peering::Peering;
 use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
@@ -48,6 +49,8 @@ pub(crate) enum Request {
     AwaitReceipts(AwaitReceipts),
     /// Describe the node.
     Inspect(oneshot::Sender<Snapshot>),
+    /// Close a link, and say whether there was one.
+    Drop(LinkId, oneshot::Sender<bool>),
 }
 
 pub(crate) struct Driver {
@@ -55,6 +58,7 @@ pub(crate) struct Driver {
     pub go_between: Option<Box<dyn GoBetween>>,
     network: Network,
     addresses: AddressFile,
+    peering: Arc<Peering>,
     links: BTreeMap<LinkId, Link>,
     next_link: u64,
     batches: Batches,
@@ -75,6 +79,7 @@ impl Driver {
         pool: DiskPool,
         network: Network,
         addresses: AddressFile,
+        peering: Arc<Peering>,
         wall: Arc<dyn WallClock>,
         vitals: Vitals,
     ) -> Self {
@@ -84,6 +89,7 @@ impl Driver {
             go_between: None,
             network,
             addresses,
+            peering,
             links: BTreeMap::new(),
             next_link: 0,
             batches: Batches::default(),
@@ -93,17 +99,18 @@ impl Driver {
         }
     }
 
-    /// Starts from the listeners that are `known`, runs until the API has gone or the disk has failed, and then closes
-    /// the store.
+    /// Starts from the operator's peers and those `recalled` from the last run, runs until the API has gone or the disk
+    /// has failed, and then closes the store.
     pub async fn run(
         mut self,
-        known: Vec<Input>,
+        recalled: Vec<Remembered>,
         mut inbox: mpsc::Receiver<News>,
         mut requests: mpsc::Receiver<Request>,
     ) -> Result<(), DiskError> {
         // All of them first, or the protocol would dial the first few rather than choose.
         let now = self.clocks.now();
-        known.into_iter().for_each(|input| self.relay.handle(now, input));
+        self.apply_policy(now);
+        recalled.into_iter().for_each(|entry| self.relay.handle(now, Input::Recalled(entry)));
         self.handle(now, Input::Tick);
 
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
@@ -160,6 +167,7 @@ impl Driver {
     fn hear(&mut self, news: News) {
         let input = match news {
             News::Connected { channel, dialled } => Input::Connected(self.open(*channel, dialled)),
+            News::Resolved { name, addresses } => Input::Resolved { name, addresses },
             News::DialFailed(address, reason) => {
                 self.vitals.last_failure = Some(format!("it could not dial {address}: {reason}"));
                 Input::DialFailed(address)
@@ -182,6 +190,7 @@ impl Driver {
                 Request::Submit(claim) => work += claim.take().map_or(0, |submission| self.submit(submission)),
                 Request::AwaitReceipts(request) => self.receipts.add(request),
                 Request::Inspect(reply) => drop(reply.send(self.inspect())),
+                Request::Drop(link, reply) => drop(reply.send(self.drop_link(link))),
             }
             next = if work < SUBMISSIONS_PER_TURN { others.try_recv().ok() } else { None };
         }
@@ -198,6 +207,20 @@ impl Driver {
         drop(for_bodies);
         self.batches.submitted(self.relay.pool_mut());
         count
+    }
+
+    fn drop_link(&mut self, link: LinkId) -> bool {
+        let is_open = self.links.contains_key(&link);
+        self.handle(self.clocks.now(), Input::Drop(link));
+        is_open
+    }
+
+    /// Its outputs are carried out with those of the tick that follows.
+    fn apply_policy(&mut self, now: Now) {
+        if let Some(policy) = self.peering.take_update(now.unix_ms) {
+            self.vitals.note_policy(&policy);
+            self.relay.handle(now, Input::Policy(Box::new(policy)));
+        }
     }
 
     fn inspect(&mut self) -> Snapshot {
@@ -222,8 +245,9 @@ impl Driver {
         Ok(())
     }
 
-    /// Tells the protocol of damage and of the time, and the API if the node has caught up.
+    /// Tells the protocol of the operator's wishes, of damage and of the time, and the API if the node has caught up.
     fn tick_relay(&mut self, now: Now) {
+        self.apply_policy(now);
         // In this order, the protocol hears of all that the counted damage has cost, unless the store is still mending.
         let (store, pool) = (&mut self.relay.pool_mut().store, &self.network.bodies);
         let was_caught_up = self.vitals.milestones.caught_up().holds_for(pool);

@@ -1,6 +1,5 @@
 //! The node at one moment, for those who ask how it is.
 
-use data_encoding::HEXLOWER;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewire_protocol::{Counters, Event, PeerStatus, Status, Traffic};
@@ -65,13 +64,14 @@ impl Driver {
         let facts = &self.links.get(&peer.link)?.facts;
         Some(status::Link {
             id: peer.link.0,
-            key: HEXLOWER.encode(&facts.key.0),
+            key: facts.key.to_string(),
             dialled: peer.dialled.as_ref().map(ToString::to_string),
             remote: facts.remote.map(|address| address.to_string()),
             age_ms: facts.opened_at.elapsed().as_millis() as u64,
             round_trip_ms: peer.round_trip.as_millis() as u64,
             upstream: peer.is_upstream,
             downstream: peer.is_downstream,
+            pinned: peer.is_pinned,
             received_bytes: facts.received.load(Relaxed),
             sent_bytes: facts.sent.load(Relaxed),
         })

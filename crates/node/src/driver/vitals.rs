@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_protocol::Status;
+use tidewire_protocol::{Policy, Status};
 use tidewire_store::Shortage;
 use tokio::time::Instant;
 use tracing::{info, warn};
@@ -37,6 +37,7 @@ pub(crate) struct Vitals {
     pub milestones: Arc<Milestones>,
     /// With no seed and no listener the node is a network of one, which has no peer to wait for.
     stands_alone: bool,
+    listens: bool,
     /// It began with no seed and no remembered peer, and has had no peer since.
     is_first: bool,
     /// Why the last dial or outbound link came to nothing, since the node last had a peer.
@@ -48,6 +49,7 @@ pub(crate) struct Vitals {
     was_ever_ready: bool,
     unreadiness: Complaint,
     wrong_clock: Complaint,
+    unreachable: Complaint,
     doubt: Complaint,
 }
 
@@ -65,6 +67,7 @@ impl Vitals {
         Self {
             milestones,
             stands_alone,
+            listens,
             is_first,
             last_failure: None,
             samples: [start].into(),
@@ -72,6 +75,7 @@ impl Vitals {
             was_ever_ready: false,
             unreadiness: Complaint::default(),
             wrong_clock: Complaint::default(),
+            unreachable: Complaint::default(),
             doubt: Complaint::default(),
         }
     }
@@ -114,6 +118,11 @@ impl Vitals {
             Remark::AllClear => info!("no peer shows any more that the node lacks"),
             Remark::Nothing => {}
         }
+        match self.unreachable.review(now, status.is_reachable == Some(false)) {
+            Remark::Complain => warn!("peers cannot dial this node; check `advertise`, the firewall and any NAT"),
+            Remark::AllClear => info!("peers can dial this node"),
+            Remark::Nothing => {}
+        }
         if let Some(ahead_ms) = status.clock_ahead_ms {
             match self.wrong_clock.review(now, ahead_ms.unsigned_abs() > CLOCK_TOLERANCE_MS) {
                 Remark::Complain => warn!(ahead_seconds = ahead_ms / 1000, "the clock differs from most peers'"),
@@ -121,6 +130,11 @@ impl Vitals {
                 Remark::Nothing => {}
             }
         }
+    }
+
+    /// A network of one that is given a peer to dial is that no longer, unless that is taken back in time.
+    pub fn note_policy(&mut self, policy: &Policy) {
+        self.stands_alone = self.is_first && !self.listens && policy.seeds.is_empty() && policy.pinned.is_empty();
     }
 
     /// Whether there is nobody from whom the node could get back what it has lost.

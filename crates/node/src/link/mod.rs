@@ -61,6 +61,8 @@ pub(crate) struct Network {
 pub(crate) enum News {
     /// A handshake is done. [`Network::open`] makes a link of it.
     Connected { channel: Box<Channel>, dialled: Option<Address> },
+    /// The name that is being dialled has several addresses.
+    Resolved { name: Address, addresses: Vec<Address> },
     /// A dial came to nothing, for this reason.
     DialFailed(Address, String),
     /// A parcel of a backlog, with its place among the [`BACKLOG_PARCELS_MAX`].

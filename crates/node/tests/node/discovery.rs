@@ -3,11 +3,11 @@
 use serde_json::Value;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
-use tidewire_node::Address;
+use tidewire_node::PeerAddress;
 
 use crate::harness::{TestNode, eventually};
 
-fn address_of(node: &TestNode) -> Address {
+fn address_of(node: &TestNode) -> PeerAddress {
     node.node.listen_address().unwrap().into()
 }
 

@@ -1,6 +1,7 @@
 //! Whole nodes, over real sockets.
 
 mod absence;
+mod admin;
 mod ancestry;
 mod discovery;
 mod disk;

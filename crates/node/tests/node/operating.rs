@@ -32,7 +32,8 @@ fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
     let listener = TestNode::start(|_| {});
     let dialler = listener.start_dialler(None);
     eventually("it has compared clocks", || status(&dialler).clock_ahead_ms.is_some());
-    let metrics = String::from_utf8(dialler.request("GET", "/metrics", b"").1).unwrap();
+    let metrics = [dialler, listener].map(|node| String::from_utf8(node.request("GET", "/metrics", b"").1).unwrap());
+    let metrics = metrics.concat();
     let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
     let files = [include_str!("../../../../deploy/dashboard.json"), include_str!("../../../../deploy/alerts.yml")];
     let words = files.iter().flat_map(|file| file.split(|it: char| !it.is_ascii_lowercase() && it != '_'));

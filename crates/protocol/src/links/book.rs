@@ -285,7 +285,10 @@ impl Book {
     /// Addresses to pass on: none that was last found dead or full. Local ones are only for a peer that is local too.
     pub fn sample(&self, random: &mut impl Rng, with_local: bool) -> Vec<Address> {
         let known_as = |trust| {
-            let sound = self.entries.iter().filter(move |entry| entry.trust == trust && entry.failures == 0 && !entry.is_banned);
+            let sound = self
+                .entries
+                .iter()
+                .filter(move |entry| entry.trust == trust && entry.failures == 0 && !entry.is_banned);
             sound.map(|entry| &entry.address).filter(|address| with_local || !address.is_local()).collect::<Vec<_>>()
         };
         let (mut rest, mut introduced) = (known_as(Trust::Reached), known_as(Trust::Introduced));
@@ -315,7 +318,8 @@ impl Book {
         }
         let (range, (is_seed, is_out, is_silent, failures, not_before)) = (address.range(), Default::default());
         let is_banned = self.is_banned(&address);
-        let entry = Entry { address, range, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
+        let entry =
+            Entry { address, range, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
         self.entries.insert(at, entry);
         at
     }

@@ -168,7 +168,8 @@ impl Links {
     fn welcomed(&mut self, context: &Context, id: LinkId, hello: Hello) -> Unwanted {
         let link = self.greeting.remove(&id)?;
         let in_slot = link.dialled.as_ref().filter(|_| !link.is_for_pin);
-        let surplus = in_slot.and_then(|it| self.dialer.linked(it, link.range, link.seniority, context.config.outbound));
+        let surplus =
+            in_slot.and_then(|it| self.dialer.linked(it, link.range, link.seniority, context.config.outbound));
         self.peers.insert(id, Peer::new(context, link, &hello));
         let surplus = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
@@ -188,7 +189,9 @@ impl Links {
             let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }
-        if let Some(address) = theirs.advertised.clone().and_then(|it| link.locate(it)).filter(|_| context.config.discovers) {
+        if let Some(address) =
+            theirs.advertised.clone().and_then(|it| link.locate(it)).filter(|_| context.config.discovers)
+        {
             self.dialer.book.add(&mut context.random, link.range, Trust::Introduced, [address]);
         }
         match room {
@@ -216,8 +219,8 @@ impl Links {
             return Ok(Some((old, CloseReason::Duplicate)));
         }
         // Pinned peers take no slot, and never make way.
-        inbound.retain(|(_, other)| self.pins.address_of(other).is_none());
-        if inbound.len() < context.config.max_inbound || self.pins.address_of(link).is_some() {
+        inbound.retain(|(_, other)| !self.is_pinned(other));
+        if inbound.len() < context.config.max_inbound || self.is_pinned(link) {
             return Ok(None);
         }
         let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some(), insists);

@@ -35,9 +35,15 @@ impl Links {
         }
     }
 
-    /// The address under which this link's peer is pinned.
-    pub fn pinned_as(&self, link: &Link) -> Option<Address> {
-        self.pins.address_of(link).cloned()
+    pub fn is_pinned(&self, link: &Link) -> bool {
+        self.pins.addresses_of(link).next().is_some()
+    }
+
+    /// The pins that have no link. One that leads to this very node needs none.
+    pub fn missing_pins(&self) -> Vec<Address> {
+        let linked: BTreeSet<_> = self.iter().flat_map(|(_, peer)| self.pins.addresses_of(&peer.link)).collect();
+        let missing = self.pins.iter().filter(|(address, key)| *key != Some(self.key) && !linked.contains(address));
+        missing.map(|(address, _)| address.clone()).collect()
     }
 
     /// Why the policy does not allow this link.

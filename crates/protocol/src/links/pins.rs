@@ -43,9 +43,14 @@ impl Pins {
         self.pins.contains_key(address)
     }
 
-    /// The address under which this link's peer is pinned.
-    pub fn address_of(&self, link: &Link) -> Option<&Address> {
-        self.pins.iter().find(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)
+    /// The addresses under which this link's peer is pinned.
+    pub fn addresses_of(&self, link: &Link) -> impl Iterator<Item = &Address> {
+        self.pins.iter().filter(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)
+    }
+
+    /// Each pin's address, with its peer's key if that is known.
+    pub fn iter(&self) -> impl Iterator<Item = (&Address, Option<NodeKey>)> {
+        self.pins.iter().map(|(address, pin)| (address, pin.key))
     }
 
     /// Whether the dial that has just ended, perhaps with this key's answer, was for a pin.
@@ -69,7 +74,10 @@ impl Pins {
         for (address, pin) in &mut self.pins {
             if let Some((_, has_greeted)) = outbound.clone().find(|(link, _)| pin.leads_to(address, link)) {
                 pin.dials = if has_greeted { 0 } else { pin.dials };
-            } else if pin.not_before <= context.now && may_dial(address, pin.key) && self.dialling.insert(address.clone()) {
+            } else if pin.not_before <= context.now
+                && may_dial(address, pin.key)
+                && self.dialling.insert(address.clone())
+            {
                 context.output(Output::Dial(address.clone()));
             }
         }

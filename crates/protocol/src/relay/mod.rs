@@ -154,7 +154,7 @@ impl<P: Pool> Relay<P> {
         let peers = self.links.iter().map(|(link, peer)| PeerStatus {
             link,
             dialled: peer.link.dialled.clone(),
-            pinned_as: self.links.pinned_as(&peer.link),
+            is_pinned: self.links.is_pinned(&peer.link),
             round_trip: peer.round_trip().smoothed(),
             is_upstream: self.flood.is_upstream(link),
             is_downstream: self.flood.is_downstream(link),
@@ -163,6 +163,7 @@ impl<P: Pool> Relay<P> {
         Status {
             peers: peers.collect(),
             known_addresses: self.links.known_addresses(),
+            missing_pins: self.links.missing_pins(),
             is_reachable: self.links.is_reachable(),
             backlog: self.repair.backlog(self.context.now, &self.links),
             // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.

@@ -37,10 +37,11 @@ fn a_pinned_peer_takes_no_slot_and_is_dialled_until_it_is_unpinned() {
     let mut network = Network::new(&[&[BOB], &[], &[]], |_, config| config.outbound = 1);
     decree(&mut network, ALICE, pin([with_key(CAROL)]));
     assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
-    assert_eq!(network.peers(ALICE, |peer| peer.pinned_as == Some(address_of(CAROL))), [CAROL].into());
+    assert_eq!(network.peers(ALICE, |peer| peer.is_pinned), [CAROL].into());
 
     network.cut_off([CAROL]);
     let transactions = network.load(&[CAROL], 1, seconds(600));
+    assert_eq!(network.status(ALICE).missing_pins, [address_of(CAROL)]);
     network.heal();
     network.run_for(seconds(15));
     network.assert_everywhere(&transactions);
@@ -63,7 +64,8 @@ fn pins_of_the_node_itself_and_of_a_peer_that_it_has_cost_one_dial_each() {
     let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
     decree(&mut network, ALICE, pin([address_of(ALICE).into(), "11.1.0.1:7401".parse().unwrap()]));
     network.run_for(seconds(120));
-    assert_eq!((network.dials(ALICE), network.peers(ALICE, |peer| peer.pinned_as.is_some())), (3, [BOB].into()));
+    assert_eq!((network.dials(ALICE), network.peers(ALICE, |peer| peer.is_pinned)), (3, [BOB].into()));
+    assert_eq!(network.status(ALICE).missing_pins, []);
 }
 
 #[test]

@@ -41,6 +41,12 @@ impl Listing {
         };
         Self(settings(command).filter(|(_, flag)| !flag.is_hide_set()).map(describe).collect())
     }
+
+    /// The keys whose values are not the same in the other.
+    pub(crate) fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
+        let is_same = |setting: &Setting| other.0.iter().any(|it| it.key == setting.key && it.value == setting.value);
+        self.0.iter().filter(move |setting| !is_same(setting)).map(|setting| &*setting.key)
+    }
 }
 
 fn value(flag: &Arg, matches: &ArgMatches) -> String {

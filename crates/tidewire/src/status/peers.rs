@@ -34,17 +34,13 @@ pub fn name(link: &Link) -> &str {
 }
 
 fn row(link: &Link) -> [String; COLUMNS] {
-    let role = match (link.upstream, link.downstream) {
-        (true, true) => "upstream, downstream",
-        (true, false) => "upstream",
-        (false, true) => "downstream",
-        (false, false) => "-",
-    };
+    let roles = [(link.upstream, "upstream"), (link.downstream, "downstream"), (link.pinned, "pinned")];
+    let roles: Vec<_> = roles.into_iter().filter_map(|(has, role)| has.then_some(role)).collect();
     [
         name(link).into(),
         format!("{:.8}", link.key),
         (if link.dialled.is_some() { "out" } else { "in" }).into(),
-        role.into(),
+        if roles.is_empty() { "-".into() } else { roles.join(", ") },
         format!("{} ms", link.round_trip_ms),
         time(link.age_ms),
         Size(link.received_bytes).to_string(),

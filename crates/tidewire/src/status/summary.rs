@@ -8,6 +8,7 @@ use super::units::{Count, Size, bandwidth, percent, time};
 
 /// With fewer, the overhead would only show what an idle link costs.
 const TRANSACTIONS_MIN: u64 = 100;
+const UNREACHABLE: &str = "peers cannot dial it; check `advertise`, the firewall and any NAT";
 
 pub fn describe(api: &str, report: &Report) -> String {
     let verdict = match (&report.busy, &report.not_ready) {
@@ -23,6 +24,9 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("Links", Some(links(report))),
+        ("Listener", (report.reachable == Some(false)).then(|| warning(UNREACHABLE))),
+        ("Pinned", pins(report)),
+        ("Banned", (report.bans > 0).then(|| format!("{}; see `tidewire peers bans`", report.bans))),
         ("Upstream", upstream(report)),
         ("Traffic", Some(traffic(recent))),
         ("Overhead", Some(overhead(recent))),
@@ -51,6 +55,16 @@ fn links(Report { peers, .. }: &Report) -> String {
     match peers.inbound_max {
         0 => outbound,
         most => format!("{outbound}, {} of {most} inbound", peers.inbound),
+    }
+}
+
+fn pins(Report { pins, .. }: &Report) -> Option<String> {
+    let unlinked: Vec<_> =
+        pins.iter().filter(|pin| !pin.linked).filter_map(|pin| pin.peer.rsplit('@').next()).collect();
+    let linked = format!("{} of {} linked", pins.len() - unlinked.len(), pins.len());
+    match unlinked[..] {
+        [] => (!pins.is_empty()).then_some(linked),
+        _ => Some(format!("{linked}; {}", warning(&format!("no link to {}", unlinked.join(", "))))),
     }
 }
 

@@ -7,5 +7,6 @@ mod folders;
 mod following;
 mod node;
 mod operating;
+mod peering;
 mod pipes;
 mod submitting;

@@ -21,7 +21,8 @@ impl Trial {
             90 => Message::Unsubscribe,
             91..94 => Message::Request { announcement: self.word() as u16, selection: self.selection() },
             94..97 => Message::Ack { credit: self.count(), receipts: self.several(|it| Receipt(it.count() as u16)) },
-            97..99 => Message::Strain(Strain { is_behind: self.random.random(), sees_overload: self.lies() }),
+            97 => Message::DialBack(self.address()),
+            98 => Message::Strain(Strain { is_behind: self.random.random(), sees_overload: self.lies() }),
             _ => self.pick([Message::KeepAlive, Message::Unknown { kind: 200, size: 3 }]),
         }
     }

@@ -1,0 +1,153 @@
+//! The operator's word on peers, from the settings and through the API. The driver hands it to the protocol.
+//!
+//! As in Bitcoin Core, bans are kept across a restart, and a peer that is pinned at run time is not: the settings are
+//! the place for that.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
+use tidewire_protocol::{Address, BanTarget, PeerAddress, Policy};
+
+use crate::{Config, StartError, small_file};
+
+/// Each is a link beyond the node's slots, and is looked at in every tick.
+const PINS_MAX: usize = 64;
+/// The whole file is written at each change: 80 kB at most.
+const BANS_MAX: usize = 1024;
+
+pub(crate) struct Peering {
+    lists: Mutex<Lists>,
+    /// Held while the file is written, so that an older list cannot overwrite a newer.
+    ban_file: Mutex<PathBuf>,
+}
+
+#[derive(Default)]
+struct Lists {
+    seeds: Vec<PeerAddress>,
+    pins: BTreeMap<Address, Pin>,
+    /// When each ends, in milliseconds since 1970.
+    bans: BTreeMap<BanTarget, u64>,
+    /// Whether the protocol has yet to hear of them.
+    is_changed: bool,
+}
+
+struct Pin {
+    peer: PeerAddress,
+    is_from_settings: bool,
+}
+
+/// A list has no room for more.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum TooMany {
+    #[error("at most {PINS_MAX} peers can be pinned")]
+    Pins,
+    #[error("there can be at most {BANS_MAX} bans; lift some, or ban whole subnets")]
+    Bans,
+}
+
+impl Peering {
+    /// A file of bans that cannot be read keeps the node from starting, rather than let in whom it was to keep out.
+    pub fn load(config: &Config) -> Result<Self, StartError> {
+        let path = config.data_dir.join("bans.txt");
+        let bans = small_file::read(&path).and_then(|text| parse_bans(&text.unwrap_or_default()));
+        let bans = bans.map_err(|error| StartError::Bans(path.clone(), error))?;
+        let peering = Self { lists: Mutex::new(Lists { bans, ..Lists::default() }), ban_file: Mutex::new(path) };
+        peering.configure(config)?;
+        Ok(peering)
+    }
+
+    /// Takes the seeds and pins of the settings, in place of their earlier ones. On an error nothing has changed.
+    pub fn configure(&self, config: &Config) -> Result<(), TooMany> {
+        let mut lists = self.change();
+        let added = lists.pins.values().filter(|pin| !pin.is_from_settings).map(|pin| (&pin.peer, false));
+        let all = added.chain(config.pinned.iter().map(|peer| (peer, true)));
+        let pin = |(peer, is_from_settings): (&PeerAddress, _)| Pin { peer: peer.clone(), is_from_settings };
+        let pins: BTreeMap<_, _> = all.map(pin).map(|pin| (pin.peer.address.clone(), pin)).collect();
+        if pins.len() > PINS_MAX {
+            return Err(TooMany::Pins);
+        }
+        (lists.seeds, lists.pins) = (config.seeds.clone(), pins);
+        Ok(())
+    }
+
+    pub fn pin(&self, peer: PeerAddress) -> Result<(), TooMany> {
+        let pins = &mut self.change().pins;
+        if pins.len() >= PINS_MAX && !pins.contains_key(&peer.address) {
+            return Err(TooMany::Pins);
+        }
+        pins.insert(peer.address.clone(), Pin { peer, is_from_settings: false });
+        Ok(())
+    }
+
+    /// Returns whether it was pinned.
+    pub fn unpin(&self, address: &Address) -> bool {
+        self.change().pins.remove(address).is_some()
+    }
+
+    pub fn pinned(&self) -> Vec<PeerAddress> {
+        self.lock().pinned()
+    }
+
+    pub fn ban(&self, target: BanTarget, until_ms: u64) -> Result<(), TooMany> {
+        let bans = &mut self.change().bans;
+        if bans.len() >= BANS_MAX && !bans.contains_key(&target) {
+            return Err(TooMany::Bans);
+        }
+        bans.insert(target, until_ms);
+        Ok(())
+    }
+
+    /// Returns whether it was banned.
+    pub fn unban(&self, target: BanTarget) -> bool {
+        self.change().bans.remove(&target).is_some()
+    }
+
+    pub fn bans(&self) -> BTreeMap<BanTarget, u64> {
+        self.lock().bans.clone()
+    }
+
+    /// Waits for the disk.
+    pub fn save_bans(&self) -> io::Result<()> {
+        let path = self.ban_file.lock().expect("panics abort");
+        let text: String = self.bans().iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect();
+        small_file::replace(&path, &text)
+    }
+
+    /// The policy, if it has changed since the last call, or a ban has run out.
+    pub fn take_update(&self, unix_ms: u64) -> Option<Policy> {
+        let mut lists = self.lock();
+        let count = lists.bans.len();
+        lists.bans.retain(|_, until_ms| *until_ms > unix_ms);
+        (std::mem::take(&mut lists.is_changed) || lists.bans.len() < count).then(|| Policy {
+            seeds: lists.seeds.clone(),
+            pinned: lists.pinned(),
+            banned: lists.bans.keys().copied().collect(),
+        })
+    }
+
+    fn change(&self) -> MutexGuard<'_, Lists> {
+        let mut lists = self.lock();
+        lists.is_changed = true;
+        lists
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Lists> {
+        self.lists.lock().expect("panics abort")
+    }
+}
+
+impl Lists {
+    fn pinned(&self) -> Vec<PeerAddress> {
+        self.pins.values().map(|pin| pin.peer.clone()).collect()
+    }
+}
+
+fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {
+    let parse = |(number, line): (usize, &str)| {
+        let ban = line.split_once(' ').and_then(|(target, until_ms)| target.parse().ok().zip(until_ms.parse().ok()));
+        ban.ok_or_else(|| io::Error::other(format!("line {number} is not like `192.0.2.0/24 1800000000000`")))
+    };
+    (1..).zip(text.lines()).map(parse).collect()
+}

@@ -1,0 +1,63 @@
+//! `tidewire key`, `tidewire peers add` and its kin, and SIGHUP.
+
+use crate::node::Node;
+use crate::pipes::{shell, succeed};
+
+/// Shell functions that wait for a command's output to have a pattern, or to lack it.
+const WAITS: &str = r#"
+    has() { until { "${@:2}" || true; } | grep -c -- "$1" >/dev/null; do sleep 0.05; done; }
+    lacks() { while { "${@:2}" || true; } | grep -c -- "$1" >/dev/null; do sleep 0.05; done; }
+"#;
+
+#[test]
+fn a_peer_is_added_dropped_banned_and_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let key_file = folder.path().join("key").display().to_string();
+    let key = shell("", &format!("tidewire key --key-file {key_file}; stat --format %a {key_file}")).1;
+    let (key, mode) = key.split_once('\n').unwrap();
+    assert_eq!(mode, "600\n");
+    let (listener, node) = (Node::start(&format!("--listen {{ip}}:17400 --key-file {key_file}")), Node::start(""));
+    let (address, api) = (listener.address(), node.api());
+    let script = format!(
+        "{WAITS}
+        tidewire peers add {key}@{address}; has pinned tidewire peers
+        tidewire peers drop {key:.8}; has '\"id\":[1-9]' tidewire peers --json
+        tidewire peers ban {key} --for 1h; tidewire status >screen || true; grep 'no link to {address}' screen
+        echo 'api = \"{api}\"' >node.toml; unset TIDEWIRE_API
+        tidewire peers bans --config node.toml | grep '{key} until'
+        tidewire peers unban {key} --api {api}; export TIDEWIRE_API={api}; has pinned tidewire peers
+        tidewire peers remove {address}; lacks {key:.8} tidewire peers"
+    );
+    succeed(&node, &script);
+    let (status, _, errors) = shell(&api, &format!("tidewire peers drop {address}"));
+    assert!(status == 1 && errors.contains("it has no link to"), "{errors}");
+}
+
+#[test]
+fn sighup_reloads_what_it_can_and_says_what_it_cannot() {
+    let (seed, peer) = (Node::start("--listen {ip}:17400"), Node::start("--listen {ip}:17400"));
+    let (node, seed, peer) = (Node::absent(""), seed.address(), peer.address());
+    let script = format!(
+        "{WAITS}
+        export TIDEWIRE_CONFIG=node.toml
+        printf '%s\\n' 'data-dir = \"data\"' 'seeds-file = \"seeds\"' 'api-token-file = \"token\"' >node.toml
+        touch seeds; echo the-first-of-two-tokens | tee token >old-token
+        tidewire node 2>log & node=$!
+        trap 'kill $node; cat log >&2' EXIT
+        has READY tidewire status
+
+        echo {seed} >seeds; echo the-second-of-two-tokens >token
+        printf '%s\\n' 'peer = [\"{peer}\"]' 'log-level = \"debug\"' 'outbound = 3' 'ttl = \"1h\"' >>node.toml
+        kill -HUP $node
+        has 'only after a restart: outbound, ttl$' cat log
+        has {seed} tidewire peers; has '{peer}.*pinned' tidewire peers; has DEBUG cat log
+        tidewire peers --api-token-file old-token 2>errors || true; grep 'the token is wrong' errors
+
+        sed -i /^peer/d node.toml; echo nonsense >seeds; kill -HUP $node
+        has 'the old ones stay in force.*line 1' cat log
+        tidewire peers | grep -c pinned
+        echo {seed} >seeds; kill -HUP $node; lacks pinned tidewire peers
+        trap - EXIT; kill $node; wait $node"
+    );
+    succeed(&node, &script);
+}
