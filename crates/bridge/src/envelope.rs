@@ -1,0 +1,107 @@
+//! How a payment becomes a transaction. Bridges and wallets must all do this alike.
+//!
+//! The stamp is the time in the payment. But a node refuses a stamp that is over two minutes from its clock, and a
+//! payment may be late, or its payer's clock wrong. So the stamp moves towards the present in whole *steps* of two
+//! minutes. Two bridges then differ only if a half step falls between the moments at which they look, which never happens
+//! to a payment that both see within a minute of its time.
+//!
+//! No rule that goes by arrival alone can do as well: its answer must change at some moment, and two bridges can always
+//! be on either side of that. `journal/bridge.md` has the measurements.
+
+use tidewire::{Refusal, Validator};
+use tidewire_transaction::{Invalid, Transaction, TransactionId};
+
+use crate::Payment;
+
+/// No more than `max-clock-error`, so that the nearest step leaves half of that in which to have it accepted.
+pub(crate) const STEP_MS: u64 = 120_000;
+
+/// Wraps a payment at `now_ms`, given the transactions that carry its parents, in the order that it names them.
+///
+/// A parent more than `ttl_ms` older than the stamp is left out, as Tidewire requires. Any other is still held for as long
+/// as a node would accept this stamp, so it makes no difference whether the caller remembers what has expired.
+pub fn envelope(
+    payment: &Payment,
+    parents: &[TransactionId],
+    now_ms: u64,
+    ttl_ms: u64,
+) -> Result<Transaction, Invalid> {
+    let created_ms = parents.iter().map(|parent| parent.created_ms).fold(nearest_step(payment, now_ms), u64::max);
+    let mut named = Vec::with_capacity(parents.len());
+    for parent in parents {
+        if created_ms - parent.created_ms <= ttl_ms && !named.contains(parent) {
+            named.push(*parent);
+        }
+    }
+    Transaction::new(created_ms, &named, payment.bytes())
+}
+
+fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
+    let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, payment.time_ms() % STEP_MS);
+    latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS
+}
+
+/// A validity rule that refuses a stamp that [`envelope`] could not have chosen.
+///
+/// A wallet that stamps by the clock, as `tidewire submit` does, would otherwise have its payment carried to the legacy
+/// network by one bridge, and brought back in a second envelope by another. This tells it so at once.
+#[derive(Debug)]
+pub struct SignedStamps;
+
+impl Validator for SignedStamps {
+    fn name(&self) -> &str {
+        "signed-stamps-1"
+    }
+
+    fn check(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        let payment = Payment::carried_by(transaction).ok_or_else(|| Refusal::new("the payload is not a payment"))?;
+        let created_ms = transaction.id().created_ms;
+        let is_a_parents = transaction.parents().any(|parent| parent.created_ms == created_ms);
+        if is_a_parents || created_ms.abs_diff(payment.time_ms()).is_multiple_of(STEP_MS) {
+            return Ok(());
+        }
+        Err(Refusal::new("stamp it with the payment's own time, or with its latest parent's stamp if that is later"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use tidewire_transaction::Lifetime;
+
+    const NOON_MS: u64 = 1_800_000_000_000;
+    const TTL_MS: u64 = 7_200_000;
+
+    fn stamped(created_ms: u64) -> TransactionId {
+        TransactionId { created_ms, hash: [0; 32] }
+    }
+
+    #[test]
+    fn a_child_is_stamped_no_earlier_than_its_parents_and_names_each_that_is_young_enough_once() {
+        let payment = Payment::new(NOON_MS, &[], b"").unwrap();
+        let [latest, oldest, too_old] = [NOON_MS + 5, NOON_MS + 5 - TTL_MS, NOON_MS + 4 - TTL_MS].map(stamped);
+        let child = envelope(&payment, &[latest, too_old, oldest, latest], NOON_MS, TTL_MS).unwrap();
+        assert_eq!((child.id().created_ms, child.parents().collect()), (NOON_MS + 5, vec![latest, oldest]));
+        assert!(SignedStamps.check(&child).is_ok());
+        assert!(SignedStamps.check(&Transaction::new(NOON_MS + 6, &[latest], payment.bytes()).unwrap()).is_err());
+    }
+
+    proptest! {
+        #[test]
+        fn all_who_see_a_payment_within_a_minute_stamp_it_with_its_time(time_ms in NOON_MS..2 * NOON_MS, age_ms in -59_999..60_000i64) {
+            let payment = Payment::new(time_ms, &[], b"").unwrap();
+            let wrapped = envelope(&payment, &[], time_ms.saturating_add_signed(age_ms), TTL_MS).unwrap();
+            prop_assert_eq!(wrapped.id().created_ms, time_ms);
+        }
+
+        #[test]
+        fn an_envelope_is_acceptable_and_outlives_its_payments_right_to_cross(time_ms in NOON_MS - TTL_MS..NOON_MS + TTL_MS) {
+            let payment = Payment::new(time_ms, &[], b"").unwrap();
+            let wrapped = envelope(&payment, &[], NOON_MS, TTL_MS).unwrap();
+            prop_assert!(wrapped.id().created_ms.abs_diff(NOON_MS) <= STEP_MS / 2 && SignedStamps.check(&wrapped).is_ok());
+            let expires_at_ms = Lifetime::default().expires_at_ms(wrapped.id().created_ms);
+            prop_assert!(!(payment.is_recent(NOON_MS, TTL_MS) && payment.is_recent(expires_at_ms, TTL_MS)));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The least that can stand in for a node of the legacy network. It floods every payment on every link, even the one that
+//! it came by, and drops a child whose parent it lacks. Peers, wallets and bridges are all alike to it.
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::legacy::{self, Reader, Writer};
+use crate::{Payment, PaymentId};
+
+/// Nothing expires here, so it takes no more once it has so many.
+const PAYMENTS_MAX: usize = 1_000_000;
+const SEND_MAX: usize = 1000;
+const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+struct Pool {
+    held: Mutex<HashSet<PaymentId>>,
+    /// In the order admitted. Each link works through it at its own pace.
+    log: watch::Sender<Vec<Payment>>,
+}
+
+/// Accepts links, and keeps one to each of `peers`.
+pub async fn run(listener: TcpListener, peers: Vec<String>) -> Result<Infallible> {
+    let pool = Arc::new(Pool::default());
+    for peer in peers {
+        let pool = pool.clone();
+        tokio::spawn(async move {
+            loop {
+                let Err(error) = async { pool.serve(legacy::dial(&peer).await?).await }.await;
+                tracing::debug!("{peer}: {error:#}");
+                tokio::time::sleep(REDIAL_INTERVAL).await;
+            }
+        });
+    }
+    loop {
+        let (pool, (stream, _)) = (pool.clone(), listener.accept().await?);
+        tokio::spawn(async move { pool.serve(legacy::link(stream)?).await });
+    }
+}
+
+impl Pool {
+    async fn serve(&self, (reader, writer): (Reader, Writer)) -> Result<Infallible> {
+        tokio::select! {
+            end = self.admit_from(reader) => end,
+            end = self.flood_to(writer) => end,
+        }
+    }
+
+    async fn admit_from(&self, mut reader: Reader) -> Result<Infallible> {
+        loop {
+            let payment = reader.receive().await?;
+            let mut held = self.held.lock();
+            let has_parents = payment.parents().iter().all(|parent| held.contains(parent));
+            if has_parents && held.len() < PAYMENTS_MAX && held.insert(payment.id()) {
+                self.log.send_modify(|log| log.push(payment));
+            }
+        }
+    }
+
+    async fn flood_to(&self, mut writer: Writer) -> Result<Infallible> {
+        let (mut log, mut sent) = (self.log.subscribe(), 0);
+        loop {
+            let unsent: Vec<_> =
+                log.wait_for(|log| log.len() > sent).await?[sent..].iter().take(SEND_MAX).cloned().collect();
+            writer.send(&unsent).await?;
+            sent += unsent.len();
+        }
+    }
+}
