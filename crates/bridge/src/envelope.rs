@@ -37,14 +37,7 @@ pub fn envelope(
 }
 
 fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
-    static RULE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("STAMP").unwrap_or_default());
-    let time_ms = match RULE.as_str() {
-        "arrival" => now_ms,
-        "rounded" => 0,
-        "hashed" => u64::from_str_radix(&payment.id().to_string()[..16], 16).expect("it is hex"),
-        _ => payment.time_ms(),
-    };
-    let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, time_ms % STEP_MS);
+    let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, payment.time_ms() % STEP_MS);
     latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS
 }
 
