@@ -33,3 +33,7 @@ pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
 pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};
 pub use tidewire_transaction::{Transaction, TransactionId};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

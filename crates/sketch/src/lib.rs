@@ -31,3 +31,7 @@ mod sketch;
 
 pub use field::Field;
 pub use sketch::{MalformedSketch, Sketch, Undecodable, syndromes};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;

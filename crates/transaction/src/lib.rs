@@ -14,3 +14,7 @@ pub use lifetime::Lifetime;
 pub use slice::{Entry, Slice};
 pub use summary::{SetHash, Summary};
 pub use transaction::{Invalid, Transaction};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct Readme;
