@@ -45,6 +45,11 @@ pub use settings::Listing;
 pub use tidewire_node::{Refusal, Validator};
 pub use tidewire_transaction::{Transaction, TransactionId};
 
+/// With musl's own allocator a node takes a fifth more CPU. This is here so that a build with a validity rule has it too.
+#[cfg(target_env = "musl")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The transaction relay for Kestrel Pay.
 #[derive(Parser)]
 #[command(name = "tidewire", version)]

@@ -1,0 +1,24 @@
+# The static program and nothing else. From the repository's root:
+#
+#   deploy/build-static
+#   docker build --file deploy/Dockerfile --tag tidewire:0.1.0 target/dist
+
+# There is no shell to make a folder with, and a new volume takes its owner from the image.
+FROM scratch AS folder
+WORKDIR /empty
+
+FROM scratch
+LABEL org.opencontainers.image.title="Tidewire" \
+      org.opencontainers.image.description="The transaction relay for Kestrel Pay" \
+      org.opencontainers.image.licenses="MIT"
+COPY tidewire /usr/local/bin/tidewire
+COPY --from=folder --chown=65532:65532 /empty /var/lib/tidewire
+USER 65532:65532
+# Loopback would hide the API even from a published port. Give it a token before you publish one.
+ENV PATH=/usr/local/bin \
+    TIDEWIRE_DATA_DIR=/var/lib/tidewire \
+    TIDEWIRE_API=0.0.0.0:7401
+VOLUME /var/lib/tidewire
+EXPOSE 7400 7401
+ENTRYPOINT ["/usr/local/bin/tidewire"]
+CMD ["node"]
