@@ -54,6 +54,9 @@ The entries below were written of the first design. Their findings led to the se
 | [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
+| [log-formats](log-formats.md) | What had to change for libraries to write the log |
+| [static-release](static-release.md) | musl's allocator cost a fifth more CPU; and why not static glibc |
+| [bridge](bridge.md) | How bridges that cannot talk make one transaction of one payment |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [spam](spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
 | [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
