@@ -50,7 +50,7 @@ The entries below were written of the first design. Their findings led to the se
 | [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
-| [clean-stop](clean-stop.md) | What a stopping node waits for |
+| [clean-stop](clean-stop.md) | What a stopping node waits for, and what that proves against liars |
 | [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |

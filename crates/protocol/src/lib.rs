@@ -64,6 +64,6 @@ pub use policy::{BanTarget, MalformedPeer, PeerAddress, Policy};
 pub use pool::{Pool, Room, Unreadable};
 pub use range::SliceRange;
 pub use relay::Relay;
-pub use status::{Counters, Event, PeerStatus, Status, Traffic};
+pub use status::{Counters, Event, HandoverProgress, PeerStatus, Status, Traffic};
 pub use time::{Instant, Now};
 pub use wire::{MESSAGE_SIZE_MAX, Message, WireError};

@@ -33,6 +33,22 @@ pub struct Status {
     pub clock_ahead_ms: Option<i64>,
 }
 
+/// How many peers have said, since the node began to stop, that they hold all that it did then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HandoverProgress {
+    /// Those that have. If any of them is honest, nothing is lost with the node.
+    pub confirmed: usize,
+    /// The outbound peers that have not, or the inbound ones if there is no other.
+    pub unconfirmed: usize,
+}
+
+impl HandoverProgress {
+    /// Whether there is nobody left to wait for.
+    pub fn is_complete(self) -> bool {
+        self.confirmed > 0 && self.unconfirmed == 0
+    }
+}
+
 /// The state of one link.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PeerStatus {

@@ -1,7 +1,7 @@
 //! A clean stop. The node may never come back, so what it has accepted must not stay on its disk alone.
 //!
 //! 1. Submissions are refused, and `/readyz` fails. Reading and relaying go on.
-//! 2. The API waits until those under way have their answers, and peers have been sent all that was accepted.
+//! 2. The API waits until those under way have their answers, and every outbound peer says that it holds the whole pool.
 //! 3. The API ends. That tells the driver to close its links, and to wait until the peers have read them to the end.
 
 use std::time::Duration;
@@ -21,11 +21,17 @@ impl Api {
     pub async fn wind_down(&self) {
         self.milestones.note_stopping(Instant::now() + STOP_TIMEOUT);
         let handed_over = async {
-            while self.crowd.is_submitter_waiting() || self.ask(Request::Inspect).await.is_ok_and(|it| it.is_needed) {
+            while !self.is_handed_over().await {
                 sleep(POLL_INTERVAL).await;
             }
         };
         // The driver says what is left.
         let _ = timeout(HAND_OVER_TIMEOUT, handed_over).await;
+    }
+
+    async fn is_handed_over(&self) -> bool {
+        // Looked at first, or a submission could be accepted between the two.
+        let is_submitter_waiting = self.crowd.is_submitter_waiting();
+        self.ask(Request::HandOver).await.unwrap_or(true) && !is_submitter_waiting
     }
 }

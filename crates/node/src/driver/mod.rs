@@ -15,7 +15,9 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_protocol::{Address, CloseReason, Connection, Input, LinkId, Now, Output, Relay, Remembered};
+use tidewire_protocol::{
+    Address, CloseReason, Connection, HandoverProgress, Input, LinkId, Now, Output, Relay, Remembered,
+};
 use tidewire_store::DiskError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -51,6 +53,8 @@ pub(crate) enum Request {
     Inspect(oneshot::Sender<Snapshot>),
     /// Close a link, and say whether there was one.
     Drop(LinkId, oneshot::Sender<bool>),
+    /// Leave the pool with the peers, and say whether that is done.
+    HandOver(oneshot::Sender<bool>),
 }
 
 pub(crate) struct Driver {
@@ -141,18 +145,31 @@ impl Driver {
         self.relay.into_pool().store.close()
     }
 
+    /// Returns whether neither a peer nor a client is left to wait for.
+    fn hand_over(&mut self) -> bool {
+        let is_pointless = self.vitals.stands_alone() || self.network.bodies.stats().transactions == 0;
+        (self.relay.hand_over().is_complete() || is_pointless) && self.receipts.is_empty()
+    }
+
+    fn report_handover(&mut self) {
+        let HandoverProgress { confirmed, unconfirmed } = self.relay.hand_over();
+        match (confirmed, unconfirmed) {
+            _ if self.network.bodies.stats().transactions == 0 => {}
+            (0, _) => warn!(
+                unbroadcast = self.relay.status().unbroadcast,
+                "no peer is known to hold all that this node has accepted; start it again before you remove its pool"
+            ),
+            (_, 0) => info!(confirmed, "every peer that was asked says that it holds the whole pool"),
+            _ => warn!(confirmed, unconfirmed, "only some peers say that they hold the whole pool"),
+        }
+    }
+
     /// Sends what is queued, and waits for each peer to hang up, which it does once it has read all of it.
     ///
     /// Leaving that to the kernel would not do. If a peer sends anything to a process that has exited, the kernel resets
     /// the connection, and drops what it had not delivered.
     async fn take_leave(&mut self, mut inbox: mpsc::Receiver<News>, deadline: Instant) {
-        let unbroadcast = self.relay.status().unbroadcast;
-        if unbroadcast > 0 {
-            warn!(
-                unbroadcast,
-                "no peer is known to hold some accepted transactions; start the node again to relay them"
-            );
-        }
+        self.report_handover();
         let links = std::mem::take(&mut self.links).into_iter();
         let mut open: BTreeMap<_, _> = links.map(|(id, link)| (id, link.outbox.finish())).collect();
         while !open.is_empty() {
@@ -189,6 +206,7 @@ impl Driver {
             match request {
                 Request::Submit(claim) => work += claim.take().map_or(0, |submission| self.submit(submission)),
                 Request::AwaitReceipts(request) => self.receipts.add(request),
+                Request::HandOver(reply) => _ = reply.send(self.hand_over()),
                 Request::Inspect(reply) => drop(reply.send(self.inspect())),
                 Request::Drop(link, reply) => drop(reply.send(self.drop_link(link))),
             }

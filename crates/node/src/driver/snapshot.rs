@@ -16,8 +16,6 @@ pub(crate) struct Snapshot {
     pub recent: Recent,
     pub links: Vec<status::Link>,
     pub catch_up: Option<CatchUp>,
-    /// Whether it has something to hand on, or a client to tell that it has, before it stops.
-    pub is_needed: bool,
     pub busy: Option<String>,
     pub not_ready: Option<String>,
 }
@@ -33,7 +31,6 @@ impl Driver {
             recent: self.vitals.recent(totals),
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
             catch_up: self.vitals.catch_up(&status, totals),
-            is_needed: self.vitals.is_needed(&status) || !self.receipts.is_empty(),
             busy: self.vitals.why_busy(&status, shortage),
             not_ready: self.vitals.why_not_ready(&status, shortage).or_else(lacks_ancestors),
             status,

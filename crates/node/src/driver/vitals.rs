@@ -148,9 +148,9 @@ impl Vitals {
         stopping.or(shortage.map(|reason| reason.to_string())).or(status.busy.map(|reason| reason.to_string()))
     }
 
-    /// Whether the network would lose something if the node stopped now. A network of one loses it in any case.
-    pub fn is_needed(&self, status: &Status) -> bool {
-        status.unbroadcast > 0 && !self.stands_alone
+    /// Whether it is a network of one, which has nobody to hand its pool to.
+    pub fn stands_alone(&self) -> bool {
+        self.stands_alone
     }
 
     /// When to stop waiting for a peer's receipt, if the node is stopping or can never have a peer.

@@ -4,6 +4,8 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
+use tidewire_node::{Config, SystemClock, WallClock};
+use tidewire_transaction::Transaction;
 
 use crate::harness::{Tap, TestNode, eventually, forward, payment, request};
 
@@ -51,6 +53,46 @@ fn a_stopping_node_turns_clients_away_and_waits_for_a_peer() {
     stop.join().unwrap().unwrap();
     peer.wait_for(&stranded);
     assert_eq!(peer.json("GET", "/v1/status", b"")["transactions"], 1);
+}
+
+/// Stops a node, and does something once it says that it is stopping, if it lives to.
+fn stop_and_then(leaver: TestNode, meanwhile: impl FnOnce()) {
+    let api = leaver.node.api_address();
+    let stop = thread::spawn(move || leaver.node.stop());
+    let is_stopping = |(_, body): (u16, Vec<u8>)| String::from_utf8(body).unwrap().contains("stopping");
+    eventually("it is stopping", || request(api, "GET", "/readyz", b"").is_none_or(is_stopping));
+    meanwhile();
+    stop.join().unwrap().unwrap();
+}
+
+/// One that the flood is done with, so that the repair takes it up at once.
+fn old_payment() -> Transaction {
+    Transaction::new(SystemClock.unix_ms() - 30_000, &[], b"old").unwrap()
+}
+
+#[test]
+fn a_stop_hands_on_what_an_earlier_run_accepted() {
+    let (peer, detour) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (leaver, stranded) = (TestNode::start(|config| config.listen = None), old_payment());
+    leaver.accept(&stranded);
+    let leaver = leaver.restart(|config| config.seeds = vec![detour.local_addr().unwrap().into()]);
+    stop_and_then(leaver, || forward(detour, peer.node.listen_address().unwrap()));
+    peer.wait_for(&stranded);
+}
+
+#[test]
+fn a_stop_is_not_content_with_the_receipt_of_a_peer_that_passes_nothing_on() {
+    let tap = Tap::default();
+    let hermit = |config: &mut Config| config.relay.discovers = false;
+    let (swallower, honest) = (TestNode::start(hermit), TestNode::start_tapped(&tap, hermit));
+    let seeds = [&swallower, &honest].map(|peer| peer.node.listen_address().unwrap().into());
+    let leaver = TestNode::start(|config| (config.seeds, config.listen) = (seeds.into(), None));
+    eventually("they are linked", || leaver.json("GET", "/v1/status", b"")["peers"]["outbound"] == 2);
+    let (stall, swallowed) = (tap.stall(), old_payment());
+    leaver.accept(&swallowed);
+    eventually("it has a receipt", || leaver.json("GET", "/v1/status", b"")["unbroadcast"] == 0);
+    stop_and_then(leaver, || drop(stall));
+    honest.wait_for(&swallowed);
 }
 
 #[test]

@@ -208,7 +208,7 @@ impl<P: Pool> Holdings<P> {
         self.pool.count(slice) > STUFFED_FROM
     }
 
-    fn held_slices(&mut self, range: SliceRange) -> Vec<Slice> {
+    pub fn held_slices(&mut self, range: SliceRange) -> Vec<Slice> {
         let mut from = range.start;
         let next =
             || self.pool.first_slice_from(from).filter(|&slice| slice < range.end).inspect(|it| from = it.next());

@@ -90,6 +90,7 @@ impl<P: Pool> Relay<P> {
                     let sighting = self.flood.sight(&entry.id, None, false);
                     self.flood.submitted(Item { entry, sighting, may_push: true, is_crowded });
                     self.admission.accepted(now);
+                    self.repair.accepted(now);
                 }
                 Some(Source { is_flooded: true, sighting: Some(sighting), is_pulled, .. })
                     if self.context.config.listens =>

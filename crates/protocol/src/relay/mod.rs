@@ -19,8 +19,8 @@ use crate::repair::{Conditions, FLOOD_TIME, Parties, Repair};
 use crate::uploads::Uploads;
 use crate::wire::{Naming, Report};
 use crate::{
-    Busy, CloseReason, Config, Counters, Input, Instant, LinkId, Message, NodeKey, Now, Output, PeerStatus, Pool,
-    Remembered, Status,
+    Busy, CloseReason, Config, Counters, HandoverProgress, Input, Instant, LinkId, Message, NodeKey, Now, Output,
+    PeerStatus, Pool, Remembered, Status,
 };
 
 /// Timers are looked at whenever a batch is due, but no more often than the first, nor less often than the second.
@@ -189,6 +189,12 @@ impl<P: Pool> Relay<P> {
             let sighting = self.flood.sight(&entry.id, None, false);
             self.flood.submitted(Item { entry, sighting, may_push: false, is_crowded });
         }
+    }
+
+    /// Has the node see to it that its peers hold all that it does, and says how far that has come. Call it once the node
+    /// takes no more submissions, and as often as needed.
+    pub fn hand_over(&mut self) -> HandoverProgress {
+        self.repair.hand_over(self.context.now, &self.links)
     }
 
     /// Its address book, to be kept for the next run's [`Input::Recalled`].

@@ -15,7 +15,7 @@ use super::zones::Zones;
 use crate::context::{Context, Violation};
 use crate::holdings::{self, Holdings};
 use crate::wire::{Fingerprint, Method, OFFERED_MAX, Parts, Query, SliceFingerprint};
-use crate::{Instant, Pool, Salt, Unreadable};
+use crate::{Instant, Pool, Salt, SliceRange, Unreadable};
 
 /// Counts that differ by more than this show a backlog, and not a few misses or transactions in flight.
 const BACKLOG_FROM: u64 = 16;
@@ -46,6 +46,8 @@ pub(super) struct Comparison {
     pub was_refused: bool,
     /// This node has something that the peer may lack.
     pub has_offered: bool,
+    /// Wherever it may, even if that is only in flight, or has not been looked into. None overlap.
+    pub doubts: Vec<SliceRange>,
 }
 
 /// What one answer has shown.
@@ -56,6 +58,7 @@ pub(super) struct Findings {
     pub offers: Vec<(Slice, SliceFingerprint)>,
     /// How many more the peer holds, summed over the parts where it does.
     pub surplus: u64,
+    doubts: Vec<SliceRange>,
 }
 
 /// A wide part that differs.
@@ -79,16 +82,19 @@ impl Comparison {
         (answers.len() == self.queries.len()).then_some(()).ok_or(unfitting)?;
         if let Some(live) = self.live.take() {
             self.is_exact = std::mem::replace(&mut answers[live], Parts::Same) == Parts::Same;
+            let unseen = if self.is_exact { Vec::new() } else { holdings.held_slices(self.queries[live].range) };
+            self.doubts.extend(unseen.into_iter().map(SliceRange::of_slice));
         }
         for (query, parts) in std::mem::take(&mut self.queries).into_iter().zip(answers) {
             match parts {
                 Parts::Same => {}
-                Parts::Refused => self.was_refused = true,
+                Parts::Refused => self.refused(query),
                 Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                     let mut each = query.range.slices().zip(slices);
                     let read =
                         each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
-                    self.was_refused |= read.is_err();
+                    let doubts = std::mem::take(&mut findings.doubts);
+                    if read.is_ok() { self.doubts.extend(doubts) } else { self.refused(query) }
                 }
                 Parts::Ranges(ranges) if !query.is_narrow() && ranges.len() == query.parts().len() => {
                     let each = query.parts().map(|range| Query { range, ..query }).zip(ranges);
@@ -100,8 +106,16 @@ impl Comparison {
         findings.surplus += differences.iter().map(|it| it.theirs.saturating_sub(it.ours)).sum::<u64>();
         findings.offers.truncate(OFFERED_MAX);
         self.has_offered |= !findings.offers.is_empty();
+        let ours: Vec<_> = differences.iter().filter(|it| it.ours > 0).map(|it| it.query.range).collect();
         self.follow(context, differences);
+        let is_unfollowed = |range: &SliceRange| self.queries.binary_search_by_key(range, |it| it.range).is_err();
+        self.doubts.extend(ours.into_iter().filter(is_unfollowed));
         Ok(findings)
+    }
+
+    fn refused(&mut self, query: Query) {
+        self.was_refused = true;
+        self.doubts.push(query.range);
     }
 
     fn follow(&mut self, context: &mut Context, differences: Vec<Difference>) {
@@ -160,6 +174,7 @@ impl Findings {
         if !is_subset {
             self.claims.push((slice, theirs));
         }
+        self.doubts.extend((ours.whole.count > 0).then(|| SliceRange::of_slice(slice)));
         if ours.whole.count > 0 && !(is_subset && lead <= in_flight) {
             self.offers.push((slice, ours));
         }

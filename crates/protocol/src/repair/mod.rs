@@ -11,11 +11,13 @@
 //! | `responder`  | what a peer's comparisons and pulls are answered with    |
 //! | `sketcher`   | nothing: it builds and decodes the sketches of both      |
 //! | `readiness`  | whether the node has caught up                           |
+//! | `handover`   | whether its peers hold all that it does, before it stops |
 //!
 //! This file only passes values between them, and has each peer pay for the [work](crate::work) that it causes.
 
 mod claim;
 mod comparison;
+mod handover;
 mod prober;
 mod pulls;
 mod readiness;
@@ -36,8 +38,9 @@ use crate::range::BUCKET;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Method, Outcome, Parts, Probe, Pull, Query, SliceFingerprint};
 use crate::work::Work;
-use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
+use crate::{Event, HandoverProgress, Instant, LinkId, Message, Pool, SliceRange};
 use comparison::Comparison;
+use handover::Handover;
 use prober::Prober;
 use pulls::{Pulls, Terms};
 use readiness::Readiness;
@@ -59,6 +62,7 @@ pub(crate) struct Repair {
     pulls: Pulls,
     responder: Responder,
     readiness: Readiness,
+    handover: Option<Handover>,
     work: Work,
     /// The first copies that pulls have brought: just now, in the last few seconds, and in all.
     pulled: Rate,
@@ -100,6 +104,7 @@ impl Repair {
             pulls,
             responder,
             readiness,
+            handover: None,
             work,
             pulled,
             pulled_lately: Rate::new(PULLS_REMEMBERED),
@@ -126,6 +131,7 @@ impl Repair {
         self.looked_at.remove(&link);
         self.pulls.link_down(link);
         self.readiness.link_down(link);
+        self.handover.iter_mut().for_each(|handover| handover.link_down(link));
         self.work.link_down(link);
     }
 
@@ -149,6 +155,10 @@ impl Repair {
         }
         let witnesses = self.readiness.due(now).filter(|link| !self.comparisons.contains_key(link));
         for link in witnesses.take(if is_catching_up { 1 } else { 4 }).collect::<Vec<_>>() {
+            self.probe(parties, link, true);
+        }
+        let heirs = self.handover.iter().flat_map(|handover| handover.due(now, parties.links));
+        for link in heirs.filter(|link| !self.comparisons.contains_key(link)).collect::<Vec<_>>() {
             self.probe(parties, link, true);
         }
     }
@@ -206,6 +216,9 @@ impl Repair {
             self.readiness.fell_short(now, link);
         } else if comparison.is_deep {
             self.readiness.compared(link, comparison.began_at, comparison.is_exact);
+        }
+        if let Some(handover) = self.handover.as_mut().filter(|_| comparison.is_deep) {
+            handover.compared(link, comparison.began_at, comparison.doubts);
         }
         Ok(comparison.is_deep && !comparison.is_partial && !comparison.has_offered)
     }
@@ -363,6 +376,16 @@ impl Repair {
         self.zones.arrived(now, slice);
     }
 
+    /// A client's transaction has been admitted, which no earlier comparison has covered.
+    pub fn accepted(&mut self, now: Instant) {
+        self.handover.iter_mut().for_each(|handover| *handover = Handover::new(now));
+    }
+
+    /// Begins the handover, unless it has begun.
+    pub fn hand_over(&mut self, now: Instant, links: &Links) -> HandoverProgress {
+        self.handover.get_or_insert_with(|| Handover::new(now)).progress(links)
+    }
+
     // What others may know.
 
     /// Whether the flood must keep out of a slice. It never has to out of its own, which a false claim could block.
@@ -433,7 +456,8 @@ impl Repair {
         } else {
             queries.clear();
         }
-        let live = (is_deep && !self.is_caught_up()).then(|| Query { range: self.zones.live(), method: Method::Tree });
+        let is_whole = is_deep && (!self.is_caught_up() || self.handover.is_some());
+        let live = is_whole.then(|| Query { range: self.zones.live(), method: Method::Tree });
         queries.extend(live);
         queries.sort_unstable_by_key(|query| query.range);
         // A node that cannot read its disk still has to keep its links alive, and any hash will do for that.
@@ -442,7 +466,7 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let (appetite, live) = (self.pulled.per_second(now) as u64, queries.iter().position(|&it| Some(it) == live));
-        let (is_exact, is_partial, was_refused, has_offered) = Default::default();
+        let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
         let comparison = Comparison {
             began_at: now,
             is_probing: true,
@@ -454,6 +478,7 @@ impl Repair {
             is_partial,
             was_refused,
             has_offered,
+            doubts,
         };
         self.comparisons.insert(link, comparison);
     }

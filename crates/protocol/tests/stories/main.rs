@@ -18,6 +18,7 @@ mod reachability;
 mod readiness;
 mod repair;
 mod siege;
+mod stopping;
 mod submissions;
 mod upstream;
 mod versions;

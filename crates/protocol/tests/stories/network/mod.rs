@@ -374,6 +374,10 @@ impl Network {
         }
     }
 
+    pub fn hand_over(&mut self, node: usize) -> tidewire_protocol::HandoverProgress {
+        self.nodes[node].relay.hand_over()
+    }
+
     pub fn status(&self, node: usize) -> Status {
         self.nodes[node].relay.status()
     }
