@@ -31,7 +31,7 @@ and not with this one.
 
 ## The image
 
-It starts from `scratch`, so there is no base image to patch or to trust: 6 MB, and 3 MB compressed. With no shell in it, Kubernetes's wait before the stop is
+It starts from `scratch`, so there is no base image to patch or to trust: it was 6 MB, and 3 MB compressed. With no shell in it, Kubernetes's wait before the stop is
 the `sleep` action of version 1.30, and Compose's health check is `tidewire status`.
 
 The manifest's pods only dial. Pods that seed each other behind a Service would never start, since none is ready without a peer, and none is listed until it is ready.
