@@ -4,8 +4,8 @@ use bytes::{BufMut, Bytes};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::HeaderValue;
-use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Deserialize;
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
+use crate::endpoint::Endpoint;
 use crate::{Admissions, AdmissionsQuery, Answer, Digest, Error, Readiness, Status};
 
 /// The most transactions in one batch.
@@ -23,49 +24,49 @@ pub const BATCH_BYTES_MAX: usize = 4 << 20;
 const REPLY_BYTES_MAX: usize = 16 << 20;
 /// A burst of requests opens many connections, which should not outlast it for long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A follower sends nothing, so only TCP's own probes can tell it that the node's machine has forgotten the connection.
-const KEEPALIVE: Duration = Duration::from_secs(15);
 
 /// A client for one node. Clones share their connections.
 #[derive(Debug, Clone)]
 pub struct Client {
-    address: Authority,
+    endpoint: Endpoint,
     authorization: Option<HeaderValue>,
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
 impl Client {
-    /// A client for the node whose API is at `HOST:PORT`. It connects when it is first used.
+    /// A client for the node whose API is at `HOST:PORT`, or at a URL. It connects when it is first used.
+    ///
+    /// With `https://` it trusts the system's certificates, or those in `$SSL_CERT_FILE` or `$SSL_CERT_DIR`.
     pub fn new(address: &str) -> Result<Self, Error> {
-        let bare = address.strip_prefix("http://").map_or(address, |rest| rest.trim_end_matches('/'));
-        let parsed = bare.parse().ok().filter(|parsed: &Authority| parsed.port().is_some() && !bare.contains('@'));
-        let address = parsed.ok_or_else(|| Error::Address(address.into()))?;
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_keepalive(Some(KEEPALIVE));
-        let mut builder = legacy::Client::builder(TokioExecutor::new());
-        Ok(Self {
-            address,
-            authorization: None,
-            http: builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector),
-        })
+        let (endpoint, mut builder) = (Endpoint::parse(address)?, legacy::Client::builder(TokioExecutor::new()));
+        let http = builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(endpoint.connector()?);
+        Ok(Self { endpoint, authorization: None, http })
     }
 
-    /// Sends this bearer token with every request. Nothing is encrypted, so reach a distant node through a tunnel.
+    /// Sends this bearer token with every request. Only `https://` keeps it secret on the way.
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| Error::Token)?;
         authorization.set_sensitive(true);
         Ok(Self { authorization: Some(authorization), ..self })
     }
 
-    /// The node's `HOST:PORT`.
+    /// The node's `HOST:PORT`, or its URL if that says more.
     pub fn address(&self) -> &str {
-        self.address.as_str()
+        self.endpoint.address()
     }
 
     /// Submits a transaction. If the node lacks a parent, the answer may take ten seconds.
     pub async fn submit(&self, transaction: &Transaction) -> Result<Answer, Error> {
-        let response = self.send(Method::POST, "/v1/transactions", transaction.bytes().clone()).await?;
+        self.submit_to("/v1/transactions", transaction).await
+    }
+
+    /// The same, but the node also waits up to ten seconds for a peer's receipt, and says whether one came.
+    pub async fn submit_until_relayed(&self, transaction: &Transaction) -> Result<Answer, Error> {
+        self.submit_to("/v1/transactions?until=relayed", transaction).await
+    }
+
+    async fn submit_to(&self, path: &str, transaction: &Transaction) -> Result<Answer, Error> {
+        let response = self.send(Method::POST, path, transaction.bytes().clone()).await?;
         let (status, body) = (response.status(), read(response).await?);
         answer(status, &body)
     }
@@ -99,7 +100,13 @@ impl Client {
     ///
     /// A node that lacks it, and has not caught up since it started, refuses with 503.
     pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Error> {
-        match self.get(&format!("/v1/transactions/{id}")).await {
+        self.wait_for(id, Duration::ZERO).await
+    }
+
+    /// The same, but if the node does not hold it yet, waits so long for it: five minutes at most.
+    pub async fn wait_for(&self, id: &TransactionId, wait: Duration) -> Result<Option<Transaction>, Error> {
+        let query = if wait.is_zero() { String::new() } else { format!("?wait={}ms", wait.as_millis()) };
+        match self.get(&format!("/v1/transactions/{id}{query}")).await {
             Ok(response) => match Transaction::parse(read(response).await?) {
                 Ok(transaction) if transaction.id() == id => Ok(Some(transaction)),
                 _ => Err(Error::Malformed(format!("the bytes served as {id} do not match it"))),
@@ -168,7 +175,7 @@ impl Client {
     }
 
     pub(crate) async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>, Error> {
-        let mut request = Request::builder().uri(format!("http://{}{path}", self.address));
+        let mut request = Request::builder().uri(format!("{}{path}", self.endpoint.url()));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }

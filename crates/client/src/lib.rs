@@ -24,6 +24,7 @@
 mod admin;
 mod admissions;
 mod client;
+mod endpoint;
 mod network;
 mod replies;
 

@@ -15,6 +15,8 @@ pub enum Answer {
         id: TransactionId,
         /// When every node will drop it.
         expires_at_ms: u64,
+        /// If it was asked for: whether a peer has said that it received the transaction. A peer can lie.
+        relayed: Option<bool>,
     },
     /// The node is full or overloaded. Send the same bytes later, or elsewhere.
     Busy {
@@ -85,8 +87,11 @@ pub enum Readiness {
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The text given for a node's address is not one.
-    #[error("{0:?} is not an address like 127.0.0.1:7401")]
+    #[error("{0:?} is not an address like 127.0.0.1:7401 or https://relay.example")]
     Address(String),
+    /// The address needs TLS, and the system has no certificate to trust.
+    #[error("there is no certificate to trust; install some, or name a file of them in SSL_CERT_FILE")]
+    Certificates(#[source] std::io::Error),
     /// The text given for a token cannot be sent as one.
     #[error("a token must be one line of printable text")]
     Token,

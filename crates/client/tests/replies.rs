@@ -30,7 +30,10 @@ async fn a_batch_gets_one_answer_for_each_member_or_an_error() {
     let accepted = format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":9}}"#);
     let both = format!(r#"{{"results":[{accepted},{{"code":"missing_parents","missing":["{id}"],"detail":""}}]}}"#);
     let answers = client(200, &[&both]).await.submit_batch(&batch).await.unwrap();
-    assert_eq!(answers, [Answer::Accepted { id, expires_at_ms: 9 }, Answer::MissingParents { missing: vec![id] }]);
+    assert_eq!(
+        answers,
+        [Answer::Accepted { id, expires_at_ms: 9, relayed: None }, Answer::MissingParents { missing: vec![id] }]
+    );
 
     let busy = client(503, &[r#"{"code":"busy","detail":"full"}"#]).await.submit_batch(&batch).await.unwrap();
     assert_eq!(busy, vec![Answer::Busy { detail: "full".into() }; 2]);

@@ -20,6 +20,8 @@ pub use tries::{Setback, Unavailable};
 
 /// How often one node's trouble is logged, however many calls run into it.
 const WARNINGS: Quota = Quota::per_minute(NonZeroU32::new(12).unwrap()).allow_burst(NonZeroU32::MIN);
+/// Nodes take turns at waiting for a transaction, since one may be cut off from it.
+const WAIT_PER_NODE: Duration = Duration::from_secs(5);
 
 /// The network, as reached through one or more of its nodes.
 ///
@@ -70,11 +72,18 @@ impl Network {
     ///
     /// A node that has not caught up since it started gives no answer unless it does.
     pub async fn transaction(&self, id: &TransactionId) -> Result<Option<Transaction>, Unavailable> {
-        let mut tries = Tries::new(self.patience);
+        self.wait_for(id, Duration::ZERO).await
+    }
+
+    /// The same, but it waits so long for the transaction to be admitted. The patience begins when that time is up.
+    pub async fn wait_for(&self, id: &TransactionId, wait: Duration) -> Result<Option<Transaction>, Unavailable> {
+        let (began, mut tries) = (Instant::now(), Tries::new(self.patience.saturating_add(wait)));
+        let left = || wait.saturating_sub(began.elapsed());
         loop {
             let mut has_answer = false;
             for (number, node) in self.round() {
-                match within(ANSWER_TIMEOUT, node.client.transaction(id)).await {
+                let wait = left().min(WAIT_PER_NODE);
+                match within(wait + ANSWER_TIMEOUT, node.client.wait_for(id, wait)).await {
                     Ok(Some(transaction)) => {
                         self.prefer(number);
                         return Ok(Some(transaction));
@@ -83,10 +92,11 @@ impl Network {
                     Err(setback) => tries.note(node, setback),
                 }
             }
-            if has_answer {
-                return Ok(None);
+            match has_answer {
+                true if left().is_zero() => return Ok(None),
+                true => tries.forget_round(),
+                false => tries.rest().await?,
             }
-            tries.rest().await?;
         }
     }
 

@@ -14,10 +14,12 @@ use tokio::time::Instant;
 
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::{Answer, Status};
+use crate::{Answer, Error, Status};
 
 /// The longest that a node may wait for a parent before it answers.
 const PARENT_WAIT: Duration = Duration::from_secs(10);
+/// The longest that it may then wait for a peer's receipt.
+const RECEIPT_WAIT: Duration = Duration::from_secs(10);
 /// How long one reading of a node's clock is counted on from.
 const CLOCK_TRUSTED: Duration = Duration::from_secs(10);
 
@@ -26,6 +28,8 @@ const CLOCK_TRUSTED: Duration = Duration::from_secs(10);
 pub struct Receipt {
     /// The ID to name it by, as a parent or to look it up.
     pub id: TransactionId,
+    /// What was accepted.
+    pub transaction: Transaction,
     /// When every node will drop it.
     pub expires_at_ms: u64,
     /// Earlier envelopes of the same payload, whose stamps grew too old without an OK. They too may reach a ledger.
@@ -96,6 +100,34 @@ impl Network {
         }
     }
 
+    /// Sends an accepted transaction again, to one node after another, until one says that a peer has received it.
+    ///
+    /// That shows that it is not stuck on a node that is cut off. It proves nothing if that node's peers lie. A failure
+    /// takes nothing back: the transaction is still accepted, and is relayed when it can be.
+    pub async fn confirm_relay(&self, transaction: &Transaction) -> Result<(), Unavailable> {
+        let (mut tries, limit) = (Tries::new(self.patience), ANSWER_TIMEOUT + PARENT_WAIT + RECEIPT_WAIT);
+        loop {
+            for (number, node) in self.round() {
+                let setback = match within(limit, node.client.submit_until_relayed(transaction)).await {
+                    Ok(Answer::Accepted { relayed: Some(true), .. }) => {
+                        self.prefer(number);
+                        return Ok(());
+                    }
+                    Ok(Answer::Accepted { .. }) => Setback::NotRelayed,
+                    Ok(Answer::Busy { detail }) => Setback::Busy(detail),
+                    Ok(Answer::MissingParents { missing }) => Setback::MissingParents(missing),
+                    Ok(Answer::Clock { time_ms }) => {
+                        Setback::Clock { created_ms: transaction.id().created_ms, time_ms }
+                    }
+                    Ok(Answer::Invalid { detail }) => Setback::Failed(Error::Refused { status: 400, detail }),
+                    Err(setback) => setback,
+                };
+                tries.note(node, setback);
+            }
+            tries.rest().await?;
+        }
+    }
+
     /// One round, which ends at the first node that accepts.
     async fn offer(&self, transaction: &Transaction, tries: &mut Tries) -> Result<Option<Receipt>, SubmitError> {
         let id = *transaction.id();
@@ -104,7 +136,12 @@ impl Network {
             let setback = match within(limit, node.client.submit(transaction)).await {
                 Ok(Answer::Accepted { expires_at_ms, .. }) => {
                     self.prefer(number);
-                    return Ok(Some(Receipt { id, expires_at_ms, superseded: Vec::new() }));
+                    return Ok(Some(Receipt {
+                        id,
+                        transaction: transaction.clone(),
+                        expires_at_ms,
+                        superseded: Vec::new(),
+                    }));
                 }
                 Ok(Answer::Invalid { detail }) => return Err(SubmitError::Invalid(detail)),
                 Ok(Answer::Busy { detail }) => Setback::Busy(detail),

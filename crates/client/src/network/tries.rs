@@ -27,6 +27,8 @@ pub enum Setback {
     Busy(String),
     #[error("not ready: {0}")]
     NotReady(String),
+    #[error("no peer has said that it received the transaction")]
+    NotRelayed,
     #[error("it lacks the parents {}", .0.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))]
     MissingParents(Vec<TransactionId>),
     #[error("its clock reads {time_ms}, which is too far from the stamp, {created_ms}")]

@@ -5,6 +5,7 @@ use clap::Args;
 use serde_json::json;
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 use tidewire_client::TransactionId;
 
 use super::format::OutputFlags;
@@ -16,6 +17,9 @@ pub struct Flags {
     /// Which to get [default: those on standard input, one a line]
     #[arg(value_name = "ID", required = io::stdin().is_terminal())]
     ids: Vec<TransactionId>,
+    /// How long to wait for each that has not arrived, written like 30s
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    wait: Duration,
     #[command(flatten)]
     output: OutputFlags,
     #[command(flatten)]
@@ -35,7 +39,7 @@ fn get(flags: Flags) -> Result<Outcome> {
     let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
     for id in flags.ids.into_iter().map(Ok).chain(piped.into_iter().flatten()) {
         let id = id?;
-        match runtime.block_on(network.transaction(&id))? {
+        match runtime.block_on(network.wait_for(&id, flags.wait))? {
             Some(transaction) => flags.output.write(&mut output, &transaction, || json!({}))?,
             None => outcome = Outcome::report(&anyhow!("{id} is not held: it has not arrived, or has expired")),
         }

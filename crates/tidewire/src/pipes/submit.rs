@@ -31,6 +31,9 @@ pub struct Flags {
     /// The input is whole transactions, to be sent as they are, and not payloads to be wrapped
     #[arg(long, conflicts_with = "parent")]
     whole: bool,
+    /// Print an ID only once a node also says that one of its peers has received the transaction
+    #[arg(long)]
+    until_relayed: bool,
     #[command(flatten)]
     network: NetworkFlags,
 }
@@ -111,6 +114,12 @@ impl Job {
             Ok(receipt) => {
                 for earlier in &receipt.superseded {
                     eprintln!("warning: {} was first sent as {earlier}, which may spread too", receipt.id);
+                }
+                if self.flags.until_relayed {
+                    let confirmed = self.network.confirm_relay(&receipt.transaction).await;
+                    let accepted =
+                        || format!("{} was accepted and may still spread, but is not known to have", receipt.id);
+                    confirmed.inspect_err(|_| self.has_given_up.store(true, SeqCst)).with_context(accepted)?;
                 }
                 Ok(receipt.id)
             }

@@ -10,3 +10,4 @@ mod operating;
 mod peering;
 mod pipes;
 mod submitting;
+mod tls;

@@ -118,3 +118,25 @@ fn a_node_that_has_not_caught_up_passes_off_no_part_as_the_whole() {
     assert_eq!(succeed(&node, &format!("tidewire get {id}")), "payment");
     assert_eq!(succeed(&node, "tidewire watch --no-follow --partial"), id);
 }
+
+#[test]
+fn a_payee_waits_for_a_payment_and_a_payer_learns_whether_it_has_left() {
+    let ((payers, payees), alone) = (Node::pair(), Node::start(""));
+    // It is known beforehand only to a node that can tell nobody.
+    let (status, output, errors) = shell(&alone.api(), "printf coffee | tidewire submit --until-relayed --patience 2s");
+    assert!(status == 3 && output.is_empty() && errors.contains("was accepted and may still spread"), "{errors}");
+    let id = succeed(&alone, "tidewire watch --no-follow");
+    assert_eq!(shell(&payees.api(), &format!("tidewire get --wait 100ms {id}")).0, 1);
+
+    let pay = format!(
+        "tidewire get --whole | tidewire submit --whole --until-relayed --api {},{}",
+        alone.api(),
+        payers.api()
+    );
+    let script = format!(
+        "(sleep 1; echo {0} | {pay} >relayed) & tidewire get --wait 1m --api {1} {0}; wait $!; cat relayed",
+        id.trim(),
+        payees.api()
+    );
+    assert_eq!(succeed(&alone, &script), format!("coffee{id}"));
+}
