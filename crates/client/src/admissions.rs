@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use compact_str::CompactString;
-use data_encoding::BASE64;
+use data_encoding::{BASE64, HEXLOWER};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::de::Error as _;
@@ -21,6 +21,8 @@ const LINE_BYTES_USUAL: usize = 150;
 pub struct AdmissionsQuery {
     /// Start after the admission with this cursor. None is skipped, but after a crash some may be repeated.
     pub after: Option<String>,
+    /// Unless there is a cursor: where to start.
+    pub from: Start,
     /// Go on with new admissions as they come.
     pub follow: bool,
     /// Without `follow`: list what the node holds even if it has not caught up since it started. Otherwise it refuses.
@@ -29,6 +31,22 @@ pub struct AdmissionsQuery {
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
     pub sample: Option<u32>,
+    /// Keep only the transactions to which the network's rule gives this key, such as a payee's account.
+    pub key: Option<Vec<u8>>,
+    /// Have the node say [how far it has come](Admissions::cursor) at the start, and whenever it is quiet for 10 s.
+    pub heartbeats: bool,
+}
+
+/// Where a stream starts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Start {
+    /// With all that the node holds.
+    #[default]
+    Beginning,
+    /// With what it admits from now on.
+    Now,
+    /// With what it has admitted since this time by its own clock, in milliseconds since 1970.
+    At(u64),
 }
 
 impl AdmissionsQuery {
@@ -36,6 +54,13 @@ impl AdmissionsQuery {
         let mut path = format!("/v1/admissions?follow={}&bodies={}", self.follow, self.bodies);
         path.extend(self.partial.then_some("&partial=true"));
         path.extend(self.sample.map(|sample| format!("&sample={sample}")));
+        path.extend(self.key.as_ref().map(|key| format!("&key={}", HEXLOWER.encode(key))));
+        path.extend(self.heartbeats.then_some("&heartbeats=true"));
+        match self.from {
+            Start::Beginning => {}
+            Start::Now => path += "&from=now",
+            Start::At(time_ms) => path += &format!("&from={time_ms}"),
+        }
         if let Some(cursor) = &self.after {
             // A cursor is opaque, so any of its bytes may need escaping.
             let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
@@ -50,18 +75,27 @@ impl AdmissionsQuery {
 }
 
 /// One transaction that a node has admitted.
-#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Admission {
     /// Where to resume after it. Most are short enough to need no allocation.
     pub cursor: CompactString,
     /// Its full ID.
-    #[serde(deserialize_with = "crate::replies::id")]
     pub id: TransactionId,
     /// When, by the node's clock.
     pub admitted_at_ms: u64,
     /// Its bytes as the node serves them, if they were asked for.
-    #[serde(default, deserialize_with = "base64")]
     pub body: Option<Bytes>,
+}
+
+/// An admission, or a heartbeat.
+#[derive(Deserialize)]
+struct Line {
+    cursor: CompactString,
+    #[serde(default, deserialize_with = "some_id")]
+    id: Option<TransactionId>,
+    admitted_at_ms: Option<u64>,
+    #[serde(default, deserialize_with = "base64")]
+    body: Option<Bytes>,
 }
 
 /// An open stream of admissions.
@@ -70,14 +104,22 @@ pub struct Admissions {
     body: Incoming,
     /// The start of a line whose end has not come yet.
     unread: BytesMut,
+    cursor: Option<CompactString>,
 }
 
 impl Admissions {
     pub(crate) fn new(body: Incoming) -> Self {
-        Self { body, unread: BytesMut::new() }
+        Self { body, unread: BytesMut::new(), cursor: None }
+    }
+
+    /// Where to resume after all that has been returned, once anything has.
+    pub fn cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
     }
 
     /// Waits for admissions and returns all that have come, or `None` at the end. Cancelling it loses none.
+    ///
+    /// After a heartbeat there may be none.
     pub async fn next(&mut self) -> Result<Option<Vec<Admission>>, Error> {
         while let Some(frame) = self.body.frame().await {
             let Ok(data) = frame.map_err(|error| Error::Connection(error.into()))?.into_data() else { continue };
@@ -86,9 +128,19 @@ impl Admissions {
                 // Checked as a whole, the text need not be checked again string by string.
                 let lines = str::from_utf8(&self.unread[..end]).map_err(|error| Error::Malformed(error.to_string()))?;
                 let mut admissions = Vec::with_capacity(end / LINE_BYTES_USUAL + 1);
-                for admission in serde_json::Deserializer::from_str(lines).into_iter() {
-                    admissions.push(admission?);
+                let mut heartbeat = None;
+                for line in serde_json::Deserializer::from_str(lines).into_iter() {
+                    heartbeat = match line? {
+                        Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body } => {
+                            admissions.push(Admission { cursor, id, admitted_at_ms, body });
+                            None
+                        }
+                        Line { cursor, id: None, admitted_at_ms: None, body: None } => Some(cursor),
+                        _ => return Err(Error::Malformed("a line lacks its ID or its time".into())),
+                    };
                 }
+                let last = heartbeat.or_else(|| Some(admissions.last()?.cursor.clone()));
+                self.cursor = last.or(self.cursor.take());
                 self.unread.advance(end + 1);
                 return Ok(Some(admissions));
             }
@@ -98,6 +150,10 @@ impl Admissions {
         }
         if self.unread.is_empty() { Ok(None) } else { Err(Error::Malformed("the last line is cut short".into())) }
     }
+}
+
+fn some_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<TransactionId>, D::Error> {
+    crate::replies::id(deserializer).map(Some)
 }
 
 fn base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Bytes>, D::Error> {

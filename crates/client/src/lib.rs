@@ -29,7 +29,7 @@ mod network;
 mod replies;
 
 pub use admin::Ban;
-pub use admissions::{Admission, Admissions, AdmissionsQuery};
+pub use admissions::{Admission, Admissions, AdmissionsQuery, Start};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
 pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};

@@ -16,6 +16,7 @@ mod short_ttl;
 mod time_bomb;
 mod times;
 mod traffic;
+mod waiters;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
@@ -40,6 +41,8 @@ enum Measurement {
     Intake(intake::Options),
     /// CPU and memory during a minute of which an attacker has put a little into every segment.
     TimeBomb(time_bomb::Options),
+    /// How soon thousands of payees hear of their payments from one node, and what they cost its relay.
+    Waiters(waiters::Options),
 }
 
 /// Measures the `tidewire` that was built beside this program.
@@ -52,6 +55,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
+            Measurement::Waiters(options) => waiters::measure(folder.path(), options).await,
         }
     };
     // Returning, rather than dying of the signal, is what stops the nodes and removes their folders.

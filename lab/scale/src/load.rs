@@ -4,6 +4,7 @@
 //! nor by saying `busy`.
 
 use anyhow::{Result, bail, ensure};
+use ed25519_zebra::SigningKey;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, mem};
 use tidewire_client::{Answer, Client, Transaction, TransactionId};
+use tidewire_payments::Payment;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -56,6 +58,8 @@ pub struct Answers {
 
 struct Shared {
     client: Client,
+    /// If the network takes only signed payments.
+    sponsor: Option<SigningKey>,
     accepted: Mutex<Vec<TransactionId>>,
     answers: Mutex<Answers>,
     is_stopping: AtomicBool,
@@ -63,8 +67,12 @@ struct Shared {
 
 impl Load {
     pub fn start(node: &Node, shape: Shape) -> Self {
+        Self::start_sponsored(node, shape, None)
+    }
+
+    pub fn start_sponsored(node: &Node, shape: Shape, sponsor: Option<SigningKey>) -> Self {
         let (accepted, answers, is_stopping) = Default::default();
-        let shared = Arc::new(Shared { client: node.client.clone(), accepted, answers, is_stopping });
+        let shared = Arc::new(Shared { client: node.client.clone(), sponsor, accepted, answers, is_stopping });
         let ahead_max_ms = node.lifetime.max_clock_error_ms * 99 / 100;
         Self { sender: tokio::spawn(shared.clone().send(shape, ahead_max_ms)), shared }
     }
@@ -103,9 +111,10 @@ impl Shared {
         let (mut random, mut requests, mut due) = (SmallRng::from_os_rng(), JoinSet::new(), Instant::now());
         while !self.is_stopping.load(Ordering::Relaxed) {
             let recent = self.recent();
-            let make = |_| match random.random_bool(shape.far_ahead) {
-                true => transaction(now_ms() + random.random_range(0..ahead_max_ms), &[], &mut random),
-                false => transaction(now_ms(), &recent, &mut random),
+            let make = |_| match (&self.sponsor, random.random_bool(shape.far_ahead)) {
+                (Some(sponsor), _) => Payment::sample(now_ms(), sponsor),
+                (None, true) => transaction(now_ms() + random.random_range(0..ahead_max_ms), &[], &mut random),
+                (None, false) => transaction(now_ms(), &recent, &mut random),
             };
             let batch = (0..shape.batch).map(make).collect();
             due += Duration::from_secs_f64(shape.batch as f64 / shape.rate as f64);

@@ -27,9 +27,20 @@ pub struct Node {
 impl Node {
     /// Returns once its API answers.
     pub async fn start(data_dir: &Path, lifetime: Lifetime, seeds: &[&Self]) -> Result<Self> {
+        Self::start_as("tidewire", &[], data_dir, lifetime, seeds).await
+    }
+
+    /// The same with another build of the command, and more flags.
+    pub async fn start_as(
+        program: &str,
+        flags: &[&str],
+        data_dir: &Path,
+        lifetime: Lifetime,
+        seeds: &[&Self],
+    ) -> Result<Self> {
         let [api, listen] = free_addresses()?;
-        let mut command = Command::new(env::current_exe()?.with_file_name("tidewire"));
-        command.arg("node").arg("--data-dir").arg(data_dir).args([
+        let mut command = Command::new(env::current_exe()?.with_file_name(program));
+        command.arg("node").args(flags).arg("--data-dir").arg(data_dir).args([
             format!("--api={api}"),
             format!("--listen={listen}"),
             format!("--ttl={}ms", lifetime.ttl_ms),
@@ -39,7 +50,9 @@ impl Node {
         if env::var_os("TIDEWIRE_LOG_LEVEL").is_none() {
             command.arg("--log-level=error");
         }
-        let process = command.spawn().context("cannot run `tidewire`; it should be built beside this program")?;
+        let process = command
+            .spawn()
+            .with_context(|| format!("cannot run `{program}`; it should be built beside this program"))?;
         let client = Client::new(&api.to_string())?;
         let mut node = Self { client, lifetime, data_dir: data_dir.into(), listen, command, process };
         node.answer().await?;
@@ -75,6 +88,12 @@ impl Node {
         let metrics = self.client.metrics().await?;
         let lines = metrics.lines().filter(|line| line.starts_with("tidewire_peer_received_bytes_total"));
         lines.map(|line| Ok(line.rsplit(' ').next().unwrap_or_default().parse::<u64>()?)).sum()
+    }
+
+    /// How many clients wait on it.
+    pub async fn waiters(&self) -> Result<usize> {
+        let metrics = self.client.metrics().await?;
+        Ok(metrics.lines().find_map(|line| line.strip_prefix("tidewire_api_waiters ")).unwrap_or_default().parse()?)
     }
 
     /// User and system time, of all its threads.

@@ -84,7 +84,7 @@ impl Network {
         let owner = after.as_ref().and_then(|after| nodes.iter().position(|node| node.client.address() == after.node));
         let (node, mut cursors) = (owner.unwrap_or(0), vec![None; nodes.len()]);
         cursors[node] = after.map(|after| after.cursor);
-        let query = AdmissionsQuery { after: None, follow: !stop_at_end, partial, bodies, sample };
+        let query = AdmissionsQuery { follow: !stop_at_end, partial, bodies, sample, ..AdmissionsQuery::default() };
         Follower { network: self.clone(), query, node, stream: None, cursors, delivered: Delivered::default() }
     }
 }
