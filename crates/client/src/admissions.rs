@@ -25,7 +25,8 @@ pub struct AdmissionsQuery {
     pub from: Start,
     /// Go on with new admissions as they come.
     pub follow: bool,
-    /// Without `follow`: list what the node holds even if it has not caught up since it started. Otherwise it refuses.
+    /// Be served even by a node that has not caught up since it started. Otherwise it refuses a listing without `follow`,
+    /// and another node's portable cursor.
     pub partial: bool,
     /// Include the transactions' bytes.
     pub bodies: bool,
@@ -35,6 +36,8 @@ pub struct AdmissionsQuery {
     pub key: Option<Vec<u8>>,
     /// Have the node say [how far it has come](Admissions::cursor) at the start, and whenever it is quiet for 10 s.
     pub heartbeats: bool,
+    /// Be given long cursors that are good at any node.
+    pub portable: bool,
 }
 
 /// Where a stream starts.
@@ -56,6 +59,7 @@ impl AdmissionsQuery {
         path.extend(self.sample.map(|sample| format!("&sample={sample}")));
         path.extend(self.key.as_ref().map(|key| format!("&key={}", HEXLOWER.encode(key))));
         path.extend(self.heartbeats.then_some("&heartbeats=true"));
+        path.extend(self.portable.then_some("&portable=true"));
         match self.from {
             Start::Beginning => {}
             Start::Now => path += "&from=now",
@@ -63,7 +67,7 @@ impl AdmissionsQuery {
         }
         if let Some(cursor) = &self.after {
             // A cursor is opaque, so any of its bytes may need escaping.
-            let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
+            let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"-._~".contains(&byte) {
                 true => char::from(byte).to_string(),
                 false => format!("%{byte:02X}"),
             };
@@ -77,7 +81,7 @@ impl AdmissionsQuery {
 /// One transaction that a node has admitted.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Admission {
-    /// Where to resume after it. Most are short enough to need no allocation.
+    /// Where to resume after it. Unless they are portable, most are short enough to need no allocation.
     pub cursor: CompactString,
     /// Its full ID.
     pub id: TransactionId,

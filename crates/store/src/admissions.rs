@@ -104,7 +104,7 @@ impl Admissions {
     /// Goes forward to where another stream of this pool has been. It does not, and returns false, if that one passed
     /// over something hidden that has since come back, or if this one is not [straight](Cursor::is_straight).
     pub fn skip_to(&mut self, cursor: Cursor) -> bool {
-        if !self.cursor().is_straight() || cursor.last_hidden >= Some(self.shared.catalog().floor()) {
+        if !self.cursor().is_straight() || cursor.is_outdated(&self.shared) {
             return false;
         }
         if cursor.position > self.walk.after {

@@ -29,6 +29,11 @@ impl Cursor {
         self.run == shared.runs.tag_at(self.position) && self.position <= shared.tail().last()
     }
 
+    /// Whether its stream passed over something hidden that has since come back.
+    pub(crate) fn is_outdated(self, shared: &Shared) -> bool {
+        self.last_hidden >= Some(shared.catalog().floor())
+    }
+
     /// Whether its stream follows the log as it lies. One that has crossed damage does not, until it has caught up.
     pub fn is_straight(self) -> bool {
         self.course == Course::Straight

@@ -16,6 +16,8 @@ mod ancestry;
 mod ancestry_check;
 mod block_cache;
 mod catalog;
+mod checkpoint;
+mod checkpoints;
 mod cursor;
 mod disk;
 mod error;
@@ -45,6 +47,8 @@ mod writer;
 
 pub use admissions::{Admission, Admissions, Progress};
 pub use catalog::Stats;
+pub use checkpoint::{Checkpoint, Overlap};
+pub use checkpoints::{Checkpoints, Passed};
 pub use cursor::{Cursor, MalformedCursor};
 pub use disk::{Directory, Disk, File};
 pub use error::{DiskError, OpenError, ReadError};

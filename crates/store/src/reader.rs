@@ -7,7 +7,7 @@ use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::record::Position;
 use crate::shared::Shared;
-use crate::{Admissions, Cursor, ReadError, Stats};
+use crate::{Admissions, Checkpoints, Cursor, ReadError, Stats};
 
 /// Bytes between two wanted records that are cheaper to read than a second system call.
 const GAP_MAX: u64 = 4096;
@@ -94,6 +94,16 @@ impl Reader {
     /// A cursor from another pool starts from the beginning, since that is the only way to skip nothing. Never waits.
     pub fn admissions(&self, after: Option<Cursor>, sample: std::num::NonZeroU64) -> Admissions {
         Admissions::new(self.shared.clone(), after, sample)
+    }
+
+    /// Whether a stream would resume at this cursor, and not start from the beginning. Never waits.
+    pub fn owns(&self, cursor: Cursor) -> bool {
+        cursor.belongs_to(&self.shared)
+    }
+
+    /// A place to keep checkpoints, with none in it yet.
+    pub fn checkpoints(&self) -> Checkpoints {
+        Checkpoints::new(self.shared.clone())
     }
 
     /// The cursor after which comes what is admitted from now on. Never waits.

@@ -1,9 +1,10 @@
 //! Measures what a test network cannot wait for or is too large to show: real nodes that hold two hours of peak traffic,
 //! the disk through a whole lifetime, and one node's intake. It reads `/proc`, so it runs only on Linux.
 //!
-//! Every measurement ends by comparing the nodes' digests with what they were given, and fails if they differ. The
+//! Every measurement ends by comparing what the nodes serve with what they were given, and fails if they differ. The
 //! figures themselves are only printed, since they depend on the machine. `docs/results-scale.md` has ours.
 
+mod failover;
 mod files;
 mod full_pool;
 mod history;
@@ -41,6 +42,8 @@ enum Measurement {
     Intake(intake::Options),
     /// CPU and memory during a minute of which an attacker has put a little into every segment.
     TimeBomb(time_bomb::Options),
+    /// What a ledger skips and is given again when it moves to another node.
+    Failover(failover::Options),
     /// How soon thousands of payees hear of their payments from one node, and what they cost its relay.
     Waiters(waiters::Options),
 }
@@ -55,6 +58,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
+            Measurement::Failover(options) => failover::measure(folder.path(), options).await,
             Measurement::Waiters(options) => waiters::measure(folder.path(), options).await,
         }
     };

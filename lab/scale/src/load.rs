@@ -91,6 +91,12 @@ impl Load {
         self.shared.accepted.lock().last().copied()
     }
 
+    /// Waits for the last answers, and forgets what was accepted.
+    pub async fn halt(self) -> Result<()> {
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        self.sender.await?
+    }
+
     /// Waits for the last answers, and enters all that was accepted in the ledger.
     pub async fn stop(self, ledger: &mut Ledger) -> Result<Answers> {
         self.stop_beside(Vec::new(), ledger).await

@@ -1,8 +1,7 @@
 //! Following the admissions, through restarts and from node to node.
 //!
-//! A cursor is a place in one node's log, and nodes admit in different orders, so it says nothing of another's. Any part
-//! of that other log may hold something that the first node never had. So a node that is new to the follower is read
-//! from its beginning, which is costly enough to give the old one a few seconds to come back first.
+//! Its cursors are portable: each also says, in a few hundred bytes, which transactions have been delivered. So any node
+//! can take one over, and gives what the last node never had, however old, with little else.
 
 use compact_str::CompactString;
 use std::collections::BTreeSet;
@@ -15,7 +14,7 @@ use tokio::time::timeout;
 
 use super::Network;
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
-use crate::{Admission, Admissions, AdmissionsQuery, Error, Readiness};
+use crate::{Admission, Admissions, AdmissionsQuery, Error, Readiness, Start};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -29,14 +28,18 @@ const REMEMBERED_MAX: usize = 500_000;
 pub struct FollowOptions {
     /// Start after the arrival with this position.
     pub after: Option<Position>,
+    /// Unless there is a position: where to start. "Now" is when a node first answers.
+    pub from: Start,
     /// End on reaching the end of the pool of a node that has caught up.
     pub stop_at_end: bool,
-    /// With `stop_at_end`: do not wait for a node that has caught up, though the end may then come too soon.
+    /// Do not wait for a node that has caught up, though the end may then come too soon, and a move may repeat much.
     pub partial: bool,
     /// Include the transactions themselves.
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
     pub sample: Option<u32>,
+    /// Keep only the transactions to which the network's rule gives this key, such as a payee's account.
+    pub key: Option<Vec<u8>>,
 }
 
 /// A transaction that a node has admitted.
@@ -52,7 +55,7 @@ pub struct Arrival {
     pub position: Position,
 }
 
-/// A cursor and the node that it belongs to, written `CURSOR@HOST:PORT`. A bare cursor is taken for the first node's.
+/// A cursor and the node that gave it, written `CURSOR@ADDRESS`. That node is tried first, but any other will do.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Position {
     cursor: CompactString,
@@ -61,8 +64,9 @@ pub struct Position {
 
 /// Delivers every transaction at least once, and parents before their children.
 ///
-/// It drops repeats of the 500,000 latest-stamped transactions that it has delivered itself. Older ones come again when
-/// it changes nodes, so a ledger must be ready to see any transaction twice.
+/// When it changes nodes, it is given again the ranges of stamps in which the two differ: usually the newest and the oldest
+/// few seconds, from before its start too. It drops repeats of the 500,000 latest-stamped that it has delivered itself,
+/// but a ledger must be ready to see any transaction twice.
 #[derive(Debug)]
 pub struct Follower {
     network: Network,
@@ -70,22 +74,20 @@ pub struct Follower {
     /// The number of the node that it follows.
     node: usize,
     stream: Option<Admissions>,
-    /// For each node, a cursor up to which all of its log has been delivered.
-    cursors: Vec<Option<CompactString>>,
+    /// All up to here has been delivered.
+    cursor: Option<CompactString>,
     delivered: Delivered,
 }
 
 impl Network {
     /// Follows what the nodes admit. Nothing is asked of them until [`Follower::next`].
     pub fn follow(&self, options: FollowOptions) -> Follower {
-        let FollowOptions { after, stop_at_end, partial, bodies, sample } = options;
-        let nodes = &self.shared.nodes;
-        // A node that is handed another's cursor starts from its beginning, so a wrong guess skips nothing.
-        let owner = after.as_ref().and_then(|after| nodes.iter().position(|node| node.client.address() == after.node));
-        let (node, mut cursors) = (owner.unwrap_or(0), vec![None; nodes.len()]);
-        cursors[node] = after.map(|after| after.cursor);
-        let query = AdmissionsQuery { follow: !stop_at_end, partial, bodies, sample, ..AdmissionsQuery::default() };
-        Follower { network: self.clone(), query, node, stream: None, cursors, delivered: Delivered::default() }
+        let FollowOptions { after, from, stop_at_end, partial, bodies, sample, key } = options;
+        let gave_it = |after: &Position| self.shared.nodes.iter().position(|node| node.client.address() == after.node);
+        let (node, cursor) = (after.as_ref().and_then(gave_it).unwrap_or(0), after.map(|after| after.cursor));
+        let (follow, heartbeats, portable) = (!stop_at_end, true, true);
+        let query = AdmissionsQuery { after: None, from, follow, partial, bodies, sample, key, heartbeats, portable };
+        Follower { network: self.clone(), query, node, stream: None, cursor, delivered: Delivered::default() }
     }
 }
 
@@ -97,7 +99,7 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Option<Vec<Arrival>>, Unavailable> {
         let network = self.network.clone();
         loop {
-            let grace = if self.cursors[self.node].is_some() { GRACE.min(network.patience) } else { Duration::ZERO };
+            let grace = if self.cursor.is_some() { GRACE.min(network.patience) } else { Duration::ZERO };
             let arrivals = match self.read_any(&network, self.node, 1, grace).await {
                 Ok(arrivals) => arrivals,
                 Err(_) => self.read_any(&network, self.node + 1, usize::MAX, network.patience).await?,
@@ -106,6 +108,12 @@ impl Follower {
                 return Ok(arrivals);
             }
         }
+    }
+
+    /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
+    pub fn position(&self) -> Option<Position> {
+        let node = self.network.shared.nodes[self.node].client.address().into();
+        self.cursor.clone().map(|cursor| Position { cursor, node })
     }
 
     /// Goes round up to `count` nodes from `first` on, until one can be read.
@@ -131,24 +139,29 @@ impl Follower {
 
     /// What comes from one node within a moment, which may be nothing.
     async fn read(&mut self, number: usize) -> Result<Option<Vec<Arrival>>, Setback> {
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                let after = self.cursors[number].as_deref().map(String::from);
-                let query = AdmissionsQuery { after, ..self.query.clone() };
-                let stream =
-                    within(ANSWER_TIMEOUT, self.network.shared.nodes[number].client.admissions(&query)).await?;
-                self.node = number;
-                self.stream.insert(stream)
-            }
-        };
-        match timeout(QUIET, stream.next()).await {
-            Ok(Ok(Some(admissions))) => self.deliver(admissions).map(Some).map_err(Setback::Failed),
-            Ok(Ok(None)) if self.query.follow => Err(Setback::Failed(Error::Malformed("the stream ended".into()))),
-            Ok(Ok(None)) => Ok(None),
-            Ok(Err(error)) => Err(Setback::Failed(error)),
+        if self.stream.is_none() {
+            let query = AdmissionsQuery { after: self.cursor.as_deref().map(String::from), ..self.query.clone() };
+            let client = &self.network.shared.nodes[number].client;
+            (self.stream, self.node) = (Some(within(ANSWER_TIMEOUT, client.admissions(&query)).await?), number);
+        }
+        match timeout(QUIET, self.read_past_heartbeats()).await {
+            Ok(arrivals) => arrivals.map_err(Setback::Failed),
             Err(_) => self.explain_quiet().await.map(|()| Some(Vec::new())),
         }
+    }
+
+    /// A node that is cut off sends heartbeats too, so they do not show that all is well.
+    async fn read_past_heartbeats(&mut self) -> Result<Option<Vec<Arrival>>, Error> {
+        while let Some(stream) = &mut self.stream
+            && let Some(admissions) = stream.next().await?
+        {
+            let is_heartbeat = admissions.is_empty();
+            let arrivals = self.deliver(admissions)?;
+            if !is_heartbeat {
+                return Ok(Some(arrivals));
+            }
+        }
+        if self.query.follow { Err(Error::Malformed("the stream ended".into())) } else { Ok(None) }
     }
 
     /// A quiet network looks the same as a node that has frozen, is full, or is cut off from its peers.
@@ -176,16 +189,14 @@ impl Follower {
             Ok(Arrival { id, admitted_at_ms, transaction, position: Position { cursor, node: node.clone() } })
         };
         let mut arrivals = admissions.into_iter().map(arrive).collect::<Result<Vec<_>, _>>()?;
-        if let Some(last) = arrivals.last() {
-            self.cursors[self.node] = Some(last.position.cursor.clone());
-        }
+        self.cursor = self.stream.as_ref().and_then(Admissions::cursor).map(CompactString::from);
         arrivals.retain(|arrival| self.delivered.insert(arrival.id));
         Ok(arrivals)
     }
 }
 
-/// The latest-stamped IDs that were delivered. If the latest delivered were kept instead, the start of another node's
-/// log would push out all of them before its end came round.
+/// The latest-stamped IDs that were delivered. If the latest delivered were kept instead, old ones from another node
+/// would push them out just before they came again.
 #[derive(Debug, Default)]
 struct Delivered(BTreeSet<TransactionId>);
 

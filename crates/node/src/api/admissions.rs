@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{JSON, Problem, respond};
-use super::feed::{Feed, Selection};
+use super::feed::{Feed, Manner, Selection};
 use super::lines::{Framing, Line, Style};
 use super::query::Wait;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared};
@@ -31,9 +31,9 @@ pub(super) struct StreamOptions {
     /// Go on with new admissions as they come.
     #[param(default = true)]
     follow: Option<bool>,
-    /// With `follow=false`: answer even if the node has not caught up since it started.
+    /// Give cursors that are good at any node. Each is about 350 characters longer.
     #[param(default = false)]
-    partial: Option<bool>,
+    portable: Option<bool>,
     /// Add lines that have only a `cursor`: at the start, and after every 10 s without another.
     #[param(default = false)]
     heartbeats: Option<bool>,
@@ -49,8 +49,7 @@ pub(super) struct StreamOptions {
     responses(
         (status = 200, description = "Any number of lines like this", body = Line, content_type = "application/x-ndjson"),
         (status = 400, description = "`invalid`: a parameter is wrong"),
-        (status = 503, description = "`not_ready`, with `follow=false`: the node has not caught up. `busy`: reads fail, \
-            or too many wait"),
+        (status = 503, description = "`not_ready`: see `partial`. `busy`: reads fail, or too many wait"),
     )
 )]
 pub(super) async fn stream(
@@ -60,14 +59,15 @@ pub(super) async fn stream(
     Query(options): Query<StreamOptions>,
 ) -> Result<Response, Problem> {
     let (follow, caught_up) = (options.follow.unwrap_or(true), api.milestones.caught_up());
-    let (is_part, is_whole) = (!follow && options.partial == Some(true), !follow && options.partial != Some(true));
-    let feed = Feed::open(api.clone(), &client, &selection, follow).await?;
+    let (is_part, is_whole) = (!follow && selection.partial == Some(true), !follow && selection.partial != Some(true));
+    let manner = Manner { follows: follow, is_portable: options.portable == Some(true) };
+    let feed = Feed::open(api.clone(), &client, &selection, manner).await?;
     let feed = if is_part { feed.partial() } else { feed };
     if is_whole && !api.pool.has_all_ancestors() {
         return Err(Problem::not_ready(format_args!("{LACKS_ANCESTORS}; ask later, elsewhere, or with partial=true")));
     }
     if !follow {
-        api.require_whole_pool(caught_up, 0, options.partial)?;
+        api.require_whole_pool(caught_up, 0, selection.partial)?;
         // A stream that meets the trouble later can only wait.
         api.pool.check_readable().map_err(Problem::busy)?;
     }
@@ -79,14 +79,16 @@ pub(super) async fn stream(
 
 /// Follow what the node admits, as server-sent events
 ///
-/// For a browser's `EventSource`. Each message's data is an `Admission`, and its ID is a cursor, so a browser that
-/// reconnects resumes by itself. An event of the type `heartbeat` comes at the start, and after every 10 s of quiet.
+/// For a browser's `EventSource`. Each message's data is an `Admission`, and its ID is a portable cursor, so a browser
+/// that reconnects resumes by itself, at any node.
+///
+/// An event of the type `heartbeat` comes at the start, and after every 10 s of quiet.
 #[utoipa::path(get, path = "/v1/admissions/events", operation_id = "admission_events", tag = "Reading",
     params(Selection, ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Overrules `after`")),
     responses(
         (status = 200, description = "Events without end", body = String, content_type = "text/event-stream"),
         (status = 400, description = "`invalid`: a parameter is wrong"),
-        (status = 503, description = "`busy`: reads fail, or too many wait"),
+        (status = 503, description = "`not_ready`: see `partial`. `busy`: reads fail, or too many wait"),
     )
 )]
 pub(super) async fn events(
@@ -98,7 +100,7 @@ pub(super) async fn events(
     if let Some(cursor) = headers.get("last-event-id") {
         selection.after = Some(String::from_utf8_lossy(cursor.as_bytes()).into_owned());
     }
-    let feed = Feed::open(api.clone(), &client, &selection, true).await?;
+    let feed = Feed::open(api.clone(), &client, &selection, Manner { follows: true, is_portable: true }).await?;
     let style = Style { framing: Framing::Events, bodies: selection.bodies == Some(true), limit: usize::MAX };
     let stream = Stream { api, client, feed, style, whole_since: None, heartbeat_at: Some(Instant::now()) };
     Ok(stream.respond("text/event-stream"))
@@ -121,7 +123,7 @@ pub(super) struct PageOptions {
 struct Page {
     /// In the order admitted. There may be few or none, and yet more to come.
     admissions: Vec<Line>,
-    /// Pass it as `after` for the next page. It moves on even if this one is empty.
+    /// Pass it as `after` for the next page, to this node or any other. It moves on even if this one is empty.
     next: String,
     /// False if the page reaches the end of what the node has admitted so far.
     more: bool,
@@ -138,7 +140,7 @@ struct Page {
     responses(
         (status = 200, description = "The next page", body = Page),
         (status = 400, description = "`invalid`: a parameter is wrong"),
-        (status = 503, description = "`busy`: reads fail, or too many wait"),
+        (status = 503, description = "`not_ready`: see `partial`. `busy`: reads fail, or too many wait"),
     )
 )]
 pub(super) async fn page(
@@ -150,14 +152,15 @@ pub(super) async fn page(
     let limit = Some(options.limit.unwrap_or(PAGE_LENGTH_MAX)).filter(|limit| (1..=PAGE_LENGTH_MAX).contains(limit));
     let limit = limit.ok_or_else(|| Problem::invalid(format_args!("limit must be from 1 to {PAGE_LENGTH_MAX}")))?;
     let (deadline, caught_up) = (Wait::deadline(options.wait), api.milestones.caught_up());
-    let mut feed = Feed::open(api.clone(), &client, &selection, deadline.is_some()).await?;
+    let manner = Manner { follows: deadline.is_some(), is_portable: true };
+    let mut feed = Feed::open(api.clone(), &client, &selection, manner).await?;
     let found = feed.next(deadline.unwrap_or_else(Instant::now)).await?;
     if found.is_empty() && !feed.is_at_end() {
         api.pool.check_readable().map_err(Problem::busy)?;
     }
     let style = Style { framing: Framing::Array, bodies: selection.bodies == Some(true), limit };
     let admissions = style.chunk(&client, &mut feed, &found);
-    let (next, more, partial) = (feed.cursor(), !feed.is_at_end(), !caught_up.holds_for(&api.pool));
+    let (more, partial, next) = (!feed.is_at_end(), !caught_up.holds_for(&api.pool), feed.cursor());
     let page = format!(r#"{{"admissions":[{admissions}],"next":"{next}","more":{more},"partial":{partial}}}"#) + "\n";
     Ok(respond(JSON, client.lend_until_sent(Purpose::Reading, page.into_bytes())))
 }

@@ -6,12 +6,13 @@ use serde::Deserialize;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_store::{Admission, Admissions, Cursor, Progress};
+use tidewire_store::{Admission, Admissions, Cursor, Overlap, Passed, Progress};
 use tokio::time::{Instant, sleep, sleep_until};
 use utoipa::IntoParams;
 
 use super::answer::Problem;
 use super::keys::Key;
+use super::portable::{Portable, Resumed};
 use super::waiters::Topic;
 use super::{Api, stopping, too_many_waiters};
 use crate::crowd::{Client, Purpose, Reservation};
@@ -25,7 +26,7 @@ const SEARCH_TIME_MIN: Duration = Duration::from_secs(1);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Selection {
-    /// Resume after this cursor. Another node's starts from the beginning.
+    /// Resume after this cursor. Another node's starts from the beginning, unless it is portable.
     pub after: Option<String>,
     /// Unless there is a cursor: start with what is admitted from `now` on, or since this time by the node's clock, in
     /// milliseconds since 1970.
@@ -39,6 +40,10 @@ pub(super) struct Selection {
     /// Add each transaction's bytes.
     #[param(default = false)]
     pub bodies: Option<bool>,
+    /// Answer even if the node has not caught up since it started. Otherwise it refuses another node's portable cursor,
+    /// and `follow=false`.
+    #[param(default = false)]
+    pub partial: Option<bool>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -59,36 +64,51 @@ impl TryFrom<String> for Start {
     }
 }
 
+/// How a client reads.
+#[derive(Clone, Copy)]
+pub(super) struct Manner {
+    /// Whether it waits at the end of the log.
+    pub follows: bool,
+    /// Whether it is given cursors that are good at any node.
+    pub is_portable: bool,
+}
+
 pub(super) struct Feed {
     api: Arc<Api>,
+    manner: Manner,
     log: Admissions,
+    progress: Progress,
     key: Option<Key>,
     sample: NonZeroU64,
     /// Until the first admission from this time on has come. The time may have been in the future.
     from_ms: u64,
-    /// Whether it waits at the end of the log.
-    follows: bool,
-    progress: Progress,
+    /// What the client has had from another node.
+    overlap: Option<Arc<Overlap>>,
+    passed: Passed,
     _seat: Option<Reservation>,
 }
 
 impl Feed {
-    pub async fn open(api: Arc<Api>, client: &Client, selection: &Selection, follows: bool) -> Result<Self, Problem> {
+    pub async fn open(api: Arc<Api>, client: &Client, selection: &Selection, manner: Manner) -> Result<Self, Problem> {
         let keys = || api.keys.as_ref().ok_or_else(|| Problem::invalid("this network's rule gives no keys"));
         let key = selection.key.as_deref().map(|hex| keys()?.parse(hex)).transpose()?;
-        let after: Option<Cursor> = selection.after.as_deref().map(str::parse).transpose().map_err(Problem::invalid)?;
-        let is_waiter = follows && key.is_some();
+        let is_waiter = manner.follows && key.is_some();
         let seat = is_waiter.then(|| client.reserve_seat(Purpose::Waiting).ok_or_else(too_many_waiters)).transpose()?;
-        let (start, from_ms) = match selection.from.filter(|_| after.is_none()) {
-            None => (after, 0),
-            Some(Start::Now) => (Some(api.pool.end()), 0),
-            Some(Start::At(time_ms)) => {
+        let after = |cursor| Resumed { cursor: Some(cursor), ..Resumed::default() };
+        let (Resumed { cursor, passed, overlap }, from_ms) = match (&selection.after, selection.from) {
+            (Some(cursor), _) => (api.resume(cursor, selection.partial == Some(true)).await?, 0),
+            (None, None) => (Resumed::default(), 0),
+            (None, Some(Start::Now)) => (after(api.pool.end()), 0),
+            (None, Some(Start::At(time_ms))) => {
                 let pool = api.pool.clone();
-                (Some(api.search(move || pool.before_time(time_ms)).await?.map_err(Problem::busy)?), time_ms)
+                (after(api.search(move || pool.before_time(time_ms)).await?.map_err(Problem::busy)?), time_ms)
             }
         };
-        let (log, sample) = (api.pool.admissions(start, NonZeroU64::MIN), selection.sample.unwrap_or(NonZeroU64::MIN));
-        Ok(Self { api, log, key, sample, from_ms, follows, progress: Progress::More, _seat: seat })
+        if manner.is_portable && selection.after.is_none() {
+            api.checkpointer.have_a_recent_one().await;
+        }
+        let (log, sample) = (api.pool.admissions(cursor, NonZeroU64::MIN), selection.sample.unwrap_or(NonZeroU64::MIN));
+        Ok(Self { api, manner, log, progress: Progress::More, key, sample, from_ms, overlap, passed, _seat: seat })
     }
 
     /// Makes it give all that is held, even past a child whose parent is lost to damage.
@@ -99,6 +119,9 @@ impl Feed {
     /// The next few admissions. There are none only at the deadline, or at the end of a feed that does not follow.
     pub async fn next(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
         let search_deadline = deadline.max(Instant::now() + SEARCH_TIME_MIN);
+        if self.manner.is_portable {
+            self.api.checkpointer.want_another();
+        }
         loop {
             if self.is_held_up() {
                 sleep(FOLLOW_INTERVAL).await;
@@ -107,6 +130,7 @@ impl Feed {
                 Some(key) => self.step_by_key(key, deadline).await?,
                 None => self.step(deadline).await?,
             };
+            self.overlap.iter().for_each(|overlap| overlap.leave_out(&mut self.log, &mut found));
             found.retain(|admission| self.is_wanted(admission));
             let is_late = Instant::now() >= if self.is_at_end() { deadline } else { search_deadline };
             if !found.is_empty() || self.has_ended() || is_late {
@@ -126,12 +150,19 @@ impl Feed {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.is_at_end() && !self.follows
+        self.is_at_end() && !self.manner.follows
     }
 
     /// Resumes the feed from where it is.
-    pub fn cursor(&mut self) -> Cursor {
-        self.log.cursor()
+    pub fn cursor(&mut self) -> Portable<'_> {
+        let cursor = self.log.cursor();
+        self.cursor_at(cursor)
+    }
+
+    /// Resumes it after an admission. They must be asked for in order, and only as far as the client is given them.
+    pub fn cursor_at(&mut self, cursor: Cursor) -> Portable<'_> {
+        let checkpoints = self.manner.is_portable.then_some(&self.api.checkpointer.checkpoints);
+        Portable(cursor, checkpoints.and_then(|checkpoints| checkpoints.pass(&mut self.passed, cursor)))
     }
 
     /// Takes back all that it has given since this admission.
@@ -141,7 +172,7 @@ impl Feed {
     }
 
     async fn step(&mut self, deadline: Instant) -> Result<Vec<Admission>, Problem> {
-        if self.is_at_end() && self.follows {
+        if self.is_at_end() && self.manner.follows {
             sleep_until(deadline.min(Instant::now() + FOLLOW_INTERVAL)).await;
         }
         {
@@ -156,7 +187,7 @@ impl Feed {
     /// Leaves the reading to the watcher, unless that is ahead, or the feed has crossed damage.
     async fn step_by_key(&mut self, key: Key, deadline: Instant) -> Result<Vec<Admission>, Problem> {
         let cursor = self.log.cursor();
-        let (position, may_wait) = (cursor.position(), self.follows && cursor.is_straight());
+        let (position, may_wait) = (cursor.position(), self.manner.follows && cursor.is_straight());
         let waiter = may_wait.then(|| self.api.waiters.enlist(&self.api.pool, Topic::Key(key.clone())));
         if let Some(waiter) = waiter.filter(|waiter| waiter.since.position() <= position) {
             let news = waiter.news(deadline).await.ok_or_else(stopping)?;
@@ -194,9 +225,5 @@ impl Api {
         let progress;
         (progress, found, *log) = self.off_thread(move || (moved.read(&mut found), found, moved)).await?;
         Ok((found, progress))
-    }
-
-    async fn search<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
-        self.searches.run(work).await.map_err(|_| stopping())
     }
 }

@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use super::answer::Hex;
 use super::feed::Feed;
+use super::portable::Portable;
 use crate::crowd::{Client, Purpose};
 
 /// More than one step through the log makes of ordinary traffic, with its bodies.
@@ -23,7 +24,7 @@ const GROWS: &str = "a string takes all that is written to it";
 #[schema(as = Admission)]
 #[expect(dead_code, reason = "it only describes what `Style::write` writes")]
 pub(super) struct Line {
-    /// Opaque. Pass it as `after` to resume behind this one.
+    /// Opaque. Pass it as `after` to resume behind this one, at this node or, with `portable=true`, at any.
     cursor: String,
     id: Hex,
     /// By this node's clock.
@@ -55,7 +56,7 @@ impl Style {
         let size_max = if client.make_room(Purpose::Reading) { CHUNK_SIZE } else { FRUGAL_CHUNK_SIZE };
         let mut text = String::with_capacity(size_max.min(found.len().min(self.limit) * LINE_SIZE));
         for (count, admission) in (1..).zip(found) {
-            self.write(&mut text, admission);
+            self.write(&mut text, feed, admission);
             if count < found.len() && (count == self.limit || text.len() >= size_max) {
                 feed.rewind(admission);
                 break;
@@ -73,9 +74,12 @@ impl Style {
         }
     }
 
-    fn write(self, text: &mut String, Admission { cursor, admitted_at_ms, transaction }: &Admission) {
+    fn write(self, text: &mut String, feed: &mut Feed, admission: &Admission) {
+        let (Admission { admitted_at_ms, transaction, .. }, resume) = (admission, feed.cursor_at(admission.cursor));
+        // Events and pages have a portable cursor beside their admissions, and need no more copies of its checkpoint.
+        let cursor = Portable(resume.0, resume.1.filter(|_| self.framing == Framing::Lines));
         match self.framing {
-            Framing::Events => write!(text, "id: {cursor}\ndata: ").expect(GROWS),
+            Framing::Events => write!(text, "id: {resume}\ndata: ").expect(GROWS),
             Framing::Array if !text.is_empty() => text.push(','),
             Framing::Array | Framing::Lines => {}
         }

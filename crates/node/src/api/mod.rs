@@ -13,6 +13,7 @@ mod keys;
 mod lines;
 mod metrics;
 mod openapi;
+mod portable;
 mod query;
 mod read;
 mod stopping;
@@ -48,6 +49,7 @@ use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use keys::Keys;
+pub(crate) use portable::Checkpointer;
 use query::Query;
 pub(crate) use token::SharedToken;
 pub use token::{ApiToken, WeakToken};
@@ -73,6 +75,7 @@ pub(crate) struct Api {
     pub searches: Errands,
     /// Whoever reads the log on the API's thread holds this, so that all of them together delay others by one step.
     pub turn: tokio::sync::Mutex<()>,
+    pub checkpointer: Checkpointer,
     pub waiters: waiters::Waiters,
     /// If the network's rule gives keys.
     pub keys: Option<Keys>,
@@ -104,6 +107,7 @@ impl Api {
             None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
         };
         tokio::spawn(self.clone().watch());
+        tokio::spawn(self.clone().take_checkpoints());
         loop {
             let ((stream, from), routes) = (socket::accept(&listener).await, routes.clone());
             tokio::spawn(self.crowd.seat(move |client| converse(stream, from, client, routes)));
@@ -136,6 +140,11 @@ impl Api {
     /// Runs something that may wait for the disk, without holding up other clients.
     async fn off_thread<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
         self.reads.run(work).await.map_err(|_| stopping())
+    }
+
+    /// The same for a part of a search, which can hold up only other searches.
+    async fn search<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+        self.searches.run(work).await.map_err(|_| stopping())
     }
 }
 

@@ -4,7 +4,7 @@ use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_node::WallClock;
 use tidewire_transaction::Transaction;
 
@@ -118,4 +118,20 @@ fn events_resume_at_the_last_id_even_if_that_was_a_heartbeats() {
         assert_eq!(data["id"], payment.id().to_string());
         id = event[0].clone();
     }
+}
+
+#[test]
+fn a_node_that_has_yet_to_fetch_the_pool_takes_over_another_nodes_follower_only_if_asked_to_or_alone() {
+    let first = TestNode::start(|_| {});
+    let mut cursor = String::new();
+    eventually("there is a checkpoint", || {
+        cursor = first.json("GET", "/v1/admissions/page", b"")["next"].as_str().unwrap().to_owned();
+        cursor.contains('~')
+    });
+    let (began, path) = (Instant::now(), format!("/v1/admissions/page?after={cursor}"));
+    let wiped = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
+    assert_eq!(wiped.json("GET", &format!("/v1/admissions/page?after={cursor}&partial=true"), b"")["partial"], true);
+    assert_eq!(wiped.json("GET", &format!("/v1/admissions/page?after={cursor}AAAA"), b"")["code"], "invalid");
+    eventually("it has found no peer", || wiped.json("GET", &path, b"")["code"] != "not_ready");
+    assert!(began.elapsed() >= Duration::from_secs(5));
 }

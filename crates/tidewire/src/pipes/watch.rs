@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use clap::{Args, value_parser};
+use data_encoding::HEXLOWER_PERMISSIVE;
 use serde_json::json;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
 use std::process::ExitCode;
-use tidewire_client::{Arrival, FollowOptions, Follower, Position};
+use std::time::{SystemTime, UNIX_EPOCH};
+use tidewire_client::{Arrival, FollowOptions, Follower, Position, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 
@@ -19,11 +21,17 @@ pub struct Flags {
     /// Resume after the line of --json that had this position
     #[arg(long, value_name = "POSITION")]
     after: Option<Position>,
+    /// Start with what is admitted from `now` on, or since a time: "5m ago", 2027-01-01T12:00:00Z, or milliseconds since 1970
+    #[arg(long, value_name = "WHEN", value_parser = parse_start, conflicts_with = "after")]
+    from: Option<Start>,
+    /// Show only the transactions to which the network's rule gives this key, such as a payee's account
+    #[arg(long, value_name = "HEX", value_parser = |hex: &str| HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map(Box::<[u8]>::from))]
+    key: Option<Box<[u8]>>,
     /// Stop at the end of what the node holds, once it has caught up
     #[arg(long)]
     no_follow: bool,
-    /// Do not wait for the node to catch up, though it may lack much
-    #[arg(long, requires = "no_follow")]
+    /// Do not wait for the node to catch up, though it may lack much, or repeat much that another has shown
+    #[arg(long)]
     partial: bool,
     /// Show one transaction in about N. Every node shows the same ones
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -38,16 +46,27 @@ pub fn run(flags: Flags) -> ExitCode {
     Outcome::of_reading(watch(flags)).into()
 }
 
-fn watch(Flags { after, no_follow, partial, sample, output, network }: Flags) -> Result<Outcome> {
+fn watch(Flags { after, from, key, no_follow, partial, sample, output, network }: Flags) -> Result<Outcome> {
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
-    let follower = network.follow(FollowOptions { after, stop_at_end: no_follow, partial, bodies, sample });
+    let (from, key) = (from.unwrap_or_default(), key.map(Vec::from));
+    let follower = network.follow(FollowOptions { after, from, stop_at_end: no_follow, partial, bodies, sample, key });
     runtime.block_on(async {
         tokio::select! {
             printed = print(follower, &output) => printed.map(|()| Outcome::Done),
             () = output_closed() => Ok(Outcome::Done),
         }
     })
+}
+
+fn parse_start(text: &str) -> Result<Start> {
+    let time = match (text.parse(), text.strip_suffix("ago")) {
+        _ if text == "now" => return Ok(Start::Now),
+        (Ok(time_ms), _) => return Ok(Start::At(time_ms)),
+        (_, Some(age)) => SystemTime::now().checked_sub(humantime::parse_duration(age)?).unwrap_or(UNIX_EPOCH),
+        (_, None) => humantime::parse_rfc3339_weak(text)?,
+    };
+    Ok(Start::At(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
 }
 
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {

@@ -1,6 +1,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewire_client::{Arrival, FollowOptions, Follower, Network, TransactionId};
+use tidewire_client::{
+    Answer, Arrival, BATCH_LENGTH_MAX, FollowOptions, Follower, Network, Start, Transaction, TransactionId,
+};
+use tidewire_node::{SystemClock, WallClock};
 use tokio::time::timeout;
 
 use crate::node::{DEADLINE, Node, network};
@@ -100,4 +103,55 @@ async fn a_chain_of_payments_reaches_the_ledger_once_and_in_order_while_each_nod
 async fn both_hold(nodes: [&Node; 2], id: &TransactionId) -> bool {
     let (first, second) = (nodes[0].client(), nodes[1].client());
     matches!(tokio::join!(first.transaction(id), second.transaction(id)), (Ok(Some(_)), Ok(Some(_))))
+}
+
+async fn accept_all(node: &Node, transactions: &[Transaction]) {
+    let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
+    for batch in transactions.chunks(BATCH_LENGTH_MAX) {
+        while !node.client().submit_batch(batch).await.unwrap().iter().all(is_accepted) {}
+    }
+}
+
+/// Nodes that are not linked are the two sides of a partition. Stamps may be an hour out, so a test can write history.
+#[tokio::test]
+async fn a_new_process_on_another_node_is_given_a_partitions_backlog_and_late_stamps_but_not_the_pool() {
+    let (mut first, second) = (Node::start("--max-clock-error 1h"), Node::start("--max-clock-error 1h"));
+    let now_ms = SystemClock.unix_ms();
+    let aged = |age_s: i64, payload: &[u8]| {
+        Transaction::new(now_ms.saturating_add_signed(-1000 * age_s), &[], payload).unwrap()
+    };
+    let common: Vec<_> = (1..=3000).rev().map(|age_s| aged(age_s, b"on both")).collect();
+    let mut missed: Vec<_> = (0..120).rev().map(|age_s| aged(age_s, b"on the other side")).collect();
+    missed.extend([aged(1500, b"stamped late"), aged(-1500, b"stamped ahead")]);
+    // They are the first that the second node admits, so no time to start from would find them.
+    accept_all(&second, &[&missed[..], &common].concat()).await;
+    accept_all(&first, &common).await;
+
+    let nodes = network(&[&first, &second]).with_patience(Duration::from_secs(1));
+    let mut follower = nodes.follow(FollowOptions::default());
+    follow_to(&mut follower, *common[2999].id()).await;
+    // On a busy machine the node's first checkpoint may come only with a heartbeat.
+    while !follower.position().unwrap().to_string().contains('~') {
+        _ = timeout(Duration::from_secs(1), follower.next()).await;
+    }
+    first.kill();
+    let last = pay(&network(&[&second]), "last").await;
+    let mut reborn = nodes.follow(FollowOptions { after: follower.position(), ..FollowOptions::default() });
+    let given = ids(&follow_to(&mut reborn, last).await);
+    assert!(missed.iter().all(|transaction| given.contains(transaction.id())));
+    assert!(given.len() < missed.len() + 600, "{} came", given.len());
+}
+
+#[tokio::test]
+async fn a_follower_from_now_that_has_had_nothing_yet_misses_nothing_while_it_moves() {
+    let (mut first, second) = (Node::start(""), Node::start(""));
+    pay(&network(&[&first]), "before its start").await;
+    let options = FollowOptions { from: Start::Now, ..FollowOptions::default() };
+    let mut follower = network(&[&first, &second]).follow(options);
+    while follower.position().is_none() {
+        timeout(Duration::from_millis(100), follower.next()).await.unwrap_err();
+    }
+    first.kill();
+    let meanwhile = pay(&network(&[&second]), "while it follows nobody").await;
+    assert_eq!(ids(&follow_to(&mut follower, meanwhile).await), [meanwhile]);
 }

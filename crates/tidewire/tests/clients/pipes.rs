@@ -43,6 +43,9 @@ fn json_names_the_parents_and_where_to_resume() {
     let lines: Vec<serde_json::Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
     assert_eq!((&lines[1]["parents"][0], &lines[1]["payload"]), (&parent.trim().into(), &"Y2hpbGQ=".into()));
     assert_eq!(succeed(&node, &format!("tidewire watch --no-follow --after {}", lines[0]["position"])), child);
+    assert_eq!(succeed(&node, &format!("tidewire watch --no-follow --from {}", lines[1]["admitted_at_ms"])), child);
+    assert_eq!(succeed(&node, "tidewire watch --no-follow --from '1h ago'"), parent + &child);
+    assert_eq!(succeed(&node, "tidewire watch --no-follow --from now"), "");
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Cursors that are good at any node. One is a plain cursor, a `~`, and a [`Checkpoint`] of what its follower has had.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_protocol::DIAL_TIMEOUT;
+use tidewire_store::{Checkpoint, Checkpoints, Cursor, Overlap, Passed, Reader};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::answer::Problem;
+use super::{Api, NOT_CAUGHT_UP};
+use crate::driver::Request;
+
+/// How often a checkpoint is taken while anyone follows. A follower that moves is given about this much again.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// If the last is older than this, a new follower waits for another, but only for a moment.
+const CHECKPOINT_AGE_MAX: Duration = Duration::from_secs(60);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
+/// A node that has just started has had time to dial its seeds twice.
+const FIRST_LINK_TIME: Duration = DIAL_TIMEOUT.saturating_mul(2);
+
+/// Takes checkpoints, but only while somebody wants them.
+pub(crate) struct Checkpointer {
+    pub(super) checkpoints: Checkpoints,
+    wanted: Notify,
+    taken_at: watch::Sender<Option<Instant>>,
+}
+
+/// A cursor as a client is given it.
+pub(super) struct Portable<'a>(pub Cursor, pub Option<&'a Checkpoint>);
+
+/// What a client's cursor comes to at this node.
+#[derive(Default)]
+pub(super) struct Resumed {
+    pub cursor: Option<Cursor>,
+    pub passed: Passed,
+    /// What it has had from another node.
+    pub overlap: Option<Arc<Overlap>>,
+}
+
+impl fmt::Display for Portable<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)?;
+        self.1.map_or(Ok(()), |checkpoint| write!(formatter, "~{checkpoint}"))
+    }
+}
+
+impl Checkpointer {
+    pub fn new(pool: &Reader) -> Self {
+        Self { checkpoints: pool.checkpoints(), wanted: Notify::new(), taken_at: watch::Sender::new(None) }
+    }
+
+    pub(super) fn want_another(&self) {
+        self.wanted.notify_one();
+    }
+
+    /// Without one, a follower's first cursors would have it read all of the next node's pool.
+    pub(super) async fn have_a_recent_one(&self) {
+        self.want_another();
+        let is_recent = |taken_at: &Option<Instant>| taken_at.is_some_and(|at| at.elapsed() < CHECKPOINT_AGE_MAX);
+        let _ = timeout(CHECKPOINT_PATIENCE, self.taken_at.subscribe().wait_for(is_recent)).await;
+    }
+}
+
+impl Api {
+    pub(super) async fn take_checkpoints(self: Arc<Self>) {
+        loop {
+            self.checkpointer.wanted.notified().await;
+            let api = self.clone();
+            // If the disk cannot be read, the store has said so, and followers keep the checkpoints that they have.
+            let _ = self.off_thread(move || api.checkpointer.checkpoints.take(api.clock.unix_ms())).await;
+            self.checkpointer.taken_at.send_replace(Some(Instant::now()));
+            sleep(CHECKPOINT_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn resume(self: &Arc<Self>, text: &str, partial: bool) -> Result<Resumed, Problem> {
+        let (cursor, checkpoint) = text.split_once('~').map_or((text, None), |(cursor, rest)| (cursor, Some(rest)));
+        let cursor = cursor.parse().map_err(Problem::invalid)?;
+        let Some(checkpoint) = checkpoint else { return Ok(Resumed { cursor: Some(cursor), ..Resumed::default() }) };
+        let checkpoint = Arc::new(checkpoint.parse().map_err(Problem::invalid)?);
+        if let Some(passed) = self.checkpointer.checkpoints.resume(cursor, &checkpoint) {
+            return Ok(Resumed { cursor: Some(cursor), passed, overlap: None });
+        }
+        // Whatever a node has yet to fetch, a follower would be given again: after a wipe, the whole pool.
+        if !partial && !self.pool.owns(cursor) && self.is_filling_up().await? {
+            let advice = "bring another node's cursor later, elsewhere, or with partial=true";
+            return Err(Problem::not_ready(format_args!("{NOT_CAUGHT_UP}; {advice}")));
+        }
+        let api = self.clone();
+        let taken_over = self.search(move || api.checkpointer.checkpoints.take_over(checkpoint)).await?;
+        let (passed, overlap) = taken_over.map_err(Problem::busy)?;
+        Ok(Resumed { cursor: Some(cursor), passed, overlap: Some(overlap) })
+    }
+
+    /// Whether the node has yet to catch up, and anyone to do so from. If not, it may be the last that a follower has.
+    async fn is_filling_up(&self) -> Result<bool, Problem> {
+        if self.milestones.caught_up().holds_from(u64::MAX, &self.pool) {
+            return Ok(false);
+        }
+        let snapshot = self.ask(Request::Inspect).await?;
+        Ok(!snapshot.status.peers.is_empty() || snapshot.uptime < FIRST_LINK_TIME)
+    }
+}

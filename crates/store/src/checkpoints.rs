@@ -1,0 +1,108 @@
+//! The [checkpoints](crate::checkpoint) that all followers of a pool share, and which of them each one may be given.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::checkpoint::{Checkpoint, Overlap};
+use crate::error::POISONED;
+use crate::shared::Shared;
+use crate::{Cursor, ReadError};
+
+/// For followers that lag: 85 minutes of one every 5 s, in under 1 MB.
+const CHECKPOINTS_MAX: usize = 1024;
+/// The followers of a node that has died come together, and bring its last few checkpoints.
+const OVERLAPS_MAX: usize = 16;
+
+/// A pool's recent checkpoints, and what it has in common with those of other pools.
+pub struct Checkpoints {
+    shared: Arc<Shared>,
+    own: Mutex<Own>,
+    overlaps: Mutex<VecDeque<(Arc<Checkpoint>, Arc<Overlap>)>>,
+}
+
+#[derive(Default)]
+struct Own {
+    oldest_first: VecDeque<Arc<Checkpoint>>,
+    /// When they were taken. One from before some damage may cover what a later follower was never given.
+    damage_found: u64,
+}
+
+/// The best checkpoint that one follower has read past.
+#[derive(Default)]
+pub struct Passed {
+    checkpoint: Option<Arc<Checkpoint>>,
+    /// A checkpoint of this pool is better if it ends here or later.
+    good_from: u64,
+}
+
+impl Checkpoints {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, own: Mutex::default(), overlaps: Mutex::default() }
+    }
+
+    /// Takes another, unless the pool is being mended. It goes through every slice, and may wait for the disk.
+    pub fn take(&self, now_ms: u64) -> Result<(), ReadError> {
+        let Some(damage_found) = self.settled_damage() else { return Ok(()) };
+        let checkpoint = Checkpoint::take(&self.shared, now_ms)?;
+        let mut own = self.own();
+        if own.damage_found != damage_found {
+            *own = Own { damage_found, ..Own::default() };
+        }
+        own.oldest_first.pop_back_if(|last| last.end.position >= checkpoint.end.position);
+        if own.oldest_first.len() == CHECKPOINTS_MAX {
+            own.oldest_first.pop_front();
+        }
+        own.oldest_first.push_back(checkpoint.into());
+        Ok(())
+    }
+
+    /// For a follower that comes back with a cursor of this pool, and a checkpoint of it too. Never waits.
+    pub fn resume(&self, cursor: Cursor, checkpoint: &Arc<Checkpoint>) -> Option<Passed> {
+        let is_own = cursor.belongs_to(&self.shared) && checkpoint.end.belongs_to(&self.shared);
+        is_own.then(|| Passed { checkpoint: Some(checkpoint.clone()), good_from: checkpoint.end.position() })
+    }
+
+    /// For any other: what it need not be given. It costs as much as [`take`](Self::take), unless it has just been done.
+    pub fn take_over(&self, checkpoint: Arc<Checkpoint>) -> Result<(Passed, Arc<Overlap>), ReadError> {
+        let overlaps = || self.overlaps.lock().expect(POISONED);
+        let known = overlaps().iter().find(|(known, _)| *known == checkpoint).map(|(_, overlap)| overlap.clone());
+        let overlap = match known {
+            Some(overlap) => overlap,
+            None => {
+                let (overlap, mut overlaps) = (Arc::new(Overlap::find(&self.shared, &checkpoint)?), overlaps());
+                overlaps.truncate(OVERLAPS_MAX - 1);
+                overlaps.push_front((checkpoint.clone(), overlap.clone()));
+                overlap
+            }
+        };
+        Ok((Passed { checkpoint: Some(checkpoint), good_from: overlap.end.position() }, overlap))
+    }
+
+    /// The checkpoint for a follower that has had all that it wants up to this cursor. Never waits.
+    pub fn pass<'a>(&self, passed: &'a mut Passed, cursor: Cursor) -> Option<&'a Checkpoint> {
+        let own = self.own();
+        let count = own.oldest_first.partition_point(|checkpoint| checkpoint.end.position <= cursor.position);
+        let is_news = |it: &&Arc<Checkpoint>| passed.checkpoint.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
+        let latest = own.oldest_first.range(..count).next_back().filter(is_news);
+        let better = latest.filter(|it| it.end.position() >= passed.good_from && cursor.is_straight()).cloned();
+        let damage_found = own.damage_found;
+        drop(own);
+        if let Some(better) = better
+            && self.settled_damage() == Some(damage_found)
+            && !cursor.is_outdated(&self.shared)
+        {
+            *passed = Passed { good_from: better.end.position(), checkpoint: Some(better) };
+        }
+        passed.checkpoint.as_deref()
+    }
+
+    /// How much damage has been found, unless the index still lists what some of it has taken.
+    fn settled_damage(&self) -> Option<u64> {
+        let catalog = self.shared.catalog();
+        (!catalog.has_damaged_segment()).then(|| catalog.stats().damage_found)
+    }
+
+    fn own(&self) -> MutexGuard<'_, Own> {
+        self.own.lock().expect(POISONED)
+    }
+}

@@ -1,0 +1,118 @@
+//! A follower that moves from one pool to another.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidewire_store::{Checkpoint, Config, Passed, Progress, Store};
+use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
+
+use crate::simulated::SimulatedDisk;
+use crate::support::{START_MS, admissions, seeded, transaction};
+
+const HOUR_MS: u64 = 3_600_000;
+const NOW_MS: u64 = START_MS + 2 * HOUR_MS;
+
+/// One a second for two hours.
+fn history() -> Vec<Transaction> {
+    (0..7200).map(|second| transaction(START_MS + 1000 * second as u64, second, 100)).collect()
+}
+
+fn holding(transactions: &[Transaction]) -> Store {
+    let config = Config { max_size: Config::SIZE_MIN, lifetime: Lifetime::default() };
+    let mut store = Store::open_on(Box::new(SimulatedDisk::default()), config, NOW_MS).unwrap();
+    transactions.iter().for_each(|transaction| _ = store.insert(transaction, NOW_MS));
+    store.tidy().unwrap();
+    store
+}
+
+/// That of a follower that has read all of it, by way of its text.
+fn checkpoint(store: &Store) -> Arc<Checkpoint> {
+    let (checkpoints, mut passed) = (store.reader().checkpoints(), Passed::default());
+    checkpoints.take(NOW_MS).unwrap();
+    let text = checkpoints.pass(&mut passed, store.reader().end()).unwrap().to_string();
+    assert!(text.len() < 400);
+    Arc::new(text.parse().unwrap())
+}
+
+/// What the follower is given there, and in how many steps.
+fn take_over(
+    store: &mut Store,
+    checkpoint: Arc<Checkpoint>,
+    meanwhile: impl FnOnce(&mut Store),
+) -> (BTreeSet<TransactionId>, usize) {
+    let (_, overlap) = store.reader().checkpoints().take_over(checkpoint).unwrap();
+    meanwhile(store);
+    let (mut stream, mut given) = (store.reader().admissions(None, NonZeroU64::MIN), BTreeSet::new());
+    for steps in 1.. {
+        let mut found = Vec::new();
+        let progress = stream.read(&mut found);
+        overlap.leave_out(&mut stream, &mut found);
+        given.extend(found.iter().map(|admission| *admission.transaction.id()));
+        if progress == Progress::CaughtUp {
+            return (given, steps);
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn all_that_the_first_pool_lacked_is_given_whatever_its_stamp_and_place_and_minutes_of_the_rest() {
+    for seed in 0..20 {
+        let (mut random, common) = (seeded(seed), history());
+        let mut stray = |serial| transaction(random.random_range(START_MS..NOW_MS + HOUR_MS), serial, 50);
+        let (only_first, only_second, later) = (stray(0), stray(1), stray(2));
+        let first = holding(&[&common[..], &[only_first]].concat());
+        let mut second = [&common[..], std::slice::from_ref(&only_second)].concat();
+        second.shuffle(&mut random);
+        let (given, _) = take_over(&mut holding(&second), checkpoint(&first), |store| _ = store.insert(&later, NOW_MS));
+        assert!(given.contains(only_second.id()) && given.contains(later.id()), "seed {seed}");
+        assert!(given.len() <= 2 + 2 * 260, "seed {seed}: {}", given.len());
+    }
+}
+
+#[test]
+fn expiry_and_the_flood_cost_seconds_and_the_segments_between_are_not_read() {
+    let history = history();
+    let (first, mut second) = (holding(&history[..7198]), holding(&history));
+    second.expire_before(Slice::containing(START_MS + 10_000));
+    let (given, steps) = take_over(&mut second, checkpoint(&first), |_| {});
+    assert!(given.len() <= 10 && given.contains(history[7199].id()), "{}", given.len());
+    assert!(second.reader().stats().segments >= 10 && steps <= 5, "{steps}");
+}
+
+#[test]
+fn what_a_wrong_clock_hid_from_the_comparison_is_given_when_it_comes_back() {
+    let history = history();
+    let (first, mut second) = (holding(&[&history[..1], &history[3600..]].concat()), holding(&history));
+    second.hide_before(history[3600].id().slice());
+    let (given, _) = take_over(&mut second, checkpoint(&first), |store| store.hide_before(Slice(0)));
+    assert!(history[1..3600].iter().all(|transaction| given.contains(transaction.id())));
+}
+
+#[test]
+fn a_follower_is_given_no_checkpoint_that_covers_what_it_has_yet_to_read() {
+    let history = history();
+    let mut store = holding(&history[..10]);
+    let checkpoints = store.reader().checkpoints();
+    checkpoints.take(NOW_MS).unwrap();
+    store.insert(&history[10], NOW_MS);
+    checkpoints.take(NOW_MS).unwrap();
+    let mut passed = Passed::default();
+    for (count, line) in (1..).zip(admissions(&store, None)) {
+        let checkpoint = checkpoints.pass(&mut passed, line.cursor).cloned();
+        assert_eq!(checkpoint.is_some(), count >= 10);
+        let Some(checkpoint) = checkpoint else { continue };
+        let (given, _) = take_over(&mut holding(&history[..11]), checkpoint.into(), |_| {});
+        assert_eq!(given.contains(history[10].id()), count == 10);
+    }
+}
+
+#[test]
+fn text_that_is_cut_or_padded_is_no_checkpoint() {
+    let text = checkpoint(&holding(&history())).to_string();
+    assert!((0..text.len()).all(|length| text[..length].parse::<Checkpoint>().is_err()));
+    assert!(format!("{text}AAAAAAAA").parse::<Checkpoint>().is_err());
+}
