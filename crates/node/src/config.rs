@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use tidewire_protocol::{Address, PeerAddress};
 
-use crate::{ApiToken, RelayConfig, Source, Validator};
+use crate::{ApiToken, Origin, RelayConfig, Source, Validator};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -19,6 +19,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// What clients must show, if anything.
     pub api_token: Option<ApiToken>,
+    /// The web pages that may use the API as wallets.
+    pub api_origins: Vec<Origin>,
     /// Where it accepts links, if it does. With port 0 the system picks one.
     pub listen: Option<SocketAddr>,
     /// The address at which others reach it, if that is not `listen`.
@@ -51,6 +53,7 @@ impl Config {
             max_pool_size: 1 << 30,
             api: any_port,
             api_token: None,
+            api_origins: Vec::new(),
             listen: Some(any_port),
             advertise: None,
             seeds: Vec::new(),

@@ -33,7 +33,7 @@ pub mod status;
 mod time_file;
 mod validator;
 
-pub use api::{ApiToken, WeakToken};
+pub use api::{ApiToken, MalformedOrigin, Origin, WeakToken};
 pub use clock::{SystemClock, WallClock};
 pub use config::Config;
 pub use driver::GoBetween;

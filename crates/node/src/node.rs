@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
-use crate::api::{Api, Checkpointer, Keys, SharedToken};
+use crate::api::{Api, Checkpointer, Keys, Origins, SharedToken};
 use crate::crowd::Crowd;
 use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
@@ -109,6 +109,7 @@ impl Node {
             searches: Errands::at_most(READERS_MAX / 2),
             turn: Default::default(),
             checkpointer: Checkpointer::new(&store.reader()),
+            origins: Origins(config.api_origins.clone().into()),
             waiters: Default::default(),
             keys: config.validator.clone().and_then(Keys::given_by),
             clock: clock.clone(),

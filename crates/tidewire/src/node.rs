@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, PeerAddress, RelayConfig};
+use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, Origin, PeerAddress, RelayConfig};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -29,6 +29,9 @@ pub struct Flags {
     /// A file that holds a bearer token, which clients of the API must then send
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    /// Let web pages from here submit and read, written like `https://wallet.example`, or `*` for all. May be repeated
+    #[arg(long, value_name = "ORIGIN")]
+    api_allow_origin: Vec<Origin>,
     /// The most disk that the pool may take, written like 64MiB
     #[arg(long, value_name = "SIZE", default_value = "32GiB")]
     max_pool_size: ByteSize,
@@ -221,6 +224,7 @@ impl Flags {
             max_pool_size: self.max_pool_size.as_u64(),
             api: self.api,
             api_token: self.api_token_file.as_deref().map(read_token).transpose()?,
+            api_origins: self.api_allow_origin,
             listen: links.listen,
             advertise: links.advertise,
             seeds,

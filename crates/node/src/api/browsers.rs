@@ -1,4 +1,4 @@
-//! Keeps web pages away from an API that has no token.
+//! Keeps web pages away from an API that has no token, unless the operator [allows them](super::origins).
 //!
 //! Loopback keeps strangers out, but not the pages that a browser on the same machine has open. A page has two ways in:
 //!
@@ -13,13 +13,18 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use std::net::{IpAddr, Ipv4Addr};
 
+use super::Origins;
 use super::answer::{Code, Problem};
 
 /// Refuses what may come from a page. An API that is not on loopback is meant to be reached by name, so any will do there.
-pub(super) async fn refuse(State(bound_to): State<IpAddr>, request: Request, next: Next) -> Response {
+pub(super) async fn refuse(
+    State((bound_to, allowed)): State<(IpAddr, Origins)>,
+    request: Request,
+    next: Next,
+) -> Response {
     let headers = request.headers();
-    let detail = if headers.contains_key(header::ORIGIN) {
-        "a web page may use this API only if the node has a token"
+    let detail = if headers.get(header::ORIGIN).is_some_and(|origin| !allowed.allow(origin, request.uri())) {
+        "a web page may use only what a wallet needs, and only if `api-allow-origin` names its origin"
     } else if bound_to.is_loopback() && headers.get(header::HOST).is_some_and(is_public_name) {
         "a node without a token must be addressed as `localhost` or by its IP address, so have a proxy set `Host` to that"
     } else {

@@ -13,6 +13,7 @@ mod keys;
 mod lines;
 mod metrics;
 mod openapi;
+mod origins;
 mod portable;
 mod query;
 mod read;
@@ -49,6 +50,8 @@ use crate::validator::Checker;
 use crate::{RelayConfig, WallClock, socket};
 use answer::{Code, Problem};
 pub(crate) use keys::Keys;
+pub(crate) use origins::Origins;
+pub use origins::{MalformedOrigin, Origin};
 pub(crate) use portable::Checkpointer;
 use query::Query;
 pub(crate) use token::SharedToken;
@@ -87,6 +90,7 @@ pub(crate) struct Api {
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
     pub peering: Arc<Peering>,
+    pub origins: Origins,
     pub token: Option<SharedToken>,
     pub submissions: metrics::Submissions,
 }
@@ -94,7 +98,7 @@ pub(crate) struct Api {
 type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    /// Serves those who show the token, or if there is none, everyone but web pages.
+    /// Serves those who show the token, or if there is none, everyone but strangers' web pages.
     pub async fn serve(self: Arc<Self>, listener: TcpListener, address: SocketAddr) {
         let routes = openapi::routes()
             .fallback(async |uri: Uri| Problem::not_found(format_args!("there is nothing at {:.100}", uri.path())))
@@ -104,8 +108,9 @@ impl Api {
             .with_state(self.clone());
         let routes = match self.token.clone() {
             Some(token) => routes.layer(from_fn_with_state(token, token::require)),
-            None => routes.layer(from_fn_with_state(address.ip(), browsers::refuse)),
+            None => routes.layer(from_fn_with_state((address.ip(), self.origins.clone()), browsers::refuse)),
         };
+        let routes = self.origins.layer().into_iter().fold(routes, Router::layer);
         tokio::spawn(self.clone().watch());
         tokio::spawn(self.clone().take_checkpoints());
         loop {

@@ -1,7 +1,7 @@
 //! What strangers must not be able to guess, or to reach.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use tidewire_node::{Config, Node};
 
@@ -70,4 +70,33 @@ fn with_the_token_a_web_page_is_a_client_like_any_other() {
     let page = "Host: relay.example\r\nOrigin: https://relay.example";
     assert_eq!(statuses(&node, page), [401, 401]);
     assert_eq!(statuses(&node, &format!("{page}\r\nAuthorization: Bearer {TOKEN}")), [200, 200]);
+}
+
+/// The head of the answer, in lower case.
+fn head(node: &TestNode, request: &str, headers: &str) -> String {
+    let (mut client, mut reply) = (TcpStream::connect(node.node.api_address()).unwrap(), String::new());
+    write!(client, "{request} HTTP/1.0\r\n{headers}\r\n\r\n").unwrap();
+    client.read_to_string(&mut reply).unwrap();
+    reply.split("\r\n\r\n").next().unwrap().to_lowercase()
+}
+
+#[test]
+fn a_page_that_the_operator_allows_gets_what_a_wallet_needs_and_no_more() {
+    const PAGE: &str = "Origin: https://wallet.example";
+    const ALLOWED: &str = "access-control-allow-origin: https://wallet.example";
+    let node = TestNode::start(|config| config.api_origins = vec!["https://wallet.example".parse().unwrap()]);
+    assert_eq!(statuses(&node, PAGE), [200, 200]);
+    assert!(head(&node, "GET /v1/transactions/zz", PAGE).contains(ALLOWED));
+    for other in ["https://wallet.example.evil.example", "http://wallet.example", "null"] {
+        assert_eq!(statuses(&node, &format!("Origin: {other}")), [403, 403], "{other}");
+    }
+    for request in ["GET /metrics", "PUT /v1/admin/pins?peer=127.0.0.1:1"] {
+        let head = head(&node, request, PAGE);
+        assert!(head.contains(" 403 ") && !head.contains(ALLOWED), "{head}");
+    }
+
+    let node = node.restart(|config| config.api_token = "correct-horse-battery-staple".parse().ok());
+    let asked = head(&node, "OPTIONS /v1/transactions", &format!("{PAGE}\r\nAccess-Control-Request-Method: POST"));
+    assert!(asked.contains(" 200 ") && asked.contains(ALLOWED) && asked.contains("authorization"), "{asked}");
+    assert_eq!(statuses(&node, PAGE), [401, 401]);
 }
