@@ -115,6 +115,15 @@ groups:
           summary: "{{ $labels.instance }} hears under half of what your other nodes do"
           runbook: docs/runbook.md#too-few-peers
 
+      # Not the 99th percentile, which a few clients with slow clocks would decide.
+      - alert: TidewireSlowDelivery
+        expr: histogram_quantile(0.9, rate(tidewire_arrival_age_seconds_bucket[5m])) > 10 and tidewire_ready == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tenth of the transactions are over 10 s old when they reach {{ $labels.instance }}"
+          runbook: docs/runbook.md#slow-delivery
+
       # It is about 8 B at the peak. In light traffic the links' own cost outweighs it.
       - alert: TidewireHighOverhead
         expr: |

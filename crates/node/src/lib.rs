@@ -13,6 +13,7 @@
 //! A [`Validator`], if the node is given one, has threads of its own.
 
 mod address_file;
+mod ages;
 mod api;
 mod clock;
 mod config;

@@ -4,6 +4,7 @@
 //! `Option`, or have `#[serde(default)]`.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewire_protocol::{PeerAddress, PeerStatus, Status};
 use utoipa::ToSchema;
 
@@ -146,12 +147,27 @@ pub struct Recent {
     pub duration_ms: u64,
     /// The transactions admitted, from clients and from peers.
     pub transactions: u64,
+    /// How old those were, by their stamps and this node's clock. The youngest come first.
+    #[serde(default)]
+    pub ages: Vec<AgeBucket>,
     /// All that came from peers.
     pub received_bytes: u64,
+    /// The same, by what it was for.
+    #[serde(default)]
+    pub received_by_kind: BTreeMap<String, u64>,
     /// The part of that beyond one copy of each transaction.
     pub overhead_bytes: u64,
     /// All that went to peers.
     pub sent_bytes: u64,
+}
+
+/// The transactions that were older than those of the bucket before, up to a bound.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct AgeBucket {
+    /// Null in the last bucket.
+    pub up_to_ms: Option<u64>,
+    /// How many.
+    pub transactions: u64,
 }
 
 /// The progress of a node that has fallen behind.

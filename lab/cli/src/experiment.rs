@@ -14,7 +14,7 @@ const DEFAULT_SCENARIO: &str = include_str!("../../../scenarios/default.toml");
 #[derive(Args)]
 pub struct Experiment {
     #[command(flatten)]
-    scenario: ScenarioFlags,
+    pub scenario: ScenarioFlags,
     /// Run once with each of these numbers of outbound links, from one seed, and judge how overhead grows
     #[arg(long, value_name = "N,N", value_delimiter = ',', conflicts_with = "outbound")]
     compare_outbound: Vec<usize>,
@@ -64,6 +64,11 @@ pub struct ScenarioFlags {
 
 impl ScenarioFlags {
     pub fn read(&self, more: &[Override]) -> Result<Scenario> {
+        self.read_or(DEFAULT_SCENARIO, more)
+    }
+
+    /// With this text in place of a file, if none is named.
+    pub fn read_or(&self, default: &str, more: &[Override]) -> Result<Scenario> {
         let shorthands = [
             self.nodes.map(|nodes| Override::new("network.nodes", nodes)),
             self.outbound.map(|outbound| Override::new("node.outbound", outbound)),
@@ -74,7 +79,7 @@ impl ScenarioFlags {
         ];
         let overrides: Vec<_> = shorthands.iter().flatten().chain(&self.set).chain(more).cloned().collect();
         let Some(path) = &self.file else {
-            return Scenario::parse(DEFAULT_SCENARIO, &overrides).context("the default scenario");
+            return Scenario::parse(default, &overrides).context("the default scenario");
         };
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         Scenario::parse(&text, &overrides).with_context(|| path.display().to_string())

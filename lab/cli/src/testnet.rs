@@ -4,9 +4,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use tidewire_scenario::Plan;
 use tidewire_testnet::{Options, Programs};
 
-use crate::experiment::Experiment;
+use crate::experiment::{Experiment, exit_status};
+
+const PLAYGROUND: &str = include_str!("../playground.toml");
 
 #[derive(Args)]
 #[command(after_help = "The exit status is 0 if every promise was kept, 1 if one was broken, \
@@ -16,6 +19,12 @@ pub struct Flags {
     experiment: Experiment,
     #[command(flatten)]
     machine: MachineFlags,
+    /// Leave the network running, with a page on which to send payments, cut and heal it, and kill nodes
+    #[arg(long, conflicts_with_all = ["compare_outbound", "json", "html", "duration", "warm_up"])]
+    play: bool,
+    /// Where on 127.0.0.1 to serve that page. With 0, the system picks
+    #[arg(long, value_name = "PORT", default_value_t = 7480, requires = "play")]
+    port: u16,
 }
 
 /// How to run nodes on this machine.
@@ -32,7 +41,12 @@ pub struct MachineFlags {
     binary: Option<PathBuf>,
 }
 
-pub fn run(Flags { experiment, machine }: Flags) -> ExitCode {
+pub fn run(Flags { experiment, machine, play, port }: Flags) -> ExitCode {
+    if play {
+        let plan = experiment.scenario.read_or(PLAYGROUND, &[]).map(Plan::draw);
+        let played = plan.and_then(|plan| tidewire_testnet::play(plan, &machine.options()?, port));
+        return played.map_or_else(|error| exit_status(Err(error)), |()| ExitCode::SUCCESS);
+    }
     experiment.run(|plan| tidewire_testnet::run(plan, &machine.options()?))
 }
 

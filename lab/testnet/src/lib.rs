@@ -15,6 +15,7 @@ mod load;
 mod local;
 mod machine;
 mod node;
+mod playground;
 mod ports;
 mod progress;
 mod run;
@@ -24,6 +25,7 @@ mod watch;
 
 use anyhow::{Context, Result};
 use std::sync::Arc;
+use tempfile::TempDir;
 use tidewire_scenario::{Plan, Report};
 
 pub use faulty::start_faulty_node;
@@ -36,12 +38,26 @@ pub use setup::Options;
 ///
 /// However it ends, the nodes are stopped and their folders removed.
 pub fn run(plan: Plan, options: &Options) -> Result<Option<Report>> {
-    setup::check_room(&plan, plan.topology.machines(), &options.data_dir)?;
+    let folder = make_folder(&plan, options)?;
+    setup::drive(async |wires| local::run(Arc::new(plan), &options.programs, folder.path(), wires).await)
+}
+
+/// Runs a plan's nodes and its rate until a signal comes, and serves a page to play with them at this port of loopback.
+pub fn play(mut plan: Plan, options: &Options, port: u16) -> Result<()> {
+    // The pools grow until the first transactions expire.
+    plan.scenario.duration = plan.scenario.node.ttl + plan.scenario.node.max_clock_error;
+    let folder = make_folder(&plan, options)?;
+    setup::drive(async |wires| playground::run(Arc::new(plan), &options.programs, folder.path(), wires, port).await)?;
+    Ok(())
+}
+
+fn make_folder(plan: &Plan, options: &Options) -> Result<TempDir> {
+    setup::check_room(plan, plan.topology.machines(), &options.data_dir)?;
     let folder =
         tempfile::Builder::new().prefix("tidewire-").disable_cleanup(options.keep).tempdir_in(&options.data_dir);
     let folder = folder.with_context(|| format!("cannot make a folder in {}", options.data_dir.display()))?;
     if options.keep {
         eprintln!("The nodes' folders and logs will stay in {}", folder.path().display());
     }
-    setup::drive(async |wires| local::run(Arc::new(plan), &options.programs, folder.path(), wires).await)
+    Ok(folder)
 }

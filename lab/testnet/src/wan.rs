@@ -54,6 +54,8 @@ struct Host {
     sent: AtomicU64,
     received: AtomicU64,
     is_unplugged: AtomicBool,
+    /// It is on the far side of a partition that is not in the plan.
+    is_apart: AtomicBool,
     behind_gate: OnceLock<SocketAddr>,
 }
 
@@ -66,6 +68,7 @@ impl Wan {
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             is_unplugged: AtomicBool::new(false),
+            is_apart: AtomicBool::new(false),
             behind_gate: OnceLock::new(),
         };
         let hosts = (0..plan.topology.machines()).map(host).collect();
@@ -97,6 +100,11 @@ impl Wan {
     /// Cuts one node off from all others, or ends that.
     pub fn set_unplugged(&self, node: usize, is_unplugged: bool) {
         self.hosts[node].is_unplugged.store(is_unplugged, Relaxed);
+    }
+
+    /// Moves a node to the far side of a partition that is not in the plan, or back.
+    pub fn set_apart(&self, node: usize, is_apart: bool) {
+        self.hosts[node].is_apart.store(is_apart, Relaxed);
     }
 
     /// The bytes of streams that a node has sent and been handed, without TCP's or IP's headers.
@@ -185,8 +193,12 @@ impl Wan {
 
     fn is_cut(&self, from: usize, to: usize) -> bool {
         let is_unplugged = |node: usize| self.hosts[node].is_unplugged.load(Relaxed);
+        let is_apart = |node: usize| self.hosts[node].is_apart.load(Relaxed);
         let cuts = |&episode: &usize| self.plan.episodes[episode].cuts(from, to);
-        is_unplugged(from) || is_unplugged(to) || self.partitions.read().iter().any(cuts)
+        is_unplugged(from)
+            || is_unplugged(to)
+            || is_apart(from) != is_apart(to)
+            || self.partitions.read().iter().any(cuts)
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Loopback keeps strangers out, but not the pages that a browser on the same machine has open. A page has two ways in:
 //!
-//! - It can post to any address without asking first. The browser then sends `Origin`. The node serves no page of its
-//!   own, so every request with that header is a stranger's.
+//! - It can post to any address without asking first. The browser then sends `Origin`. The node's own page only
+//!   reads, which takes none, so every request with that header is a stranger's.
 //! - Its owner can point its name at 127.0.0.1 (DNS rebinding). To the browser the node is then of the page's own origin,
 //!   so the page may read the answers, and its reads carry no `Origin`. But `Host` still has the page's name.
 

@@ -32,13 +32,19 @@ impl Metrics {
     }
 
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        let counts = histogram.buckets.each_ref().map(|bucket| bucket.load(Relaxed));
+        self.buckets(name, help, &BOUNDS_SECONDS, &counts, Duration::from_micros(histogram.sum_micros.load(Relaxed)));
+    }
+
+    /// A histogram that is counted elsewhere. It has one count more than it has bounds.
+    pub fn buckets(&mut self, name: &str, help: &str, bounds_seconds: &[f64], counts: &[u64], sum: Duration) {
         let (mut samples, mut count) = (Vec::new(), 0);
-        let bounds = BOUNDS_SECONDS.iter().map(f64::to_string).chain(["+Inf".into()]);
-        for (bound, bucket) in bounds.zip(&histogram.buckets) {
-            count += bucket.load(Relaxed);
+        let bounds = bounds_seconds.iter().map(f64::to_string).chain(["+Inf".into()]);
+        for (bound, bucket) in bounds.zip(counts) {
+            count += bucket;
             samples.push((format!("_bucket{{le=\"{bound}\"}}"), count as f64));
         }
-        samples.push(("_sum".into(), histogram.sum_micros.load(Relaxed) as f64 / 1e6));
+        samples.push(("_sum".into(), sum.as_secs_f64()));
         samples.push(("_count".into(), count as f64));
         self.family("histogram", name, help, samples);
     }

@@ -4,12 +4,13 @@ use axum::extract::State;
 use axum::response::Response;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
-use tidewire_protocol::{Event, Traffic};
+use tidewire_protocol::Event;
 use tidewire_store::Stats;
 
 use super::answer::{Code, Problem, respond};
 use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
+use crate::ages;
 use crate::driver::{Request, Snapshot};
 use crate::status::{PeerCounts, Pin};
 
@@ -72,8 +73,7 @@ impl Metrics {
     }
 
     fn add_traffic(&mut self, api: &Api, snapshot: &Snapshot) {
-        let received = Traffic::ALL.map(|traffic| (traffic.name(), snapshot.counters.received(traffic)));
-        let received = received.into_iter().chain([("transport", api.meter.transport_received.load(Relaxed))]);
+        let received = snapshot.totals.received_by_kind();
         self.counters("peer_received_bytes", "Bytes from peers. All but transactions is overhead", "kind", received);
         self.counter("peer_sent_bytes", "Bytes to peers, as TCP got them", api.meter.sent.load(Relaxed));
         let Submissions { answers, durations } = &api.submissions;
@@ -86,6 +86,14 @@ impl Metrics {
             api.crowd.waiters() as u64,
         );
         self.counter("admitted_transactions", "Transactions admitted, from anyone", snapshot.totals.admitted);
+        let (ages, bounds) = (&snapshot.totals.ages, ages::BOUNDS_MS.map(|bound| bound as f64 / 1000.0));
+        self.buckets(
+            "arrival_age_seconds",
+            "From a transaction's stamp to its admission",
+            &bounds,
+            &ages.counts,
+            ages.sum(),
+        );
     }
 
     fn add_relay(&mut self, api: &Api, snapshot: &Snapshot) {

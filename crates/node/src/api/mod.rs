@@ -14,6 +14,7 @@ mod lines;
 mod metrics;
 mod openapi;
 mod origins;
+mod page;
 mod portable;
 mod query;
 mod read;

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, admin, admissions, health, metrics, read, submit};
+use super::{Api, admin, admissions, health, metrics, page, read, submit};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -42,6 +42,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
         .routes(routes!(metrics::scrape))
+        .routes(routes!(page::show))
         .routes(routes!(admin::pin, admin::unpin))
         .routes(routes!(admin::drop_link))
         .routes(routes!(admin::bans, admin::ban, admin::unban))

@@ -56,9 +56,9 @@ impl SharedToken {
     }
 }
 
-/// Load balancers' probes cannot always send a token, and the API's description is no secret.
+/// Load balancers' probes cannot always send a token, and neither the empty page nor the API's description is a secret.
 pub(super) fn is_open(path: &str) -> bool {
-    matches!(path, "/healthz" | "/readyz" | "/openapi.json")
+    matches!(path, "/" | "/healthz" | "/readyz" | "/openapi.json")
 }
 
 /// Turns a stranger away before any of the body is read.

@@ -7,6 +7,7 @@ use tidewire_protocol::{Pool, Room, Unreadable};
 use tidewire_store::{DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
+use crate::ages::Ages;
 use crate::time_file::TimeFile;
 
 /// How long a client is kept waiting for a sync. It is looked at ten times a second, so that the client has one answer or
@@ -23,6 +24,7 @@ pub(crate) struct DiskPool {
     pub time: TimeFile,
     /// How many transactions it has taken since the start.
     pub admitted: u64,
+    pub ages: Ages,
     /// When each unfinished sync was asked for, oldest first. The writer keeps its waiter alive until it has finished.
     syncs: VecDeque<(Instant, Weak<Waiter>)>,
     sync_overdue: bool,
@@ -50,7 +52,7 @@ impl Waiter {
 
 impl DiskPool {
     pub fn new(store: Store, time: TimeFile) -> Self {
-        Self { store, time, admitted: 0, syncs: VecDeque::new(), sync_overdue: false }
+        Self { store, time, admitted: 0, ages: Ages::default(), syncs: VecDeque::new(), sync_overdue: false }
     }
 
     /// Whether there is any point in waiting for a sync.
@@ -93,6 +95,7 @@ impl Pool for DiskPool {
 
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         self.admitted += 1;
+        self.ages.observe(transaction.id().created_ms, now_ms);
         self.store.insert(transaction, now_ms)
     }
 

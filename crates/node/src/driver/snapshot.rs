@@ -45,14 +45,13 @@ impl Driver {
 
     fn totals(&self) -> Totals {
         let (counters, meter) = (self.relay.counters(), &self.network.meter);
-        let messages: u64 = Traffic::ALL.into_iter().map(|traffic| counters.received(traffic)).sum();
-        let received_bytes = messages + meter.transport_received.load(Relaxed);
+        let transport = meter.transport_received.load(Relaxed);
         Totals {
             admitted: self.relay.pool().admitted,
             expired_by_clock: counters.events(Event::ExpiredByClock),
             repaired: counters.events(Event::Repaired),
-            received_bytes,
-            overhead_bytes: received_bytes - counters.received(Traffic::Transactions),
+            ages: self.relay.pool().ages,
+            received: std::array::from_fn(|at| Traffic::ALL.get(at).map_or(transport, |&kind| counters.received(kind))),
             sent_bytes: meter.sent.load(Relaxed),
         }
     }

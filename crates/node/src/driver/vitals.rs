@@ -1,13 +1,14 @@
 //! How the node is doing over time: its recent rates, how far it has caught up, and what is worth a line in the log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_protocol::{Policy, Status};
+use tidewire_protocol::{Policy, Status, Traffic};
 use tidewire_store::Shortage;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
+use crate::ages::Ages;
 use crate::milestones::Milestones;
 use crate::status::{CLOCK_TOLERANCE_MS, CatchUp, Recent};
 
@@ -28,9 +29,16 @@ pub(crate) struct Totals {
     pub admitted: u64,
     pub repaired: u64,
     pub expired_by_clock: u64,
-    pub received_bytes: u64,
-    pub overhead_bytes: u64,
+    pub ages: Ages,
+    /// The bytes of each kind of message, and then those of the transport around them.
+    pub received: [u64; Traffic::ALL.len() + 1],
     pub sent_bytes: u64,
+}
+
+impl Totals {
+    pub fn received_by_kind(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        Traffic::ALL.into_iter().map(Traffic::name).chain(["transport"]).zip(self.received)
+    }
 }
 
 pub(crate) struct Vitals {
@@ -173,11 +181,16 @@ impl Vitals {
 
     pub fn recent(&self, totals: Totals) -> Recent {
         let (since, then) = self.samples[0];
+        let since_then = |((kind, bytes), before): ((&str, _), _)| (kind.to_owned(), bytes - before);
+        let received_by_kind: BTreeMap<_, u64> = totals.received_by_kind().zip(then.received).map(since_then).collect();
+        let received_bytes = received_by_kind.values().sum();
         Recent {
             duration_ms: since.elapsed().as_millis() as u64,
             transactions: totals.admitted - then.admitted,
-            received_bytes: totals.received_bytes - then.received_bytes,
-            overhead_bytes: totals.overhead_bytes - then.overhead_bytes,
+            ages: totals.ages.since(&then.ages),
+            received_bytes,
+            overhead_bytes: received_bytes - received_by_kind[Traffic::Transactions.name()],
+            received_by_kind,
             sent_bytes: totals.sent_bytes - then.sent_bytes,
         }
     }

@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
 use tidewire_node::status::{CLOCK_TOLERANCE_MS, Report};
+use tidewire_node::{SystemClock, WallClock};
+use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, eventually, payment};
 
@@ -25,6 +27,20 @@ fn both_ends_describe_a_link_alike() {
     });
     assert_eq!(dialler.metric("tidewire_admitted_transactions_total"), 1);
     assert!(listener.metric("tidewire_submission_duration_seconds_count") >= 1);
+}
+
+#[test]
+fn a_transaction_is_counted_once_at_its_age_on_arrival() {
+    let listener = TestNode::start(|_| {});
+    let dialler = listener.start_dialler(None);
+    let [late, early] = [-31_000, 100_000]
+        .map(|offset_ms| Transaction::new(SystemClock.unix_ms().saturating_add_signed(offset_ms), &[], b"").unwrap());
+    [&late, &late, &early].into_iter().for_each(|transaction| listener.accept(transaction));
+    dialler.wait_for(&late);
+    let up_to = |node: &TestNode, bound| node.metric(&format!("tidewire_arrival_age_seconds_bucket{{le=\"{bound}\"}}"));
+    assert_eq!(["0.05", "30", "120", "+Inf"].map(|bound| up_to(&listener, bound)), [1, 1, 2, 2]);
+    dialler.wait_for(&early);
+    assert_eq!(["30", "120"].map(|bound| up_to(&dialler, bound)), [1, 2]);
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Banned", (report.bans > 0).then(|| format!("{}; see `tidewire peers bans`", report.bans))),
         ("Upstream", upstream(report)),
         ("Traffic", Some(traffic(recent))),
+        ("Delivery", delivery(recent)),
         ("Overhead", Some(overhead(recent))),
         ("Clock", report.clock_ahead_ms.and_then(wrong_clock)),
         ("Damage", (report.damage_found > 0).then(|| warning("found on the disk since the start; see the log"))),
@@ -84,6 +85,20 @@ fn traffic(&Recent { duration_ms, transactions, received_bytes, sent_bytes, .. }
     format!("{rate} transactions/s, {received} in, {sent} out, over the last {}", time(duration_ms))
 }
 
+fn delivery(Recent { ages, transactions, .. }: &Recent) -> Option<String> {
+    let within = |percent: u64| {
+        let mut counted = 0;
+        let bucket = ages.iter().find(|bucket| {
+            counted += bucket.transactions;
+            100 * counted >= percent * transactions
+        })?;
+        let bound = bucket.up_to_ms.map(std::time::Duration::from_millis);
+        Some(bound.map_or("much later".into(), |bound| format!("within {bound:?}")))
+    };
+    let (median, nearly_all) = (within(50)?, within(99)?);
+    (*transactions > 0).then(|| format!("half {median}, 99% {nearly_all}, by their stamps"))
+}
+
 fn overhead(&Recent { duration_ms, transactions, overhead_bytes, .. }: &Recent) -> String {
     let rate = bandwidth(overhead_bytes, duration_ms);
     match transactions {
@@ -104,7 +119,7 @@ fn warning(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewire_node::status::{Link, PeerCounts};
+    use tidewire_node::status::{AgeBucket, Link, PeerCounts};
 
     #[test]
     fn a_node_in_trouble_fits_on_one_screen() {
@@ -126,6 +141,10 @@ mod tests {
                 received_bytes: 85_575_000,
                 overhead_bytes: 1_575_000,
                 sent_bytes: 150_000,
+                ages: [(300, 105_000), (750, 102_000), (1500, 2000), (2000, 1000)]
+                    .map(|(bound, transactions)| AgeBucket { up_to_ms: Some(bound), transactions })
+                    .into(),
+                ..Recent::default()
             },
             catch_up: Some(CatchUp { duration_ms: 30_000, fetched: 100_000, lacking: 300_000 }),
             not_ready: Some("the node is catching up".into()),
@@ -140,6 +159,7 @@ mod tests {
   Links        2 of 32 outbound
   Upstream     a.example:7400 (12 ms); 0 downstream
   Traffic      7,000 transactions/s, 22.8 Mbit/s in, 40.0 kbit/s out, over the last 30s
+  Delivery     half within 300ms, 99% within 1.5s, by their stamps
   Overhead     7.5 B per transaction, 420.0 kbit/s
   Clock        3m 20s behind most of its peers'
 "
