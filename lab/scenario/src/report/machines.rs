@@ -79,7 +79,8 @@ impl Gauge {
 pub struct Machines {
     /// Each gauge's median over the machines.
     pub median: Machine,
-    /// By their lag, the longest first.
+    /// By how far they were behind the median at their worst, the furthest first. A mean would hide a stall among
+    /// the machines that are merely distant.
     pub each: Vec<Machine>,
 }
 
@@ -103,8 +104,6 @@ impl Machines {
 
     /// Compares machines, of which there is at least one.
     pub(crate) fn new(mut each: Vec<Machine>) -> Self {
-        let lag = |machine: &Machine| machine.means.get(&Gauge::Lag).copied().unwrap_or(0.0);
-        each.sort_by(|one, other| lag(other).total_cmp(&lag(one)));
         let mut by_second: BTreeMap<_, Vec<_>> = BTreeMap::new();
         each.iter().flat_map(|it| &it.seconds).for_each(|(&second, it)| by_second.entry(second).or_default().push(it));
         let median = Machine {
@@ -113,6 +112,8 @@ impl Machines {
             means: sum_up(each.iter().map(|machine| &machine.means), median),
             seconds: by_second.into_iter().map(|(second, all)| (second, sum_up(all, median))).collect(),
         };
+        let behind = |machine: &Machine| machine.worst_second(&median).map_or(0.0, |(_, lag, usual)| lag - usual);
+        each.sort_by(|one, other| behind(other).total_cmp(&behind(one)));
         each.iter_mut().skip(Self::SLOWEST).for_each(|machine| machine.seconds.clear());
         Self { median, each }
     }
@@ -122,14 +123,12 @@ impl Machines {
         &self.each[..self.each.len().min(Self::SLOWEST)]
     }
 
-    /// When a machine lagged most, and which of its gauges were out of line then.
+    /// When a machine was furthest behind, and which of its gauges were out of line then.
     pub fn explain(&self, machine: &Machine) -> Option<String> {
-        /// The seconds after an OK in which its transaction is on its way.
-        const SPAN: u64 = 3;
-        let lags = machine.seconds.iter().filter_map(|(&second, it)| Some((second, *it.get(&Gauge::Lag)?)));
-        let (second, lag) = lags.max_by(|one, other| one.1.total_cmp(&other.1))?;
-        let usual = Gauge::Lag.show(self.median.seconds.get(&second)?);
-        let then = sum_up(machine.seconds.range(second..).take(SPAN as usize + 1).map(|(_, it)| it), mean);
+        let (second, lag, usual) = machine.worst_second(&self.median)?;
+        // While those transactions were on their way.
+        let on_their_way = second..=second + 1 + (lag / 1e3) as u64;
+        let then = sum_up(machine.seconds.range(on_their_way).map(|(_, it)| it), mean);
         let suspects = [
             (Gauge::Stolen, 10.0, "the hypervisor took {}% of its cores"),
             (Gauge::Busy, 90.0, "its cores were {}% busy"),
@@ -142,13 +141,23 @@ impl Machines {
         let causes: Vec<_> = found.map(|(gauge, _, words)| words.replace("{}", &gauge.show(&then))).collect();
         let cause =
             if causes.is_empty() { "Nothing was amiss on it".into() } else { format!("Then {}", causes.join(", ")) };
-        Some(format!("{} lagged most at {second} s: {lag:.0} ms, and the median {usual}. {cause}.", machine.name))
+        Some(format!(
+            "{} was furthest behind at {second} s: {lag:.0} ms, and the median {usual:.0}. {cause}.",
+            machine.name
+        ))
     }
 }
 
 impl Machine {
     pub(crate) fn new(name: String, last_for: f32, seconds: BTreeMap<u64, Readings>) -> Self {
         Self { name, last_for, means: sum_up(seconds.values(), mean), seconds }
+    }
+
+    /// The second in which its lag was furthest above the median's, and those two lags.
+    fn worst_second(&self, median: &Self) -> Option<(u64, f32, f32)> {
+        let lag = |machine: &Self, second| machine.seconds.get(&second)?.get(&Gauge::Lag).copied();
+        let lags = self.seconds.keys().filter_map(|&second| Some((second, lag(self, second)?, lag(median, second)?)));
+        lags.max_by(|one, other| (one.1 - one.2).total_cmp(&(other.1 - other.2)))
     }
 }
 

@@ -89,6 +89,6 @@ fn the_slowest_machine_is_named_with_its_cause() {
         records[machine].note(Note::Readings(second, [(Gauge::Stolen, stolen), (Gauge::Busy, 70.0)].into()));
     }
     let text = merge(&records).unwrap().to_string();
-    let line = "b asia lagged most at 0 s: 2000 ms, and the median 1000. Then the hypervisor took 45% of its cores.\n  a europe";
+    let line = "b asia was furthest behind at 0 s: 2000 ms, and the median 1000. Then the hypervisor took 45% of its cores.\n  a europe";
     assert!(text.contains(line), "{text}");
 }
