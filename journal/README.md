@@ -68,6 +68,7 @@ The entries below were written of the first design. Their findings led to the se
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](audit-of-promises.md) | An outsider's recorder, what it found, and which tests had been eased |
 | [fleet](fleet.md) | One verdict from many machines that never compare notes |
+| [fleet-real-network](fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](html-report.md) | A page that may be forwarded without its author |
 | [sweep](sweep.md) | Every scenario over many seeds, shrunk; and a simulator in which processors and paths can be slow |

@@ -25,6 +25,8 @@ arrival among each group of its nodes that the faults treat alike, which is usua
 
 ## Where the proxy goes
 
+This is now `--emulate`. The usual way has [no proxy](fleet-real-network.md).
+
 A cap belongs to a node, and a link has two. To enforce both exactly, a link would pass through a proxy at each end, and
 the proxy is a large part of the harness. So it passes only the dialler's, and a listener's cap, which is the loose one,
 is checked afterwards in place of being enforced across machines. The kernel's own shaping would need no proxy, but needs

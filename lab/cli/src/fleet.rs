@@ -61,7 +61,7 @@ pub struct RunFlags {
     /// Have the kernel hold each node to its cap, which takes root. Otherwise a run in which one exceeds it cannot pass
     #[arg(long, conflicts_with = "emulate")]
     shape: bool,
-    /// Make the scenario's delays, caps and partitions in a proxy, which costs about as much CPU as the nodes do
+    /// Make the scenario's delays, caps and partitions in a proxy, which takes over a third more CPU
     #[arg(long)]
     emulate: bool,
     /// Hold each listener to its cap over all its links together, at the price of a second proxy for each link
