@@ -52,6 +52,9 @@ The entries below were written of the first design. Their findings led to the se
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](clean-stop.md) | What a stopping node waits for, and what that proves against liars |
 | [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
+| [pins-and-bans](pins-and-bans.md) | Keys that last only where they are pinned, and who may choose a node's peers |
+| [reachability](reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
+| [live-page](live-page.md) | A page that needs no build and has no power, and a delivery time that costs 4 ns |
 | [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [log-formats](log-formats.md) | What had to change for libraries to write the log |

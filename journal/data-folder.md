@@ -23,7 +23,8 @@ A folder from before this record takes the settings of its next start. Nothing i
 
 ## The key
 
-Peers use the key to notice a second link to one node, or a link to themselves. Nobody pins or trusts one.
+Peers use the key to notice a second link to one node, or a link to themselves. Nobody pinned or trusted one then. A node that is to be pinned
+now [names a key file](pins-and-bans.md).
 
 - **Keep it, and tie it to the machine or the folder's inode.** A cloned disk image has the same inodes, and often the same machine ID.
   Not built.

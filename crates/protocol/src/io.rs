@@ -19,7 +19,7 @@ pub enum Input {
     Policy(Box<Policy>),
     /// The operator wants this link closed.
     Drop(LinkId),
-    /// The name in an [`Output::Dial`] has several addresses. It comes before the dial's outcome.
+    /// The name in an [`Output::Dial`] has these addresses. It comes before the dial's outcome.
     Resolved { name: Address, addresses: Vec<Address> },
     /// An earlier run [remembered](crate::Relay::remembered) this. It comes after the seeds, and before the first tick.
     Recalled(Remembered),

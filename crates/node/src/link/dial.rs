@@ -46,10 +46,8 @@ impl Network {
         let mut found: Vec<_> = self.lookups.run(move || name.to_socket_addrs()).await??.collect();
         // One that does not answer uses up the whole attempt, so it must not always come first.
         found.shuffle(&mut rand::rng());
-        if found.len() > 1 {
-            let addresses = found.iter().map(|&socket| socket.into()).collect();
-            self.report(News::Resolved { name: address.clone(), addresses }).await;
-        }
+        let addresses = found.iter().map(|&socket| socket.into()).collect();
+        self.report(News::Resolved { name: address.clone(), addresses }).await;
         Ok(found)
     }
 }

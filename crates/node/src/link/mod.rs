@@ -61,7 +61,7 @@ pub(crate) struct Network {
 pub(crate) enum News {
     /// A handshake is done. [`Network::open`] makes a link of it.
     Connected { channel: Box<Channel>, dialled: Option<Address> },
-    /// The name that is being dialled has several addresses.
+    /// The name that is being dialled has these addresses.
     Resolved { name: Address, addresses: Vec<Address> },
     /// A dial came to nothing, for this reason.
     DialFailed(Address, String),

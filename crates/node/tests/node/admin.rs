@@ -2,11 +2,11 @@
 
 use serde_json::{Value, json};
 use std::io::Write;
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::Ordering::SeqCst;
 use tidewire_node::{Config, Node, StartError};
 
-use crate::harness::{TestNode, answer, eventually, payment};
+use crate::harness::{TestNode, answer, eventually, forward, payment};
 
 fn status(node: &TestNode) -> Value {
     node.json("GET", "/v1/status", b"")
@@ -104,11 +104,14 @@ fn only_the_operator_changes_a_node() {
 #[test]
 fn a_listener_that_advertises_a_closed_port_says_so() {
     let seed = TestNode::start(|config| config.relay.outbound = 0);
-    let [sound, astray] = [None, "127.0.0.1:1".parse().ok()].map(|advertise| {
+    let front = TcpListener::bind("127.0.0.1:0").unwrap();
+    let name = format!("localhost:{}", front.local_addr().unwrap().port());
+    let [sound, named, astray] = [None, name.parse().ok(), "127.0.0.1:1".parse().ok()].map(|advertise| {
         let pinned = vec![seed.node.listen_address().unwrap().into()];
         TestNode::start(|config| (config.pinned, config.advertise, config.relay.outbound) = (pinned, advertise, 0))
     });
-    eventually("one is dialled back", || status(&sound)["reachable"] == true);
-    eventually("the other gives up", || status(&astray)["reachable"] == false);
+    forward(front, named.node.listen_address().unwrap());
+    eventually("two are dialled back", || [&sound, &named].iter().all(|node| status(node)["reachable"] == true));
+    eventually("the third gives up", || status(&astray)["reachable"] == false);
     assert_eq!((sound.metric("tidewire_reachable"), astray.metric("tidewire_reachable")), (1, 0));
 }

@@ -28,8 +28,11 @@ impl Links {
 
     /// A name that was dialled has these addresses. If it is a seed, they are as good as named by one.
     pub fn resolved(&mut self, context: &mut Context, name: &Address, addresses: Vec<Address>) {
+        if context.config.advertised.as_ref() == Some(name) {
+            self.own_name_resolved(context, addresses.clone());
+        }
         // A name that comes with a key stands for one node.
-        if self.dialer.book.is_seed(name) && self.required_key(name).is_none() {
+        if addresses.len() > 1 && self.dialer.book.is_seed(name) && self.required_key(name).is_none() {
             let others = addresses.into_iter().filter(Address::is_unicast);
             self.dialer.book.add_from_seed(&mut context.random, name, others);
         }

@@ -7,6 +7,8 @@
 //!   only cause a warning: nothing else goes by the verdict.
 //! - A request may name somebody else's address. So a link gets one dial a minute, of a few hundred bytes at most, and a
 //!   peer on the open network gets none into a private one.
+//! - It may not give a name, which could lead anywhere, and whose server could tie up the node's look-ups. A listener
+//!   that advertises one dials it itself, to learn the IP address to ask for.
 
 use std::time::Duration;
 
@@ -34,7 +36,9 @@ pub(super) struct Reachability {
     /// Requests since somebody last dialled in.
     requests: usize,
     ask_at: Option<Instant>,
-    /// The dials that this node is making for its peers.
+    /// The peer to ask, once the advertised name has been looked up.
+    helper: Option<LinkId>,
+    /// The dials that are to give no link: those for peers, and that of the node's own name.
     dialling: Vec<Address>,
 }
 
@@ -49,6 +53,11 @@ impl Reachability {
         self.dialling.iter().position(|it| it == address).map(|at| self.dialling.swap_remove(at)).is_some()
     }
 
+    fn dial(&mut self, context: &mut Context, address: Address) {
+        self.dialling.push(address.clone());
+        context.output(Output::Dial(address));
+    }
+
     /// Asks the next of these peers, if it is time.
     fn tick(&mut self, context: &mut Context, helpers: &[LinkId]) {
         if helpers.is_empty() || context.now < *self.ask_at.get_or_insert(context.now + TIMEOUT) {
@@ -57,9 +66,15 @@ impl Reachability {
         if self.requests >= REQUESTS_TO_JUDGE {
             self.verdict = Some(false);
         }
-        // A listener that advertises nothing has nothing to ask for, and gets the same verdict.
-        if let Some(address) = context.config.advertised.clone() {
-            context.send(helpers[self.requests % helpers.len()], Message::DialBack(address));
+        let helper = helpers[self.requests % helpers.len()];
+        match context.config.advertised.clone() {
+            Some(address) if address.socket().is_some() => context.send(helper, Message::DialBack(address)),
+            Some(name) if !self.dialling.contains(&name) => {
+                self.helper = Some(helper);
+                self.dial(context, name);
+            }
+            // With nothing to ask for, it gets the same verdict.
+            _ => {}
         }
         self.requests += 1;
         self.ask_at = Some(context.now + if self.verdict == Some(false) { REVIEW_INTERVAL } else { TIMEOUT });
@@ -77,16 +92,25 @@ impl Links {
         }
     }
 
+    /// The advertised name has these addresses. Each request tries the next.
+    pub(super) fn own_name_resolved(&mut self, context: &mut Context, mut addresses: Vec<Address>) {
+        addresses.sort_unstable();
+        let address = addresses.iter().cycle().nth(self.reachability.requests);
+        let helper = self.reachability.helper.take().filter(|helper| self.peers.contains_key(helper));
+        if let Some((helper, address)) = helper.zip(address) {
+            context.send(helper, Message::DialBack(address.clone()));
+        }
+    }
+
     /// A peer asks to be dialled at this address.
     pub fn dial_back(&mut self, context: &mut Context, id: LinkId, advertised: Address) {
         let Some(peer) = self.peers.get_mut(&id).filter(|_| context.config.discovers) else { return };
         let Link { dialled_back_at, .. } = peer.link;
         let is_due = dialled_back_at.is_none_or(|at| context.now - at >= DIAL_BACK_INTERVAL);
-        let address = peer.link.locate(advertised).filter(|address| !self.bans.has_address(address));
+        let address = peer.link.locate(advertised).filter(|it| it.socket().is_some() && !self.bans.has_address(it));
         if let Some(address) = address.filter(|_| is_due && self.reachability.dialling.len() < DIAL_BACKS_MAX) {
             peer.link.dialled_back_at = Some(context.now);
-            self.reachability.dialling.push(address.clone());
-            context.output(Output::Dial(address));
+            self.reachability.dial(context, address);
         }
     }
 }

@@ -41,7 +41,7 @@ pub enum Message {
     OldHello(u64),
     /// Other listeners. Only a listener sends it: once, before its greeting or in place of one.
     Addresses(Vec<Address>),
-    /// Dial me here, and hang up after the handshake, so that I know that I can be reached.
+    /// Dial me at this IP address, and hang up after the handshake, so that I know that I can be reached.
     DialBack(Address),
     /// A message of a later version, of this type and with so many bytes. It is skipped.
     Unknown { kind: u8, size: usize },

@@ -23,6 +23,7 @@ fn a_listener_that_nobody_has_dialled_learns_whether_anybody_could() {
         (at("192.0.2.1:7400"), false),
         (Some(address_of(ALICE)), false),
         (at("10.0.0.1:7400"), false),
+        (at("no-such-name.example.org:7400"), false),
         (None, false),
     ];
     for (address, is_reachable) in cases {
@@ -57,8 +58,8 @@ fn peers_that_dial_their_seeds_alone_are_no_evidence() {
 }
 
 #[test]
-fn a_peer_gets_one_dial_a_minute_and_none_into_a_private_network() {
-    for (victim, dials) in [("192.0.2.1:80", 1), ("10.0.0.1:80", 0)] {
+fn a_peer_gets_one_dial_a_minute_and_none_into_a_private_network_or_to_a_name() {
+    for (victim, dials) in [("192.0.2.1:80", 1), ("10.0.0.1:80", 0), ("slow.example.org:80", 0)] {
         let mut network = bob_advertises(None, true);
         for _ in 0..50 {
             network.forge(BOB, ALICE, Message::DialBack(victim.parse().unwrap()));
