@@ -1,8 +1,8 @@
 //! Payees that wait on one node, which relays the peak between two others.
 //!
 //! The nodes are in a line, and have the example's rule for signed payments. Of 7,000 payments a second, 6,000 are
-//! submitted to the first, and the awaited ones to the second. Each waiter has a connection of its own, and stays after
-//! its answer, so their number is level. It is timed from the node's `admitted_at_ms` until it has the payment's bytes.
+//! submitted to the first, and the awaited ones to the second. Each waiter has a connection of its own, and but for a burst
+//! stays after its answer, so their number is level. It is timed from the node's `admitted_at_ms` until it has the payment's bytes.
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -10,7 +10,7 @@ use ed25519_zebra::SigningKey;
 use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
-use tidewire_client::{AdmissionsQuery, Answer, Client, Start, Transaction, TransactionId};
+use tidewire_client::{AdmissionsQuery, Answer, BATCH_LENGTH_MAX, Client, Start, Transaction, TransactionId};
 use tidewire_payments::{Payment, keys};
 use tidewire_transaction::Lifetime;
 use tokio::sync::mpsc;
@@ -28,6 +28,7 @@ const AWAITED_RATE: u64 = 1000;
 const AWAITED_BATCH: usize = 10;
 /// Waiters that connect at once. The kernel's queue for a listener holds 1,024.
 const CONNECTING_MAX: usize = 500;
+const GREEDY_READERS: usize = 300;
 const WAIT: Duration = Duration::from_secs(240);
 const WARM_UP: Duration = Duration::from_secs(10);
 
@@ -46,6 +47,10 @@ enum Way {
     Nobody,
     ById,
     ByKey,
+    /// By key, while others read and search the whole log as fast as they can.
+    BesideGreed,
+    /// By ID, and all the payments are submitted at once.
+    InABurst,
 }
 
 struct Line {
@@ -60,9 +65,10 @@ pub async fn measure(folder: &Path, Options { waiters, rounds }: Options) -> Res
     let shape = Shape { rate: PEAK_RATE - AWAITED_RATE, ..Shape::PEAK };
     let load = Load::start_sponsored(&line.nodes[0], shape, Some(line.sponsor));
     sleep(WARM_UP).await;
-    for way in [Way::Nobody, Way::ById, Way::ByKey].repeat(rounds) {
+    for way in [Way::Nobody, Way::ById, Way::ByKey, Way::BesideGreed, Way::InABurst].repeat(rounds) {
         line.wait(way, waiters).await?;
     }
+    println!("until=relayed: {}", line.time_receipts().await?);
     line.resume_after_crash(waiters).await?;
     let mut ledger = Ledger::default();
     load.stop_beside(line.submitted, &mut ledger).await?;
@@ -93,15 +99,17 @@ impl Line {
             }
             until_seated(node, &mut tasks).await?;
         }
+        let greedy = (0..GREEDY_READERS).filter(|_| way == Way::BesideGreed);
+        let greedy = JoinSet::from_iter(greedy.map(|number| read_greedily(node.client.clone(), number)));
         let (from_ms, began, cpu_before) = (now_ms(), Instant::now(), node.cpu_time()?);
-        let answers = submit(&node.client, &payments).await?;
+        let answers = submit(&node.client, &payments, way == Way::InABurst).await?;
         let cores = (node.cpu_time()? - cpu_before).as_secs_f64() / began.elapsed().as_secs_f64();
         let (to_ms, mut heard_at) = (now_ms(), Vec::new());
         while heard_at.len() < tasks.len() {
             heard_at.extend(timeout(WAIT, hearings.recv()).await.context("a waiter was never answered")?);
         }
         let megabytes = node.peak_megabytes()?;
-        drop(tasks);
+        drop((tasks, greedy));
         sleep(Duration::from_secs(3)).await;
 
         let [sent, admitted, relayed] =
@@ -120,6 +128,18 @@ impl Line {
         Ok(())
     }
 
+    async fn time_receipts(&mut self) -> Result<Times> {
+        let mut times = Vec::new();
+        for _ in 0..100 {
+            let (payment, began) = (Payment::sample(now_ms(), &self.sponsor), Instant::now());
+            let answer = self.nodes[1].client.submit_until_relayed(&payment).await?;
+            ensure!(matches!(answer, Answer::Accepted { relayed: Some(true), .. }), "the answer was {answer:?}");
+            times.push(began.elapsed());
+            self.submitted.push(*payment.id());
+        }
+        Ok(times.into_iter().collect())
+    }
+
     /// All payees come back at once, to a node that has missed their payments and remembers nothing of their keys.
     async fn resume_after_crash(&mut self, count: usize) -> Result<()> {
         let (payments, [first, node, _]) = (self.sign(count), &mut self.nodes);
@@ -127,7 +147,7 @@ impl Line {
         let mut stream = node.client.admissions(&query).await?;
         stream.next().await?;
         let (cursor, began) = (stream.cursor().map(String::from), Instant::now());
-        submit(&first.client, &payments).await?;
+        submit(&first.client, &payments, false).await?;
         node.crash().await?;
         let (behind, began) = (began.elapsed(), Instant::now());
         let (mut tasks, (heard, mut hearings)) = (JoinSet::new(), mpsc::unbounded_channel());
@@ -162,10 +182,12 @@ async fn wait_for(
     heard: mpsc::UnboundedSender<(TransactionId, u64)>,
 ) -> Result<()> {
     let id = *payment.id();
-    if way == Way::ById {
+    if matches!(way, Way::ById | Way::InABurst) {
         ensure!(client.wait_for(&id, WAIT).await?.is_some(), "{id} did not come");
         heard.send((id, now_ms()))?;
-        client.wait_for(&TransactionId { hash: [0; 32], ..id }, WAIT).await?;
+        if way == Way::ById {
+            client.wait_for(&TransactionId { hash: [0; 32], ..id }, WAIT).await?;
+        }
         return Ok(());
     }
     let key = Some(payment.payload()[..32].to_vec());
@@ -180,6 +202,20 @@ async fn wait_for(
     Ok(())
 }
 
+/// Asks for all of the log, for a key that it lacks, or for its last second, over and over.
+async fn read_greedily(client: Client, number: usize) -> Result<()> {
+    loop {
+        let query = match number % 3 {
+            0 => AdmissionsQuery { bodies: true, ..Default::default() },
+            1 => AdmissionsQuery { key: Some(rand::random::<[u8; 32]>().into()), ..Default::default() },
+            _ => AdmissionsQuery { from: Start::At(now_ms() - 1000), bodies: true, ..Default::default() },
+        };
+        // A node that is short of memory hangs up on some.
+        let Ok(mut stream) = client.admissions(&query).await else { continue };
+        while let Ok(Some(_)) = stream.next().await {}
+    }
+}
+
 async fn until_seated(node: &Node, tasks: &mut JoinSet<Result<()>>) -> Result<()> {
     while node.waiters().await? < tasks.len() {
         if let Some(outcome) = tasks.try_join_next() {
@@ -192,10 +228,10 @@ async fn until_seated(node: &Node, tasks: &mut JoinSet<Result<()>>) -> Result<()
 }
 
 /// Returns how long each batch took, from when it was due until all of it was accepted.
-async fn submit(client: &Client, payments: &[Transaction]) -> Result<Times> {
-    let (mut ticks, mut requests) =
-        (interval(Duration::from_secs(AWAITED_BATCH as u64) / AWAITED_RATE as u32), JoinSet::new());
-    for batch in payments.chunks(AWAITED_BATCH) {
+async fn submit(client: &Client, payments: &[Transaction], is_burst: bool) -> Result<Times> {
+    let mut ticks = interval(Duration::from_secs(AWAITED_BATCH as u64) / AWAITED_RATE as u32);
+    let mut requests = JoinSet::new();
+    for batch in payments.chunks(if is_burst { BATCH_LENGTH_MAX } else { AWAITED_BATCH }) {
         let (due, client, batch) = (ticks.tick().await, client.clone(), batch.to_vec());
         requests.spawn(async move {
             while client.submit_batch(&batch).await?.iter().any(|it| !matches!(it, Answer::Accepted { .. })) {

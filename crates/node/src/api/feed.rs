@@ -1,6 +1,9 @@
 //! One client's way through the log, whether it reads lines, events or pages.
 //!
 //! A feed is only a position in the log and a filter. One that is not being read is not polled, and holds nothing back.
+//!
+//! However many feeds are busy, they keep a submitter waiting for three steps at most: they take turns on the API's
+//! thread, and what they need from the disk comes through two places.
 
 use serde::Deserialize;
 use std::num::NonZeroU64;
@@ -16,6 +19,7 @@ use super::portable::{Portable, Resumed};
 use super::waiters::Topic;
 use super::{Api, stopping, too_many_waiters};
 use crate::crowd::{Client, Purpose, Reservation};
+use crate::errands::Errands;
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -180,7 +184,7 @@ impl Feed {
             tokio::task::yield_now().await;
         }
         let found;
-        (found, self.progress) = self.api.read_step(&mut self.log).await?;
+        (found, self.progress) = read_step(&mut self.log, &self.api.searches).await?;
         Ok(found)
     }
 
@@ -214,16 +218,15 @@ impl Feed {
     }
 }
 
-impl Api {
-    /// Reads a step of the log: on this thread if that part is in memory.
-    pub(super) async fn read_step(&self, log: &mut Admissions) -> Result<(Vec<Admission>, Progress), Problem> {
-        let mut found = Vec::new();
-        if let Some(progress) = log.read_recent(&mut found) {
-            return Ok((found, progress));
-        }
-        let mut moved = log.clone();
-        let progress;
-        (progress, found, *log) = self.off_thread(move || (moved.read(&mut found), found, moved)).await?;
-        Ok((found, progress))
+/// Reads a step of the log: on this thread if that part is in memory, and otherwise as an errand.
+pub(super) async fn read_step(log: &mut Admissions, errands: &Errands) -> Result<(Vec<Admission>, Progress), Problem> {
+    let mut found = Vec::new();
+    if let Some(progress) = log.read_recent(&mut found) {
+        return Ok((found, progress));
     }
+    let mut copy = log.clone();
+    let step = errands.run(move || (copy.read(&mut found), found, copy));
+    let (progress, found, advanced) = step.await.map_err(|_| stopping())?;
+    *log = advanced;
+    Ok((found, progress))
 }

@@ -75,7 +75,7 @@ pub(crate) struct Api {
     pub crowd: Crowd,
     pub pool: Reader,
     pub reads: Errands,
-    /// Reads that a few bytes of a request can make long. They have fewer threads, so that other reads always find one.
+    /// Reading through the log, which may take minutes. It has fewer threads, so that other reads always find one.
     pub searches: Errands,
     /// Whoever reads the log on the API's thread holds this, so that all of them together delay others by one step.
     pub turn: tokio::sync::Mutex<()>,

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Api;
+use super::feed::read_step;
 use super::keys::Key;
 
 /// How often the watcher looks. A waiter hears of an admission half of this later, on average.
@@ -128,7 +129,7 @@ impl Api {
         let log_after = |cursor| self.pool.admissions(Some(cursor), NonZeroU64::MIN).in_any_order();
         let (mut log, mut wanted_at) = (log_after(start), Instant::now());
         loop {
-            let (found, progress) = self.read_step(&mut log).await.ok()?;
+            let (found, progress) = read_step(&mut log, &self.reads).await.ok()?;
             let end = log.cursor();
             if end.position() < start.position() {
                 // The log has started anew, to show what a wrong clock had hidden. Each stream sees to that itself.
