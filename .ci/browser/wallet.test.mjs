@@ -1,0 +1,71 @@
+// `examples/wallet.html`, served from another origin than the nodes'.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { describe, it } from "node:test";
+import { open, shows, startNode } from "./harness.mjs";
+
+/** Returns its origin. */
+async function serveWallet(test) {
+  const html = readFileSync(new URL("../../examples/wallet.html", import.meta.url));
+  const server = createServer((_, response) => response.setHeader("Content-Type", "text/html").end(html));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  test.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+const openWallet = (test, origin, ...nodes) => open(test, `${origin}/?${nodes.map((node) => `node=${new URL(node.url).origin}`).join("&")}`);
+
+async function pay(page, payment) {
+  await page.getByLabel("Payment").fill(payment);
+  await page.getByRole("button", { name: "Pay" }).click();
+}
+
+describe("a wallet in a browser", { concurrency: true }, () => {
+  it("pays, sees payments arrive, and misses none when its node dies", async (test) => {
+    const origin = await serveWallet(test);
+    const spare = await startNode(test, `--api-allow-origin=${origin}`, "--listen=127.0.0.1:0");
+    const node = await startNode(test, `--api-allow-origin=${origin}`, `--seed=${spare.listen}`);
+    const { page } = await openWallet(test, origin, node, spare);
+    await shows(page, "#following", "Following");
+    await pay(page, "Ada pays Ben 10 €");
+    await shows(page, "#sent li", "Ada pays Ben 10 € accepted, and relayed");
+    await shows(page, "#arrived li", "Ada pays Ben 10 €");
+
+    // The page cannot reach the spare node until the next payment is there, so that one is not new to it.
+    let reconnect;
+    const held = new Promise((resolve) => (reconnect = resolve));
+    await page.route(`${spare.url}**`, (route) => held.then(() => route.continue()));
+    await node.stop("SIGKILL");
+    execFileSync("tidewire", ["submit", "--quiet", `--api=${spare.url}`], { input: "Cy pays Ada 4" });
+    reconnect();
+    await shows(page, "#arrived li", "Cy pays Ada 4");
+    assert.equal(await page.locator("#arrived li").count(), 2);
+    if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/wallet.png` });
+  });
+
+  it("says when a payment has not left its node", async (test) => {
+    const origin = await serveWallet(test);
+    const { page } = await openWallet(test, origin, await startNode(test, "--api-allow-origin=*"));
+    await pay(page, "Ada pays Ben 10");
+    await shows(page, "#sent li", "accepted, but no peer is known to have it");
+  });
+
+  it("can neither pay nor read from an origin that is not allowed", async (test) => {
+    const [origin, node] = [await serveWallet(test), await startNode(test, "--api-allow-origin=https://wallet.example")];
+    const { page } = await openWallet(test, origin, node);
+    await pay(page, "Ada pays Mallory 10");
+    await shows(page, "#sent li", `does not allow ${origin}`);
+    await shows(page, "#following", "No answer");
+    // A page may send this without asking first.
+    await page.evaluate(async (url) => {
+      const body = new Uint8Array([1, ...new Uint8Array(9)]);
+      new DataView(body.buffer).setBigUint64(1, BigInt(Date.now()));
+      await fetch(url, { method: "POST", mode: "no-cors", body }).catch(() => {});
+    }, `${node.url}v1/transactions`);
+    assert.equal((await (await fetch(`${node.url}v1/status`)).json()).transactions, 0);
+  });
+});
