@@ -131,11 +131,9 @@ impl Feed {
                 sleep(FOLLOW_INTERVAL).await;
             }
             let mut found = match self.key.clone() {
-                Some(key) if !self.manner.follows => self.step_by_key(key, deadline).await?,
-                _ => self.step(deadline).await?,
+                Some(key) => self.step_by_key(key, deadline).await?,
+                None => self.step(deadline).await?,
             };
-            let key_of = |it: &Admission| self.api.keys.as_ref().and_then(|keys| keys.of(&it.transaction));
-            found.retain(|admission| self.key.is_none() || key_of(admission) == self.key);
             self.overlap.iter().for_each(|overlap| overlap.leave_out(&mut self.log, &mut found));
             found.retain(|admission| self.is_wanted(admission));
             let is_late = Instant::now() >= if self.is_at_end() { deadline } else { search_deadline };

@@ -15,7 +15,7 @@ use super::answer::Problem;
 use crate::Validator;
 
 /// Ten minutes of the peak. Beyond it, the filters that were made first are dropped.
-const FILTERS_SIZE_MAX: usize = 0;
+const FILTERS_SIZE_MAX: usize = 16 << 20;
 /// A filter of fewer keys takes in the stretch that follows it.
 const FILTER_KEYS_MIN: usize = 1024;
 const FILTER_OVERHEAD: usize = 128;
