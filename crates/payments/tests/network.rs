@@ -33,6 +33,15 @@ async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_no
 }
 
 #[tokio::test]
+async fn a_payee_watches_its_own_account() {
+    let (node, own) = (Process::start(&[]), sample(&[]));
+    accept(&node.client, &Payment::sample(SystemClock.unix_ms(), &SPONSOR_KEY.into())).await;
+    accept(&node.client, &own).await;
+    let watch = ["watch", "--no-follow", "--key", &HEX.encode(&[2; 32]), "--api", node.client.address()];
+    assert_eq!(output(Command::new(NODE).args(watch)), Ok(format!("{}\n", own.id()).into_bytes()));
+}
+
+#[tokio::test]
 async fn an_overheard_payment_cannot_be_wrapped_anew_by_a_client_or_by_a_peer() {
     let (victim, overheard) = (Process::start(&[]), sample(&[]));
     accept(&victim.client, &overheard).await;

@@ -20,6 +20,8 @@ use crate::{Admission, Admissions, AdmissionsQuery, Error, Readiness, Start};
 const GRACE: Duration = Duration::from_secs(5);
 /// After this long without a line, the node is asked whether all is well.
 const QUIET: Duration = Duration::from_secs(2);
+/// For one key, quiet is the rule, and thousands of payees must not all ask every 2 s.
+const QUIET_FOR_KEY: Duration = Duration::from_secs(15);
 /// IDs remembered in order to drop repeats: 70 s at 7,000 a second, in about 40 MB.
 const REMEMBERED_MAX: usize = 500_000;
 
@@ -144,7 +146,8 @@ impl Follower {
             let client = &self.network.shared.nodes[number].client;
             (self.stream, self.node) = (Some(within(ANSWER_TIMEOUT, client.admissions(&query)).await?), number);
         }
-        match timeout(QUIET, self.read_past_heartbeats()).await {
+        let quiet = if self.query.key.is_some() { QUIET_FOR_KEY } else { QUIET };
+        match timeout(quiet, self.read_past_heartbeats()).await {
             Ok(arrivals) => arrivals.map_err(Setback::Failed),
             Err(_) => self.explain_quiet().await.map(|()| Some(Vec::new())),
         }

@@ -1,5 +1,5 @@
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_client::{
     Answer, Arrival, BATCH_LENGTH_MAX, FollowOptions, Follower, Network, Start, Transaction, TransactionId,
 };
@@ -105,6 +105,16 @@ async fn both_hold(nodes: [&Node; 2], id: &TransactionId) -> bool {
     matches!(tokio::join!(first.transaction(id), second.transaction(id)), (Ok(Some(_)), Ok(Some(_))))
 }
 
+/// Nothing may be delivered meanwhile.
+async fn follow_until_position(follower: &mut Follower, is_wanted: impl Fn(&str) -> bool) {
+    let began = Instant::now();
+    while !follower.position().is_some_and(|position| is_wanted(&position.to_string())) {
+        assert!(began.elapsed() < DEADLINE, "it is at {:?}", follower.position());
+        // A node that is slow to answer is a setback too.
+        assert!(!matches!(timeout(Duration::from_secs(3), follower.next()).await, Ok(Ok(_))));
+    }
+}
+
 async fn accept_all(node: &Node, transactions: &[Transaction]) {
     let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
     for batch in transactions.chunks(BATCH_LENGTH_MAX) {
@@ -131,9 +141,7 @@ async fn a_new_process_on_another_node_is_given_a_partitions_backlog_and_late_st
     let mut follower = nodes.follow(FollowOptions::default());
     follow_to(&mut follower, *common[2999].id()).await;
     // On a busy machine the node's first checkpoint may come only with a heartbeat.
-    while !follower.position().unwrap().to_string().contains('~') {
-        _ = timeout(Duration::from_secs(1), follower.next()).await;
-    }
+    follow_until_position(&mut follower, |position| position.contains('~')).await;
     first.kill();
     let last = pay(&network(&[&second]), "last").await;
     let mut reborn = nodes.follow(FollowOptions { after: follower.position(), ..FollowOptions::default() });
@@ -148,9 +156,7 @@ async fn a_follower_from_now_that_has_had_nothing_yet_misses_nothing_while_it_mo
     pay(&network(&[&first]), "before its start").await;
     let options = FollowOptions { from: Start::Now, ..FollowOptions::default() };
     let mut follower = network(&[&first, &second]).follow(options);
-    while follower.position().is_none() {
-        timeout(Duration::from_millis(100), follower.next()).await.unwrap_err();
-    }
+    follow_until_position(&mut follower, |_| true).await;
     first.kill();
     let meanwhile = pay(&network(&[&second]), "while it follows nobody").await;
     assert_eq!(ids(&follow_to(&mut follower, meanwhile).await), [meanwhile]);
