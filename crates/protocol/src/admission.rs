@@ -4,65 +4,69 @@
 //! only dial, and nobody has them as outbound peers. So their word travels two hops, each at once:
 //!
 //! 1. A node that cannot keep up with the flood tells its peers that it **is behind**.
-//! 2. A listener tells its peers that it **sees overload** if it is behind itself, or if a third of the netgroups that
-//!    have dialled it are. Those are strangers, so traffic must bear them out: the flood has surged, or they are pulling.
-//! 3. A node takes nothing from clients while three in four of its outbound peers see overload, and it does too, or the
-//!    flood is failing it. Liars therefore need nearly all of its links, and longer paths alone put nobody behind.
+//! 2. A listener tells its peers that it **sees overload** if it is behind itself, or from when a third of the netgroups
+//!    that have dialled it are until few are. Those are strangers, so something must bear them out: the flood has surged,
+//!    they are pulling, or the listener's own line or processor has a standing queue.
+//! 3. A node **shuts its door** while three in four of its outbound peers see overload, if it has lately seen some sign of
+//!    that itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind.
+//! 4. It reopens for a share of the time, which is the smaller the longer it was shut, and soon doubles. That is TCP's
+//!    slow start, on a share and not a rate, so nothing depends on how many nodes there are or on which have clients.
 //!
-//! It reopens at the rate that it has averaged, the closed time included, which is its share of what the network has been
-//! carrying. That limit rises ever faster, as CUBIC's window does, until it no longer turns anybody away.
+//! The thresholds are sticky so that all doors shut and open together. Clients that are turned away try elsewhere, so
+//! a few doors that stayed open would let in the whole load.
 
+use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Instant;
+use crate::context::Context;
 use crate::links::Links;
 use crate::measure::Rate;
 use crate::wire::Strain;
 
-const AVERAGED_OVER: Duration = Duration::from_secs(5);
-/// The limit trebles in this time, and is eleven times as high after twice that.
-const TREBLES_AFTER: Duration = Duration::from_secs(10);
-/// The limit, in transactions a second, for a node that has had no clients.
-const LIMIT_MIN: f64 = 2.0;
-/// The flood has surged if it is this much above its average.
+/// The flood has surged if it is this much above its average over this time.
 const SURGE: f64 = 1.2;
+const AVERAGED_OVER: Duration = Duration::from_secs(5);
 /// Peers are pulling, or the flood is failing this node, if pulls are this share of what it admits.
 const SERVED_SHARE: f64 = 0.05;
 const PULLED_SHARE: f64 = 0.25;
+/// One in so many diallers that are behind start a listener's alarm, and keep it going.
+const ALARM_FROM_ONE_IN: usize = 3;
+const ALARM_UNTIL_ONE_IN: usize = 6;
+/// Longer than it takes to work off what a sudden overload lets in.
+const SIGN_LIFE: Duration = Duration::from_secs(20);
+/// The door's share halves in so long while it is shut, and doubles in so long afterwards.
+const HALVES_IN: Duration = Duration::from_millis(2800);
+const DOUBLES_IN: Duration = Duration::from_millis(1200);
+const SHARE_MIN: f64 = 1.0 / 256.0;
 
 pub(crate) struct Admission {
     /// What the node last told its peers.
     pub strain: Strain,
-    accepted: Rate,
     admitted: Rate,
-    state: State,
+    /// Until when the node's own last sign of overload counts.
+    concurs_until: Instant,
+    door: Door,
 }
 
-enum State {
-    Open,
-    /// With what had been accepted lately when it closed, and the least that it will reopen at.
-    Closed {
-        since: Instant,
-        accepted: f64,
-        least_limit: f64,
-    },
-    Limited {
-        since: Instant,
-        first_limit: f64,
-        tokens: f64,
-        filled_at: Instant,
-    },
+/// It is open for a share of the time, and not for a share of the submissions, so that a batch is not torn apart.
+struct Door {
+    share: f64,
+    is_open: bool,
+    /// The seconds for which it has been shut beyond its share.
+    owed: f64,
+    moved_at: Instant,
 }
 
-/// The node's own traffic, in transactions a second.
-#[derive(Clone, Copy)]
+/// How the node itself is doing.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
+    /// In transactions a second: what it admits, the part of that which pulls bring, and what peers pull from it.
     pub admitted: f64,
-    /// The part of that which pulls have brought.
     pub pulled: f64,
-    /// What peers are pulling from it.
     pub served: f64,
+    pub is_lagging: bool,
 }
 
 impl Load {
@@ -73,69 +77,54 @@ impl Load {
 
 impl Admission {
     pub fn new() -> Self {
-        let (accepted, admitted) = (Rate::new(AVERAGED_OVER), Rate::new(AVERAGED_OVER));
-        Self { strain: Strain::default(), accepted, admitted, state: State::Open }
+        let (strain, concurs_until, moved_at) = Default::default();
+        let door = Door { share: 1.0, is_open: true, owed: 0.0, moved_at };
+        Self { strain, admitted: Rate::new(AVERAGED_OVER), concurs_until, door }
     }
 
     /// Returns what to tell the peers, if that has changed.
-    pub fn tick(&mut self, now: Instant, links: &Links, is_behind: bool, load: Load) -> Option<Strain> {
-        let is_borne_out =
-            load.admitted > SURGE * self.admitted.per_second(now) || load.served > SERVED_SHARE * load.admitted;
-        let strain = Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links) };
+    pub fn tick(&mut self, context: &mut Context, links: &Links, is_behind: bool, load: Load) -> Option<Strain> {
+        let (now, has_queue) = (context.now, links.has_standing_queue());
+        let has_surged = load.admitted > SURGE * self.admitted.per_second(now);
+        let is_borne_out = has_surged || has_queue || load.served > SERVED_SHARE * load.admitted;
+        let one_in = if self.strain.sees_overload { ALARM_UNTIL_ONE_IN } else { ALARM_FROM_ONE_IN };
+        let strain =
+            Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links, one_in) };
+        if strain.sees_overload || has_queue || load.is_lagging || load.is_catching_up() {
+            self.concurs_until = now + SIGN_LIFE;
+        }
         let votes = links.outbound().filter(|(_, peer)| peer.strain.sees_overload).count();
-        let concurs = strain.sees_overload || load.is_catching_up();
-        self.limit(now, concurs && votes > 0 && 4 * votes >= 3 * links.outbound_count());
+        self.door.swing(context, now < self.concurs_until && votes > 0 && 4 * votes >= 3 * links.outbound_count());
         (std::mem::replace(&mut self.strain, strain) != strain).then_some(strain)
     }
 
     pub fn is_open(&self) -> bool {
-        match &self.state {
-            State::Open => true,
-            State::Closed { .. } => false,
-            State::Limited { tokens, .. } => *tokens >= 1.0,
-        }
+        self.door.is_open
     }
 
     /// So many have entered the pool, from any source.
     pub fn admitted(&mut self, now: Instant, count: usize) {
         self.admitted.add(now, count);
     }
+}
 
-    /// One of them was a client's.
-    pub fn accepted(&mut self, now: Instant) {
-        self.accepted.add(now, 1);
-        if let State::Limited { tokens, .. } = &mut self.state {
-            *tokens -= 1.0;
+impl Door {
+    fn swing(&mut self, context: &mut Context, is_overloaded: bool) {
+        let elapsed = context.now - std::mem::replace(&mut self.moved_at, context.now);
+        if is_overloaded {
+            self.share = (self.share / elapsed.div_duration_f64(HALVES_IN).exp2()).max(SHARE_MIN);
+            // Nodes reopen together, and must not go on in step.
+            self.owed = -elapsed.as_secs_f64() * context.random.random::<f64>();
+        } else {
+            self.share = (self.share * elapsed.div_duration_f64(DOUBLES_IN).exp2()).min(1.0);
+            self.owed += elapsed.as_secs_f64() * (self.share - f64::from(self.is_open));
         }
-    }
-
-    fn limit(&mut self, now: Instant, is_overloaded: bool) {
-        match &mut self.state {
-            State::Closed { .. } if is_overloaded => {}
-            state if is_overloaded => {
-                // One that closes again at once has accepted too little meanwhile to go by.
-                let least_limit =
-                    if let State::Limited { first_limit, .. } = state { 0.75 * *first_limit } else { 0.0 };
-                self.state = State::Closed { since: now, accepted: self.accepted.count(now), least_limit };
-            }
-            State::Open => {}
-            State::Closed { since, accepted, least_limit } => {
-                let average = *accepted / (AVERAGED_OVER + (now - *since)).as_secs_f64();
-                let first_limit = average.max(*least_limit).max(LIMIT_MIN);
-                self.state = State::Limited { since: now, first_limit, tokens: 1.0, filled_at: now };
-            }
-            State::Limited { since, .. } if now - *since > 2 * TREBLES_AFTER => self.state = State::Open,
-            State::Limited { since, first_limit, tokens, filled_at } => {
-                let age = (now - *since).div_duration_f64(TREBLES_AFTER);
-                let limit = *first_limit * (1.0 + age + age.powi(3));
-                *tokens = (*tokens + limit * (now - std::mem::replace(filled_at, now)).as_secs_f64()).min(limit);
-            }
-        }
+        self.is_open = !is_overloaded && (self.share == 1.0 || self.owed > 0.0);
     }
 }
 
 /// By netgroup, since links cost an attacker nothing.
-fn are_diallers_behind(links: &Links) -> bool {
+fn are_diallers_behind(links: &Links, one_in: usize) -> bool {
     if !links.iter().any(|(_, peer)| peer.strain.is_behind) {
         return false;
     }
@@ -143,35 +132,31 @@ fn are_diallers_behind(links: &Links) -> bool {
     for (_, peer) in links.iter().filter(|(_, peer)| !peer.is_outbound()) {
         *netgroups.entry(peer.netgroup()).or_insert(false) |= peer.strain.is_behind;
     }
-    !netgroups.is_empty() && 3 * netgroups.values().filter(|&&is_behind| is_behind).count() >= netgroups.len()
+    !netgroups.is_empty() && one_in * netgroups.values().filter(|&&is_behind| is_behind).count() >= netgroups.len()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::LinkId;
-    use crate::testing::{Bench, at};
-
-    const STEADY: Load = Load { admitted: 0.0, pulled: 0.0, served: 0.0 };
+    use crate::testing::{Bench, ms};
 
     fn is_open_after(is_behind: bool, votes: u64, peers: u64) -> bool {
         let (mut bench, mut admission) = (Bench::new(peers), Admission::new());
         let voters: Vec<LinkId> = bench.links.iter().map(|(link, _)| link).take(votes as usize).collect();
         voters.into_iter().for_each(|link| bench.peer(link).strain.sees_overload = true);
-        admission.tick(bench.now(), &bench.links, is_behind, STEADY);
+        admission.tick(&mut bench.context, &bench.links, is_behind, Load::default());
         admission.is_open()
     }
 
-    /// How many are accepted in one second, in which clients offer so many every 100 ms and no peer is behind.
-    fn accepted_in(second: u64, admission: &mut Admission, offered: usize) -> usize {
-        let mut accepted = 0;
-        for now in (0..10).map(|step| at(1000 * second + 100 * step)) {
-            admission.limit(now, false);
-            for _ in 0..offered {
-                accepted += usize::from(admission.is_open().then(|| admission.accepted(now)).is_some());
-            }
-        }
-        accepted
+    /// For how many of the 20 ticks in each of so many seconds the door is open.
+    fn run(bench: &mut Bench, door: &mut Door, is_overloaded: bool, seconds: usize) -> Vec<usize> {
+        let mut tick = || {
+            bench.pass(ms(50));
+            door.swing(&mut bench.context, is_overloaded);
+            usize::from(door.is_open)
+        };
+        (0..seconds).map(|_| (0..20).map(|_| tick()).sum()).collect()
     }
 
     #[test]
@@ -181,12 +166,16 @@ mod tests {
     }
 
     #[test]
-    fn it_reopens_at_its_old_rate_and_ends_with_no_limit() {
-        let mut admission = Admission::new();
-        (0..60).for_each(|second| assert_eq!(accepted_in(second, &mut admission, 10), 100));
-        admission.limit(at(60_000), true);
-        let rates: Vec<_> = (60..180).map(|second| accepted_in(second, &mut admission, 1000)).collect();
-        assert!((50..150).contains(&rates[1]), "{rates:?}");
-        assert_eq!(rates.last(), Some(&10_000));
+    fn the_longer_it_was_shut_the_slower_it_reopens_but_it_always_does() {
+        let shares_after = |seconds| {
+            let (mut bench, mut door) = (Bench::new(0), Admission::new().door);
+            run(&mut bench, &mut door, false, 1);
+            assert_eq!(run(&mut bench, &mut door, true, seconds), vec![0; seconds]);
+            run(&mut bench, &mut door, false, 11)
+        };
+        let [brief, long, endless] = [1, 10, 1000].map(shares_after);
+        assert!(brief[0] > 15 && brief[1] == 20, "{brief:?}");
+        assert!(long[0] <= 3 && long[5] == 20, "{long:?}");
+        assert!(endless[0] <= 1 && endless[10] == 20, "{endless:?}");
     }
 }

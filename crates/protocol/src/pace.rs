@@ -12,13 +12,15 @@ use crate::flood::ANNOUNCEMENT_LIFE;
 use crate::{Event, Instant};
 
 const LAGGING_FROM: Duration = Duration::from_millis(250);
-const STRAINED_FROM: Duration = Duration::from_millis(600);
+const STRAINED_FROM: Lag = Lag { waited: Duration::from_millis(600), to_clear: Duration::from_secs(1) };
 const BEHIND_FROM: Duration = Duration::from_millis(1500);
 /// What the flood has missed takes this long to show as a backlog.
 const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
 const PROBATION: Duration = Duration::from_secs(20);
 /// A node has caught up when its backlog is less than this much traffic.
 const BACKLOG_SECONDS_MAX: f64 = 1.0;
+/// A node that pulls so many times what the flood offers has room for both. It was a catch-up that put it behind.
+const SPARE_ROOM: f64 = 2.0;
 
 const _: () = assert!(BEHIND_FROM.as_millis() < ANNOUNCEMENT_LIFE.as_millis(), "or a lag could never grow to it");
 
@@ -29,40 +31,55 @@ pub(crate) enum Pace {
     /// Catching up may be in the flood's way, so that is all but stopped.
     Lagging,
     /// The flood alone is too much. Taking part of it would leave holes in every slice and make orphans, so the node
-    /// takes none, and pulls everything, oldest first, until it has caught up.
+    /// takes none, and pulls everything, oldest first, until it has caught up or shown that it has room to spare.
     Behind,
+}
+
+/// How far the node is behind a peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Lag {
+    /// For how long its announcements have waited for room in its window, or its answer has been overdue.
+    pub waited: Duration,
+    /// How long they would take to fetch at the present rate. In a surge this grows far sooner, as PIE's estimate does
+    /// than CoDel's.
+    pub to_clear: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct PaceMeter {
     pub pace: Pace,
-    lag: Duration,
+    /// It has been behind, and has not caught up since.
+    pub has_arrears: bool,
+    lag: Lag,
     behind_since: Instant,
     behind_at: Option<Instant>,
 }
 
 impl PaceMeter {
-    /// `backlog` is in transactions, and `rate` in admissions a second.
-    pub fn update(&mut self, context: &mut Context, lag: Duration, backlog: u64, rate: f64) {
+    /// `backlog` is in transactions. `rate` is how many are admitted in a second, and `offered` how many are announced.
+    pub fn update(&mut self, context: &mut Context, lag: Lag, backlog: u64, rate: f64, offered: f64) {
         let now = context.now;
+        let has_shown = now - self.behind_since >= BEHIND_FOR_MIN;
+        self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * rate;
         self.lag = lag;
-        let has_caught_up = now - self.behind_since >= BEHIND_FOR_MIN && backlog as f64 <= BACKLOG_SECONDS_MAX * rate;
         self.pace = match self.pace {
-            Pace::Behind if !has_caught_up => Pace::Behind,
-            _ if lag > BEHIND_FROM => {
+            Pace::Behind if self.has_arrears && !(has_shown && rate > SPARE_ROOM * offered) => Pace::Behind,
+            _ if lag.waited > BEHIND_FROM => {
                 context.count(Event::FellBehind, 1);
-                self.behind_since = now;
+                (self.behind_since, self.has_arrears) = (now, true);
                 Pace::Behind
             }
-            _ if lag > LAGGING_FROM => Pace::Lagging,
+            _ if lag.waited > LAGGING_FROM => Pace::Lagging,
             _ => Pace::Prompt,
         };
-        self.behind_at = if self.pace == Pace::Behind { Some(now) } else { self.behind_at };
+        self.behind_at = if self.has_arrears { Some(now) } else { self.behind_at };
     }
 
     /// Whether it is behind, or well on its way there. A lag that a catch-up may be causing passes by itself.
     pub fn is_strained(&self, load: Load) -> bool {
-        self.pace == Pace::Behind || self.lag > STRAINED_FROM && !load.is_catching_up()
+        let Lag { waited, to_clear } = self.lag;
+        let is_falling_behind = waited > STRAINED_FROM.waited || to_clear > STRAINED_FROM.to_clear;
+        self.has_arrears || is_falling_behind && !load.is_catching_up()
     }
 
     /// Whether it is likely to fall behind again, and so should be nobody's first choice.
@@ -79,7 +96,7 @@ mod tests {
     const RATE: f64 = 1000.0;
 
     fn update(bench: &mut Bench, meter: &mut PaceMeter, lag: Duration, backlog: u64) -> Pace {
-        meter.update(&mut bench.context, lag, backlog, RATE);
+        meter.update(&mut bench.context, Lag { waited: lag, to_clear: lag }, backlog, RATE, RATE);
         meter.pace
     }
 
@@ -99,5 +116,14 @@ mod tests {
         assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 1 << 30), Pace::Behind);
         assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 0), Pace::Prompt);
         assert!(meter.was_behind_lately(bench.now()) && !meter.was_behind_lately(bench.now() + PROBATION));
+    }
+
+    #[test]
+    fn a_node_with_room_for_the_flood_takes_it_again_but_still_owns_up_to_its_backlog() {
+        let (mut bench, mut meter) = (Bench::new(0), PaceMeter::default());
+        update(&mut bench, &mut meter, ANNOUNCEMENT_LIFE, 0);
+        bench.pass(BEHIND_FOR_MIN);
+        meter.update(&mut bench.context, Lag::default(), 1 << 30, 3.0 * RATE, RATE);
+        assert!(meter.pace == Pace::Prompt && meter.is_strained(Load::default()));
     }
 }

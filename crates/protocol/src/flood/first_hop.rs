@@ -24,7 +24,7 @@ use crate::{Instant, LinkId};
 /// How long a live carrier is given before a batch goes to another.
 const REBROADCAST_AFTER: Duration = Duration::from_secs(3);
 /// Peers must still know a batch by its short IDs.
-const REBROADCAST_FOR: Duration = Duration::from_secs(6);
+const REBROADCAST_FOR: Duration = Duration::from_secs(9);
 /// How many peers each batch is divided among while none is prompt.
 const SEARCH_WIDTH: usize = 4;
 /// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.

@@ -22,12 +22,11 @@ mod seen;
 mod stream;
 mod upstream;
 
-use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::context::{Context, Violation};
 use crate::links::{Links, Peer};
-use crate::pace::Pace;
+use crate::pace::{Lag, Pace};
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
 use crate::{Event, Instant, LinkId, Message};
@@ -277,7 +276,7 @@ impl Flood {
     // What others may know.
 
     /// How far the node is behind the promptest of its upstream peers. The length of a path does not enter into it.
-    pub fn lag(&self, now: Instant, links: &Links) -> Duration {
+    pub fn lag(&self, now: Instant, links: &Links) -> Lag {
         let lag = |link| Some(self.requests.lag((link, links.get(link)?), now));
         // One that has only just been subscribed to has had no time to lag.
         let established = self.upstream.established(now, links).filter_map(lag).min();
@@ -287,6 +286,11 @@ impl Flood {
     pub fn places_taken(&self, context: &Context) -> u8 {
         let has_room = self.downstream.links().len() < context.config.max_downstream;
         if has_room { self.downstream.places_taken() } else { Report::NO_PLACES }
+    }
+
+    /// The transactions a second that the flood would bring, if the node took none of them and so all were announced.
+    pub fn offered(&self, now: Instant) -> f64 {
+        self.upstream.links().map(|link| self.requests.offered(link, now)).fold(0.0, f64::max)
     }
 
     pub fn is_upstream(&self, link: LinkId) -> bool {

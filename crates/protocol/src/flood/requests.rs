@@ -24,12 +24,16 @@ use super::first_hop::QUEUED_FOR;
 use super::seen::{Holder, Seen};
 use crate::context::{Context, HashSet, Violation};
 use crate::links::{Links, Peer};
+use crate::measure::Rate;
+use crate::pace::Lag;
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Event, Instant, LinkId, Message, ShortId};
 
 /// What any peer may owe. It lets the flood start from rest in a few round trips.
 pub(super) const WINDOW_FLOOR: usize = 128;
 pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
+/// An answer that takes this much longer than the path is waiting in some queue.
+const QUEUED_FROM: Duration = Duration::from_millis(200);
 /// The short IDs that may wait from a peer that this node chose, in 7 MB. Any other has to earn its room.
 const WAITING_MAX: usize = 1 << 18;
 /// Any message from a peer has its announcements gone through again. Between two ticks that may cost so many lookups,
@@ -51,6 +55,8 @@ struct Owed {
 #[derive(Default)]
 struct Source {
     announcements: u16,
+    /// The short IDs in those, kept or not.
+    offered: Rate,
     waiting: VecDeque<Waiting>,
     waiting_count: usize,
     /// Since the last tick.
@@ -99,6 +105,7 @@ impl Requests {
         let (source, count) = (self.links.entry(link).or_default(), announcement.short_ids.len());
         let number = source.announcements;
         source.announcements = number.wrapping_add(1);
+        source.offered.add(context.now, count);
         if earned.is_none_or(|it| source.waiting_count >= it.saturating_mul(8).clamp(SHORT_IDS_MAX, WAITING_MAX)) {
             return context.count(Event::AnnouncementSkipped, 1);
         }
@@ -248,11 +255,21 @@ impl Requests {
         self.links.get_mut(&link).map(|source| std::mem::take(&mut source.receipts)).unwrap_or_default()
     }
 
-    /// How long a peer's announcements have waited for room in its window, or its answer is overdue.
-    pub fn lag(&self, (link, peer): (LinkId, &Peer), now: Instant) -> Duration {
-        let Some(source) = self.links.get(&link) else { return Duration::ZERO };
+    /// How far the node is behind a peer's announcements.
+    pub fn lag(&self, (link, peer): (LinkId, &Peer), now: Instant) -> Lag {
+        let Some(source) = self.links.get(&link) else { return Lag::default() };
         let due_at = source.open.front().map(|request| request.asked_at + peer.round_trip().timeout());
-        due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since)
+        let waited = due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since);
+        // A window that is full but still opening is no sign of anything. Then answers come as fast as the path allows.
+        let is_queued = |oldest: &Request| now - oldest.asked_at > peer.round_trip().least() + QUEUED_FROM;
+        let is_stuck = source.starved_since.is_some() && source.open.front().is_some_and(is_queued);
+        let lacking: usize = source.waiting.iter().filter(|_| is_stuck).map(|waiting| waiting.unmatched.len()).sum();
+        Lag { waited, to_clear: Duration::from_secs_f64(lacking as f64 / (1.0 + peer.flood.worth(now))) }
+    }
+
+    /// The transactions a second that a peer is announcing.
+    pub fn offered(&self, link: LinkId, now: Instant) -> f64 {
+        self.links.get(&link).map_or(0.0, |source| source.offered.per_second(now))
     }
 
     pub fn is_owed(&self, short_id: ShortId) -> bool {

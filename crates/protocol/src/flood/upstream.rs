@@ -164,8 +164,9 @@ impl Upstream {
         let worth = |at: &usize| links.get(self.chosen[*at].link).map_or(0, |peer| peer.worth(now) as u64);
         // A draw goes against the challenger.
         let loser = std::iter::once(challenger).chain(0..self.chosen.len()).min_by_key(worth)?;
-        // One that brings nothing at all, while the challenger does, needs no long look.
-        let length = if loser != challenger && worth(&loser) == 0 { TRIAL / 2 } else { TRIAL };
+        // One that floods nothing at all, while the challenger brings more, needs no long look.
+        let is_idle = links.get(self.chosen[loser].link).is_none_or(|peer| peer.flood.worth(now) < 1.0);
+        let length = if loser != challenger && is_idle { TRIAL / 2 } else { TRIAL };
         let (role, loser) = match self.vacancy() {
             Some(role) => (role, None),
             None if now - self.chosen[challenger].since < length => return None,

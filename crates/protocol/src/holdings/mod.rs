@@ -182,15 +182,19 @@ impl<P: Pool> Holdings<P> {
 
     pub fn fingerprint(&mut self, Query { range, method }: Query, salt: &Salt) -> Result<Fingerprint, Unreadable> {
         self.work += price::RANGE;
-        if method == Method::Tree {
-            let summary = self.tree.summary(&mut self.pool, range)?;
-            return Ok(fingerprint(summary.count, salt.hash(Key::of(&summary.digest))));
-        }
-        let (mut count, mut sum) = (0, 0u64);
-        for slice in self.held_slices(range) {
-            let part = self.add_up(slice, salt)?;
-            (count, sum) = (count + part.count, sum.wrapping_add(part.sum));
-        }
+        let (count, sum) = match method {
+            Method::Tree => {
+                let summary = self.tree.summary(&mut self.pool, range)?;
+                (summary.count, salt.hash(Key::of(&summary.digest)))
+            }
+            Method::Sum => self.held_slices(range).into_iter().try_fold((0, 0u64), |(count, sum), slice| {
+                self.add_up(slice, salt).map(|part| (count + part.count, sum.wrapping_add(part.sum)))
+            })?,
+            Method::Count => {
+                let count = self.count(range);
+                (count, count << 32)
+            }
+        };
         Ok(fingerprint(count, sum))
     }
 

@@ -15,6 +15,7 @@ const TIMEOUT_BASE: Duration = Duration::from_millis(500);
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct RoundTrip {
     smoothed: Duration,
+    latest: Duration,
     least: Duration,
     least_at: Instant,
     /// What nearly all peers take. If this node's own line or processor has a queue, every answer waits in it.
@@ -23,11 +24,12 @@ pub(crate) struct RoundTrip {
 
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
-        Self { smoothed: first.min(SMOOTHED_MAX), least: first, least_at: now, common: Duration::ZERO }
+        Self { smoothed: first.min(SMOOTHED_MAX), latest: first, least: first, least_at: now, common: Duration::ZERO }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {
         self.smoothed = (self.smoothed * 3 + took.min(SMOOTHED_MAX)) / 4;
+        self.latest = took;
         if took <= self.least || now - self.least_at > LEAST_LIFE {
             (self.least, self.least_at) = (took.min(self.smoothed.max(self.least)), now);
         }
@@ -41,6 +43,11 @@ impl RoundTrip {
     /// What an answer usually takes, queues included.
     pub fn smoothed(&self) -> Duration {
         self.smoothed
+    }
+
+    /// How long the last answer spent in queues.
+    pub fn queue(&self) -> Duration {
+        self.latest.saturating_sub(self.least)
     }
 
     /// After so long, an answer is late.

@@ -56,10 +56,12 @@ impl<P: Pool> Relay<P> {
     fn take(&mut self, link: LinkId, is_pulled: bool, bodies: &[Transaction]) -> Result<usize, Violation> {
         let (now, unix_ms, mut first_copies) = (self.context.now, self.clock.unix_ms(), 0);
         let is_history = is_pulled && self.repair.rate(now) > SIGHTED_PULLS_MAX;
+        // A stray is passed on whatever its stamp. The pull may have overtaken the flood, which would otherwise end here.
+        let is_stray = is_pulled && self.repair.has_strays(now, &mut self.holdings, link, bodies);
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         for body in bodies {
             let age_ms = unix_ms.checked_sub(body.id().created_ms);
-            let is_flooded = !is_pulled || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
+            let is_flooded = !is_pulled || is_stray || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
             let is_sighted = !is_history || age_ms.is_none_or(|age_ms| age_ms < 2 * FLOODED_AGE_MAX_MS);
             let sighting =
                 (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link), is_pulled));
@@ -89,7 +91,6 @@ impl<P: Pool> Relay<P> {
                 None => {
                     let sighting = self.flood.sight(&entry.id, None, false);
                     self.flood.submitted(Item { entry, sighting, may_push: true, is_crowded });
-                    self.admission.accepted(now);
                     self.repair.accepted(now);
                 }
                 Some(Source { is_flooded: true, sighting: Some(sighting), is_pulled, .. })

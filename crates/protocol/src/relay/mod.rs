@@ -241,10 +241,21 @@ impl<P: Pool> Relay<P> {
         silent.chain(deaf).for_each(|(link, reason)| self.close(link, Some(reason)));
 
         let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
-        self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), self.rate.per_second(now));
-        let Conditions { pace, rate } = self.conditions();
-        let load = Load { admitted: rate, pulled: self.repair.rate(now), served: self.repair.served(now) };
-        if let Some(strain) = self.admission.tick(now, &self.links, self.pace.is_strained(load), load) {
+        self.pace.update(
+            &mut self.context,
+            lag,
+            backlog.unwrap_or(0),
+            self.rate.per_second(now),
+            self.flood.offered(now),
+        );
+        let Conditions { pace, rate, .. } = self.conditions();
+        let load = Load {
+            admitted: rate,
+            pulled: self.repair.rate(now),
+            served: self.repair.served(now),
+            is_lagging: pace != Pace::Prompt,
+        };
+        if let Some(strain) = self.admission.tick(&mut self.context, &self.links, self.pace.is_strained(load), load) {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
         }
         if self.flood.first_hop().is_limited(now) {
@@ -315,7 +326,11 @@ impl<P: Pool> Relay<P> {
     }
 
     fn conditions(&self) -> Conditions {
-        Conditions { pace: self.pace.pace, rate: self.rate.per_second(self.context.now) }
+        Conditions {
+            pace: self.pace.pace,
+            has_arrears: self.pace.has_arrears,
+            rate: self.rate.per_second(self.context.now),
+        }
     }
 
     fn report(&self) -> Report {

@@ -11,7 +11,7 @@
 use rand::seq::SliceRandom;
 use tidewire_transaction::Slice;
 
-use super::zones::Zones;
+use super::zones::{Depth, Zones};
 use crate::context::{Context, Violation};
 use crate::holdings::{self, Holdings};
 use crate::wire::{Fingerprint, Method, OFFERED_MAX, Parts, Query, SliceFingerprint};
@@ -22,8 +22,8 @@ const BACKLOG_FROM: u64 = 16;
 /// How many parts of each kind are followed on each level, at the least and at the most.
 const FOLLOWED_MIN: usize = 8;
 const FOLLOWED_MAX: usize = Query::MAX / 3;
-/// Beyond two parts, a backlog is followed only up to so many transactions.
-const BACKLOG_FOLLOWED_MIN: u64 = 50_000;
+/// While either end pulls so many a second, the parts that differ by a few are mostly ones that it is half way through.
+const APPETITE_OF_A_CATCH_UP: u64 = 500;
 
 /// A comparison that waits for an answer.
 pub(super) struct Comparison {
@@ -34,8 +34,7 @@ pub(super) struct Comparison {
     pub live: Option<usize>,
     /// They did agree.
     pub is_exact: bool,
-    /// It covers all but the flood's own slices.
-    pub is_deep: bool,
+    pub depth: Depth,
     /// The transactions a second that either end is pulling.
     pub appetite: u64,
     /// What has been asked.
@@ -69,6 +68,23 @@ struct Difference {
 }
 
 impl Comparison {
+    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, appetite: u64) -> Self {
+        let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
+        Self {
+            began_at: now,
+            is_probing: true,
+            live,
+            is_exact,
+            depth,
+            appetite,
+            queries,
+            is_partial,
+            was_refused,
+            has_offered,
+            doubts,
+        }
+    }
+
     /// Takes the answer to the queries, and leaves the next ones in their place.
     pub fn advance(
         &mut self,
@@ -100,6 +116,16 @@ impl Comparison {
                     let each = query.parts().map(|range| Query { range, ..query }).zip(ranges);
                     differences.extend(each.filter_map(|(part, theirs)| differ(holdings, salt, part, theirs)));
                 }
+                Parts::Counts(counts)
+                    if query.method == Method::Count && !query.is_narrow() && counts.len() == query.parts().len() =>
+                {
+                    let each = query.parts().zip(counts).map(|(range, theirs)| Difference {
+                        query: Query { range, ..query },
+                        theirs,
+                        ours: holdings.count(range),
+                    });
+                    differences.extend(each.filter(|it| it.theirs != it.ours));
+                }
                 _ => return Err(unfitting),
             }
         }
@@ -126,16 +152,16 @@ impl Comparison {
             let mut followed = 0;
             let oldest = backlog.iter().filter(|it| (it.theirs > it.ours) == is_theirs).enumerate();
             let oldest = oldest.take(FOLLOWED_MAX).take_while(|(at, it)| {
-                let is_wanted = followed < 2 * self.appetite || *at < FOLLOWED_MIN && followed < BACKLOG_FOLLOWED_MIN;
-                followed += it.theirs.max(it.ours);
-                is_wanted || *at < 2
+                let is_wanted = followed < 2 * self.appetite;
+                followed += it.theirs.abs_diff(it.ours);
+                is_wanted || *at < FOLLOWED_MIN / 2
             });
             self.queries.extend(oldest.map(|(_, it)| it.query));
         }
         few.shuffle(&mut context.random);
         // Sums are for late stamps, which leave a few in flight in every part. A real miss could be in any of them.
         let is_wanted = |&(at, it): &(usize, &Difference)| {
-            it.query.method == Method::Sum && self.appetite < BACKLOG_FOLLOWED_MIN / 100
+            it.query.method == Method::Sum && self.appetite < APPETITE_OF_A_CATCH_UP
                 || (at as u64).saturating_sub(FOLLOWED_MIN as u64) * it.theirs.max(it.ours) <= self.appetite
         };
         self.queries.extend(few.iter().enumerate().filter(is_wanted).take(FOLLOWED_MAX).map(|(_, it)| it.query));

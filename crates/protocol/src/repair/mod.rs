@@ -10,11 +10,13 @@
 //! | `pulls`      | which are pulled when, and from whom                     |
 //! | `responder`  | what a peer's comparisons and pulls are answered with    |
 //! | `sketcher`   | nothing: it builds and decodes the sketches of both      |
+//! | `backlog`    | nothing: it knows how much is lacking                    |
 //! | `readiness`  | whether the node has caught up                           |
 //! | `handover`   | whether its peers hold all that it does, before it stops |
 //!
 //! This file only passes values between them, and has each peer pay for the [work](crate::work) that it causes.
 
+mod backlog;
 mod claim;
 mod comparison;
 mod handover;
@@ -27,7 +29,7 @@ mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
@@ -39,6 +41,7 @@ use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Method, Outcome, Parts, Probe, Pull, Query, SliceFingerprint};
 use crate::work::Work;
 use crate::{Event, HandoverProgress, Instant, LinkId, Message, Pool, SliceRange};
+use backlog::Backlog;
 use comparison::Comparison;
 use handover::Handover;
 use prober::Prober;
@@ -46,12 +49,13 @@ use pulls::{Pulls, Terms};
 use readiness::Readiness;
 use responder::Responder;
 pub(crate) use zones::FLOOD_TIME;
-use zones::Zones;
+use zones::{Depth, Zones};
 
-/// A backlog of so many transactions, beyond a second's traffic, means that the node has not caught up.
-const BACKLOG_TOLERATED: f64 = 500.0;
-/// Long enough for a backlog to show that comes over a thin line.
-const PULLS_REMEMBERED: Duration = Duration::from_secs(5);
+/// What a node's outbound peers may owe between them, at the least, while it is behind. It then competes for their
+/// uplinks with their downstream peers, whose windows have as large a floor.
+const FLOORS_WHILE_BEHIND: usize = 256;
+/// Strays are at most one in so many of their slices.
+const STRAYS_ONE_IN: usize = 32;
 
 pub(crate) struct Repair {
     zones: Zones,
@@ -64,14 +68,9 @@ pub(crate) struct Repair {
     readiness: Readiness,
     handover: Option<Handover>,
     work: Work,
-    /// The first copies that pulls have brought: just now, in the last few seconds, and in all.
-    pulled: Rate,
-    pulled_lately: Rate,
-    pulled_total: u64,
+    backlog: Backlog,
     /// What peers have pulled from this node.
     served: Rate,
-    /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
-    targets: BTreeMap<LinkId, u64>,
     /// The stamps from before the node's last return end here.
     absent_until: Slice,
 }
@@ -87,31 +86,31 @@ pub(crate) struct Parties<'a, P> {
 #[derive(Clone, Copy)]
 pub(crate) struct Conditions {
     pub pace: Pace,
+    /// It has fallen behind the flood, and has yet to make that up.
+    pub has_arrears: bool,
     /// Admissions a second.
     pub rate: f64,
 }
 
 impl Repair {
     pub fn new(now: Instant, unix_ms: u64) -> Self {
-        let (mut zones, comparisons, pulls, responder, pulled, targets): (Zones, _, _, _, _, _) = Default::default();
+        let mut zones = Zones::default();
         zones.tick(now, unix_ms);
-        let (prober, readiness, work, absent_until) =
-            (Prober::new(now), Readiness::new(now), Work::new(now), zones.live().end);
+        let (comparisons, looked_at, pulls, responder, handover, served) = Default::default();
+        let (prober, readiness, work) = (Prober::new(now), Readiness::new(now), Work::new(now));
+        let (backlog, absent_until) = (Backlog::new(), zones.live().end);
         Self {
             zones,
             prober,
             comparisons,
+            looked_at,
             pulls,
             responder,
             readiness,
-            handover: None,
+            handover,
             work,
-            pulled,
-            pulled_lately: Rate::new(PULLS_REMEMBERED),
-            pulled_total: 0,
-            served: Rate::default(),
-            looked_at: BTreeMap::new(),
-            targets,
+            backlog,
+            served,
             absent_until,
         }
     }
@@ -121,13 +120,13 @@ impl Repair {
         self.work.link_up(link, now);
         self.readiness.link_up(now, link, is_outbound);
         if is_outbound {
-            self.probe(parties, link, true);
+            self.probe(parties, link, Depth::Hashes);
         }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
         self.comparisons.remove(&link);
-        self.targets.remove(&link);
+        self.backlog.link_down(link);
         self.looked_at.remove(&link);
         self.pulls.link_down(link);
         self.readiness.link_down(link);
@@ -141,33 +140,39 @@ impl Repair {
     pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, rate: f64, is_uplink_thin: bool) {
         let now = parties.context.now;
         self.prober.is_uplink_thin = is_uplink_thin;
-        let is_catching_up = self.pulled.per_second(now) > BACKLOG_TOLERATED.min(rate / 10.0).max(2.0);
-        let (is_deep, rate) = (!self.zones.is_noisy() || is_catching_up, if is_catching_up { f64::MAX } else { rate });
-        if !is_deep
-            && let Some(link) = self.prober.next_deep(now, parties.links, |link| !self.comparisons.contains_key(&link))
+        let is_catching_up = self.backlog.is_being_pulled(now, rate);
+        let (depth, rate) = match self.zones.is_noisy() {
+            _ if is_catching_up => (Depth::Counts, f64::MAX),
+            true => (Depth::Newest, rate),
+            false => (Depth::Hashes, rate),
+        };
+        if depth != Depth::Hashes
+            && let Some(link) =
+                self.prober.next_deep(now, parties.links, self.backlog.is_real(now) && !is_catching_up, |link| {
+                    !self.comparisons.contains_key(&link)
+                })
         {
-            self.probe(parties, link, true);
+            self.probe(parties, link, Depth::Hashes);
         }
         while let Some(link) = self.prober.next(now, parties.links, rate, |link| {
             !self.comparisons.contains_key(&link) && !self.pulls.has_just_failed(link, now)
         }) {
-            self.probe(parties, link, is_deep);
+            self.probe(parties, link, depth);
         }
         let witnesses = self.readiness.due(now).filter(|link| !self.comparisons.contains_key(link));
         for link in witnesses.take(if is_catching_up { 1 } else { 4 }).collect::<Vec<_>>() {
-            self.probe(parties, link, true);
+            self.probe(parties, link, Depth::Hashes);
         }
         let heirs = self.handover.iter().flat_map(|handover| handover.due(now, parties.links));
         for link in heirs.filter(|link| !self.comparisons.contains_key(link)).collect::<Vec<_>>() {
-            self.probe(parties, link, true);
+            self.probe(parties, link, Depth::Hashes);
         }
     }
 
     /// The outbound peers that a partition seems to have taken, if that is nearly all.
     pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
-        self.prober.absentees(now, links, self.readiness.is_caught_up(), |link| {
-            self.comparisons.get(&link).map(|it| it.began_at)
-        })
+        let probed_at = |link| self.comparisons.get(&link).map(|it| it.began_at);
+        self.prober.absentees(now, links, self.readiness.is_caught_up(), probed_at)
     }
 
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.
@@ -200,8 +205,8 @@ impl Repair {
         self.work.charge(link, now, holdings.take_work());
         let findings = findings?;
         self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
-        if is_echo && comparison.is_deep && peer.is_outbound() {
-            self.targets.insert(link, self.pulled_total.saturating_add(findings.surplus));
+        if is_echo && comparison.depth >= Depth::Counts && peer.is_outbound() {
+            self.backlog.shown(link, findings.surplus);
         }
         if !findings.offers.is_empty() {
             context.send(link, Message::Offer(findings.offers));
@@ -214,13 +219,13 @@ impl Repair {
         }
         if comparison.was_refused {
             self.readiness.fell_short(now, link);
-        } else if comparison.is_deep {
+        } else if comparison.depth == Depth::Hashes {
             self.readiness.compared(link, comparison.began_at, comparison.is_exact);
         }
-        if let Some(handover) = self.handover.as_mut().filter(|_| comparison.is_deep) {
+        if let Some(handover) = self.handover.as_mut().filter(|_| comparison.depth == Depth::Hashes) {
             handover.compared(link, comparison.began_at, comparison.doubts);
         }
-        Ok(comparison.is_deep && !comparison.is_partial && !comparison.has_offered)
+        Ok(comparison.depth == Depth::Hashes && !comparison.is_partial && !comparison.has_offered)
     }
 
     /// What the node holds in the ranges of a peer's probe or split.
@@ -270,14 +275,16 @@ impl Repair {
         is_owed_in: impl Fn(Slice) -> bool,
     ) {
         let Parties { context, links, holdings } = parties;
+        let outbound_count = links.outbound_count().max(1);
         let Some(peer) = links.get_mut(link).filter(|_| !holdings.is_full() && self.work.allows(link, context.now))
         else {
             return;
         };
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
-        let terms =
-            Terms { floor, is_throttled: conditions.pace == Pace::Lagging, live: self.zones.live(), is_owed_in };
+        let is_competing = conditions.has_arrears && peer.is_outbound();
+        let floor = if is_competing { floor.max(FLOORS_WHILE_BEHIND / outbound_count) } else { floor };
+        let terms = Terms { floor, pace: conditions.pace, live: self.zones.live(), is_owed_in };
         holdings.limit_work(self.work.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());
@@ -289,12 +296,10 @@ impl Repair {
 
     /// So many of those were first copies.
     pub fn gained(&mut self, now: Instant, links: &Links, link: LinkId, count: usize, oldest: Slice) {
-        self.pulled.add(now, count);
-        self.pulled_lately.add(now, count);
-        self.pulled_total += count as u64;
+        self.backlog.gained(now, count);
         self.work.refund(link, count);
         if count > 0 && oldest < absence_end(self.absent_until, links, link) {
-            self.readiness.gained(now, self.pulled_lately.count(now) > BACKLOG_TOLERATED);
+            self.readiness.gained(now, self.backlog.is_real(now));
         }
     }
 
@@ -352,7 +357,7 @@ impl Repair {
         self.zones.tick(now, unix_ms);
         self.work.scale_to(rate);
         self.responder.tick(now, is_congested);
-        let is_far_behind = self.is_far_behind(now, links, rate);
+        let is_far_behind = self.backlog.is_large(now, self.best_claim(now, links), rate);
         if links.iter().next().is_none() || self.is_caught_up() && is_far_behind {
             self.lapse(now, unix_ms, links);
         }
@@ -408,9 +413,23 @@ impl Repair {
         self.readiness.doubters().any(|doubter| doubter == link)
     }
 
+    /// Whether a parcel that was pulled has the odd transaction that the flood missed, and is no part of a backlog.
+    pub fn has_strays(
+        &self,
+        now: Instant,
+        holdings: &mut Holdings<impl Pool>,
+        link: LinkId,
+        parcel: &[Transaction],
+    ) -> bool {
+        let slices = parcel.chunk_by(|one, next| one.id().slice() == next.id().slice());
+        let held = slices.map(|bodies| holdings.pool.count(bodies[0].id().slice()) as usize);
+        let is_calm = self.is_caught_up() && !self.backlog.is_real(now);
+        is_calm && !self.pulls.is_at_limit(link) && parcel.len() <= 2 + held.sum::<usize>() / STRAYS_ONE_IN
+    }
+
     /// The transactions a second that pulls are bringing.
     pub fn rate(&self, now: Instant) -> f64 {
-        self.pulled.per_second(now)
+        self.backlog.rate(now)
     }
 
     /// The transactions a second that peers are pulling.
@@ -418,19 +437,15 @@ impl Repair {
         self.served.per_second(now)
     }
 
-    /// The one definition of the backlog: what most outbound peers have more than this node, or what the peer that is
-    /// delivering most has claimed, if that is more. `None` before the first comparison.
+    /// About how many transactions the node lacks. `None` before the first comparison.
     pub fn backlog(&self, now: Instant, links: &Links) -> Option<u64> {
-        let best = links.iter().map(|(link, peer)| (peer.repair.earned(now), link)).max().filter(|best| best.0 > 0);
-        self.lacking().max(best.map(|(_, link)| self.pulls.claimed_by(link)))
+        self.backlog.size(self.best_claim(now, links))
     }
 
-    /// The word of most outbound peers shows that. So does the word of any peer, once much has really come.
-    fn is_far_behind(&self, now: Instant, links: &Links, rate: f64) -> bool {
-        let is_much = |count: Option<u64>| count.unwrap_or(0) as f64 > BACKLOG_TOLERATED + rate;
-        let flood_rate = (rate - self.pulled.per_second(now)).max(0.0);
-        is_much(self.lacking())
-            || self.pulled_lately.count(now) > BACKLOG_TOLERATED + flood_rate && is_much(self.backlog(now, links))
+    /// How many the peer that is delivering most has claimed.
+    fn best_claim(&self, now: Instant, links: &Links) -> Option<u64> {
+        let best = links.iter().map(|(link, peer)| (peer.repair.earned(now), link)).max().filter(|best| best.0 > 0);
+        best.map(|(_, link)| self.pulls.claimed_by(link))
     }
 
     /// Clients may have stamped ahead while the node was away.
@@ -438,25 +453,19 @@ impl Repair {
         Slice(self.absent_until.0 + context.config.lifetime.max_clock_error_ms / Slice::MS)
     }
 
-    fn lacking(&self) -> Option<u64> {
-        let mut targets: Vec<_> = self.targets.values().copied().collect();
-        let middle = targets.len().checked_sub(1)? / 2;
-        Some(targets.select_nth_unstable(middle).1.saturating_sub(self.pulled_total))
-    }
-
-    fn probe(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>, link: LinkId, is_deep: bool) {
+    fn probe(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>, link: LinkId, depth: Depth) {
         let (Some(peer), now, lifetime) = (links.get(link), context.now, context.config.lifetime) else { return };
         // What is about to expire at either end would differ for no reason.
         let margin = pulls::expiry_margin(context, peer) + BUCKET;
         let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
-        let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), is_deep);
+        let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), depth);
         // What differed a moment ago is still in flight, so another look would tell nothing. The probe is then only a ping.
-        if is_deep || now >= self.looked_at.get(&link).map_or(now, |&at| at + zones::FLIGHT_TIME) {
+        if depth != Depth::Newest || now >= self.looked_at.get(&link).map_or(now, |&at| at + zones::FLIGHT_TIME) {
             self.looked_at.insert(link, now);
         } else {
             queries.clear();
         }
-        let is_whole = is_deep && (!self.is_caught_up() || self.handover.is_some());
+        let is_whole = depth == Depth::Hashes && (!self.is_caught_up() || self.handover.is_some());
         let live = is_whole.then(|| Query { range: self.zones.live(), method: Method::Tree });
         queries.extend(live);
         queries.sort_unstable_by_key(|query| query.range);
@@ -465,22 +474,8 @@ impl Repair {
         let zones = queries.iter().map(|&query| (query, hash(query))).collect();
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
-        let (appetite, live) = (self.pulled.per_second(now) as u64, queries.iter().position(|&it| Some(it) == live));
-        let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
-        let comparison = Comparison {
-            began_at: now,
-            is_probing: true,
-            live,
-            is_exact,
-            is_deep,
-            appetite,
-            queries,
-            is_partial,
-            was_refused,
-            has_offered,
-            doubts,
-        };
-        self.comparisons.insert(link, comparison);
+        let live = queries.iter().position(|&it| Some(it) == live);
+        self.comparisons.insert(link, Comparison::new(now, depth, queries, live, self.backlog.rate(now) as u64));
     }
 }
 

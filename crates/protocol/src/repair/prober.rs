@@ -22,8 +22,9 @@ const QUIET_BELOW: f64 = 300.0;
 const QUIET_AFTER: Duration = Duration::from_secs(15);
 /// However many peers there are, each is probed well before it would take the link for dead.
 const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
-/// The pause between two deep probes while late stamps are in flight.
-const NOISY_DEEP_INTERVAL: Duration = Duration::from_secs(3);
+/// The pause between two probes by hashes while those are costly, and while the last of a backlog is being looked for.
+const DEEP_INTERVAL: Duration = Duration::from_secs(3);
+const DEEP_INTERVAL_AFTER_BACKLOG: Duration = Duration::from_millis(750);
 /// After a stall of the node's own line, the answers that were held up come within this time of each other.
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
 /// With fewer peers that answer, a node may be on an island however many it had. It waits so long to be sure.
@@ -67,10 +68,16 @@ impl Prober {
         rotate(&mut self.last[0], links, is_idle)
     }
 
-    /// The same for the deep probes that take the place of most while late stamps are in flight.
-    pub fn next_deep(&mut self, now: Instant, links: &Links, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+    /// The same for the probes by hashes, while those are too costly to be the usual ones.
+    pub fn next_deep(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        is_after_backlog: bool,
+        is_idle: impl Fn(LinkId) -> bool,
+    ) -> Option<LinkId> {
         let link = rotate(&mut self.last[1], links, |link| now >= self.deep_due_at && is_idle(link))?;
-        self.deep_due_at = now + NOISY_DEEP_INTERVAL;
+        self.deep_due_at = now + if is_after_backlog { DEEP_INTERVAL_AFTER_BACKLOG } else { DEEP_INTERVAL };
         Some(link)
     }
 

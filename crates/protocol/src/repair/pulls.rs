@@ -2,7 +2,7 @@
 //!
 //! 1. **Window.** A peer may owe what its [window] allows. So little waits on any link, whoever is slow.
 //! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
-//!    Parents thus come before their children, and no body comes twice.
+//!    Parents thus come before their children, and no body comes twice. Only what the flood has just missed goes ahead.
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
 //!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
 //!    could deliver each just before, and keep the honest peer's window shut.
@@ -31,6 +31,7 @@ use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::TokenBucket;
+use crate::pace::Pace;
 use crate::range::BUCKET;
 use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Outcome, Pull, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, Salt, SliceRange};
@@ -81,7 +82,7 @@ struct Open {
 pub(super) struct Terms<F> {
     /// What a peer may owe that has delivered nothing.
     pub floor: usize,
-    pub is_throttled: bool,
+    pub pace: Pace,
     /// The slices that are the flood's.
     pub live: SliceRange,
     /// Whether the flood has asked some peer for something in a slice.
@@ -130,7 +131,7 @@ impl Pulls {
         terms: &Terms<impl Fn(Slice) -> bool>,
     ) {
         let (Some(source), now) = (self.sources.get_mut(&link), context.now) else { return };
-        let room = match terms.is_throttled {
+        let room = match terms.pace == Pace::Lagging {
             false => peer.repair.room(now, terms.floor),
             true if peer.repair.owed == 0 && now - source.asked_at >= THROTTLED_INTERVAL => terms.floor,
             true => 0,
@@ -142,7 +143,10 @@ impl Pulls {
         source.claims = source.claims.split_off(&Slice(holdings.span().start.0 + expiry_margin(context, peer)));
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
-        let candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
+        let mut candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
+        if terms.pace != Pace::Behind {
+            candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
+        }
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         (peer.repair.owed, source.asked_at) = (peer.repair.owed + open.unanswered, now);
@@ -230,6 +234,11 @@ impl Pulls {
         let mut open = self.sources.values().flat_map(|source| &source.open);
         self.busy.contains_key(&slice)
             && open.any(|open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
+    }
+
+    /// Whether a peer has sent all that its oldest open pull allows, and so probably has more.
+    pub fn is_at_limit(&self, link: LinkId) -> bool {
+        self.sources.get(&link).and_then(|source| source.open.front()).is_some_and(|open| open.unanswered == 0)
     }
 
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.

@@ -123,10 +123,8 @@ impl Readiness {
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
     /// is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
-        for (&link, witness) in &mut self.witnesses {
-            if witness.state == State::Compared && !has_claims(link) {
-                witness.state = State::Done;
-            }
+        for (&link, witness) in self.witnesses.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
+            witness.state = if has_claims(link) { State::Compared } else { State::Done };
         }
         let are_done = !self.witnesses.is_empty() && self.witnesses.values().all(|it| it.state == State::Done);
         if self.has_heard && !is_far_behind {

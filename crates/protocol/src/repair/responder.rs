@@ -11,7 +11,7 @@ use super::sketcher::Sketcher;
 use super::zones::Zones;
 use crate::context::Context;
 use crate::holdings::Holdings;
-use crate::wire::{Description, Held, Outcome, Parts, Pull, Query};
+use crate::wire::{Description, Held, Method, Outcome, Parts, Pull, Query};
 use crate::work::price;
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
 
@@ -39,6 +39,9 @@ pub(super) fn describe(
     } else if query.is_narrow() {
         let slice = |slice| holdings.slice_fingerprint(slice, salt, zones.in_flight(slice) > 0);
         Parts::Slices(query.range.slices().map(slice).collect::<Result<_, _>>()?)
+    } else if query.method == Method::Count {
+        holdings.add_work(price::SLICE * query.parts().len() as u64);
+        Parts::Counts(query.parts().map(|range| holdings.count(range)).collect())
     } else {
         let part = |range| holdings.fingerprint(Query { range, ..query }, salt);
         Parts::Ranges(query.parts().map(part).collect::<Result<_, _>>()?)

@@ -4,6 +4,7 @@
 //! nothing while they agree. But clients with wrong clocks, and clients that retry, put transactions *in flight* among
 //! those too, and then no two nodes ever agree on them. While the flood is bringing such *late stamps*, most probes
 //! cover only the newest seconds, and fingerprints are sums, which do not have to be hashed anew for each arrival.
+//! In a catch-up every hash would be wasted, so most probes compare counts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +28,17 @@ const NOISY_FROM: usize = 3;
 const IN_FLIGHT_MAX: usize = 1 << 18;
 
 const _: () = assert!(NEWEST_SLICES + BUCKET <= Query::SLICES_MAX, "an echo must describe the newest zone by slices");
+
+/// How much a probe covers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Depth {
+    /// The newest zone alone.
+    Newest,
+    /// All but the flood's own slices, and beyond the newest zone only by counts.
+    Counts,
+    /// The same by hashes, which alone can prove that nothing is missing.
+    Hashes,
+}
 
 #[derive(Default)]
 pub(crate) struct Zones {
@@ -79,27 +91,27 @@ impl Zones {
         beyond.take(NOISY_FROM).map(|(_, count)| *count as usize).sum::<usize>() >= NOISY_FROM
     }
 
-    /// What a probe covers, within the `span` that both ends hold. Unless it `is_deep`, that is the newest zone alone.
-    pub fn queries(&self, span: SliceRange, clock_error: Duration, is_deep: bool) -> Vec<Query> {
-        let (newest, live, is_noisy) = (self.newest(), self.live(), self.is_noisy());
-        let reach = if is_noisy {
-            (clock_error.as_millis() as u64 / Slice::MS + 8 * BUCKET).min(Query::SUM_WIDTH_MAX)
-        } else {
-            0
+    /// What a probe covers, within the `span` that both ends hold.
+    pub(super) fn queries(&self, span: SliceRange, clock_error: Duration, depth: Depth) -> Vec<Query> {
+        let (newest, live) = (self.newest(), self.live());
+        // For the stamps that clients can give now, and for all others.
+        let (near, far) = match depth {
+            Depth::Counts => (Method::Count, Method::Count),
+            _ => (if self.is_noisy() { Method::Sum } else { Method::Tree }, Method::Tree),
         };
-        let late = Slice(newest.start.0.saturating_sub(reach / BUCKET * BUCKET));
-        let early = Slice(live.end.0 + reach);
+        let reach = (clock_error.as_millis() as u64 / Slice::MS + 8 * BUCKET).min(Query::SUM_WIDTH_MAX);
+        let reach = if near == Method::Tree { 0 } else { reach };
+        let (late, early) = (Slice(newest.start.0.saturating_sub(reach / BUCKET * BUCKET)), Slice(live.end.0 + reach));
         let zones = [
-            (span.start, late, Method::Tree),
-            (late, newest.start, Method::Sum),
-            (newest.start, newest.end, if is_noisy { Method::Sum } else { Method::Tree }),
-            (live.end, early, Method::Sum),
-            (early, span.end, Method::Tree),
+            (span.start, late, far),
+            (late, newest.start, near),
+            (newest.start, newest.end, if near == Method::Tree { near } else { Method::Sum }),
+            (live.end, early, near),
+            (early, span.end, far),
         ];
-        let wanted =
-            zones.into_iter().filter(|(start, end, _)| is_deep || (*start, *end) == (newest.start, newest.end));
+        let wanted = if depth == Depth::Newest { &zones[2..3] } else { &zones };
         let queries =
-            wanted.map(|(start, end, method)| Query { range: SliceRange { start, end }.within(span), method });
+            wanted.iter().map(|&(start, end, method)| Query { range: SliceRange { start, end }.within(span), method });
         queries.filter(|query| query.range.width() > 0).collect()
     }
 

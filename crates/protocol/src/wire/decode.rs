@@ -207,12 +207,14 @@ impl Reader {
     }
 
     fn query(&mut self, previous: &mut Slice) -> Result<Query> {
-        let (start, (width, is_sum)) = (self.slice_after(*previous)?, self.flagged_count()?);
+        let (start, head) = (self.slice_after(*previous)?, self.number()?);
+        let (width, method) = (head >> 2, [Method::Tree, Method::Sum, Method::Count].get(head as usize & 3));
+        let &method = method.ok_or(WireError::OutOfRange("method"))?;
         let range = SliceRange { start, end: Slice(start.0 + width) };
         require(width > 0 && range.end <= SliceRange::END_MAX, "range")?;
-        require(!is_sum || width <= Query::SUM_WIDTH_MAX, "range to add up")?;
+        require(method != Method::Sum || width <= Query::SUM_WIDTH_MAX, "range to add up")?;
         *previous = range.end;
-        Ok(Query { range, method: if is_sum { Method::Sum } else { Method::Tree } })
+        Ok(Query { range, method })
     }
 
     fn echo(&mut self) -> Result<Echo> {
@@ -225,6 +227,7 @@ impl Reader {
         let all = self.until_end(Query::MAX, Self::parts)?;
         let count = |parts: &Parts| match parts {
             Parts::Same | Parts::Refused => 0,
+            Parts::Counts(counts) => counts.len(),
             Parts::Ranges(ranges) => ranges.len(),
             Parts::Slices(slices) => slices.len(),
         };
@@ -236,7 +239,8 @@ impl Reader {
         let head = self.number()?;
         require(head >> 2 <= Query::PARTS_MAX, "number of parts")?;
         Ok(match (head & 3, 0..head >> 2) {
-            (0, _) => Parts::Same,
+            (0, each) if each.is_empty() => Parts::Same,
+            (0, each) => Parts::Counts(each.map(|_| self.count()).collect::<Result<_>>()?),
             (1, _) => Parts::Refused,
             (2, each) => {
                 Parts::Ranges(each.map(|_| self.count().and_then(|it| self.fingerprint(it))).collect::<Result<_>>()?)

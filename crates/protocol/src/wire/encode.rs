@@ -5,7 +5,7 @@ use tidewire_transaction::{Slice, Transaction};
 
 use super::bits::{BitWriter, LENGTH_BITS};
 use super::{
-    Announcement, Description, Echo, Fingerprint, Hello, Message, Method, Parts, Pull, Query, Reason, Receipt,
+    Announcement, Description, Echo, Fingerprint, Hello, Message, Parts, Pull, Query, Reason, Receipt,
     SliceFingerprint, form, tag,
 };
 use crate::address::Form;
@@ -205,7 +205,7 @@ trait Writer {
     /// Returns its end, from which the next is measured.
     fn query(&mut self, previous: Slice, Query { range, method }: &Query) -> Slice {
         self.number(range.start.0 - previous.0);
-        self.number(range.width() << 1 | u64::from(*method == Method::Sum));
+        self.number(range.width() << 2 | *method as u64);
         range.end
     }
 
@@ -221,6 +221,10 @@ trait Writer {
         match parts {
             Parts::Same => self.number(0),
             Parts::Refused => self.number(1),
+            Parts::Counts(counts) => {
+                self.number((counts.len() as u64) << 2);
+                counts.iter().for_each(|&count| self.number(count));
+            }
             Parts::Ranges(ranges) => {
                 self.number((ranges.len() as u64) << 2 | 2);
                 ranges.iter().for_each(|range| self.fingerprint(range.count, range));

@@ -69,18 +69,20 @@ impl Query {
 
     /// The parts of one that is not [narrow](Self::is_narrow).
     pub fn parts(&self) -> impl ExactSizeIterator<Item = SliceRange> + use<> {
-        // A sum costs the same however the range is cut, so it is cut finely at once.
-        self.range.split(if self.method == Method::Sum { Self::PARTS_MAX } else { 32 })
+        // The others cost about the same however the range is cut, so it is cut finely at once.
+        self.range.split(if self.method == Method::Tree { 32 } else { Self::PARTS_MAX })
     }
 }
 
-/// How a fingerprint is made. A third party can forge neither.
+/// How a fingerprint is made. A third party can forge neither of the hashes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Method {
     /// From the hash tree, which costs nothing for what is held, and much for each slice that has changed.
     Tree,
     /// By adding up salted hashes, which costs a little for all that is held, and nothing for changes.
     Sum,
+    /// By the count alone, which stands in for the hash. It costs nothing and proves nothing, but shows a backlog.
+    Count,
 }
 
 /// What a node holds in a range, in brief.
@@ -112,6 +114,8 @@ pub enum Parts {
     Refused,
     /// For a range that is wide.
     Ranges(Vec<Fingerprint>),
+    /// The same by [`Method::Count`]. There is at least one.
+    Counts(Vec<u64>),
     /// For one that is [narrow](Query::is_narrow).
     Slices(Vec<SliceFingerprint>),
 }

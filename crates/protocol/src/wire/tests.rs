@@ -82,10 +82,11 @@ fn repair_examples() -> Vec<(Message, String)> {
     let echo = Echo { unix_ms: 1000, report, zones: vec![Parts::Same, ranges] };
     let pull = Pull { limit: 100, insists: true, salt: SALT, slices: held };
     vec![
-        (Message::Probe(probe), "0e e807 01000000 10 20 02000000 08 11".into()),
+        (Message::Probe(probe), "0e e807 01000000 10 40 02000000 08 21".into()),
         (Message::Echo(echo), "0f e807 03 07 00 0a 05 09000000 00".into()),
-        (Message::Split(vec![tree, sum]), "10 10 20 08 11".into()),
+        (Message::Split(vec![tree, sum, query(48, 49, Method::Count)]), "10 10 40 08 21 00 06".into()),
         (Message::Parts(vec![Parts::Refused, slices]), "11 01 0b 0b 09000000 0201 00".into()),
+        (Message::Parts(vec![Parts::Counts(vec![300, 0])]), "11 08 ac02 00".into()),
         (Message::Offer(vec![(Slice(16), slice), (Slice(17), slice)]), "12 10 0b090000000201 00 0b090000000201".into()),
         (Message::Pull(pull), format!("13 c901 {SALT_HEX} 10 04 03000000 04000000 01 05 818004 0300ff7f")),
         (Message::PullEnd(outcomes), "14 00 01 02 03".into()),
@@ -161,7 +162,8 @@ fn a_number_that_later_code_relies_on_is_checked() {
         ("08 81808080808040".into(), "count"),
         ("10 ffffffffffffffff7f 02".into(), "slice"),
         ("10 00 00".into(), "range"),
-        ("10 00 ffff03".into(), "range to add up"),
+        ("10 00 fdff03".into(), "range to add up"),
+        ("10 00 07".into(), "method"),
         ("11 8605".into(), "number of parts"),
         (format!("13 00 {SALT_HEX} 00 00"), "size of sketch"),
         (format!("13 00 {SALT_HEX} 00 8201"), "size of sketch"),

@@ -3,7 +3,7 @@ use tidewire_protocol::wire::Description;
 use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{never_announce, withhold_bodies};
+use crate::meddlers::{never_announce, never_pull, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -278,4 +278,17 @@ fn a_slice_too_large_for_one_filter_is_pulled_page_by_page_with_no_body_sent_twi
         "{} B",
         network.received(ALICE, Traffic::Sketches)
     );
+}
+
+#[test]
+fn what_a_pull_brings_ahead_of_the_flood_is_still_passed_on_whatever_its_stamp() {
+    for error_ms in [-30_000, 30_000] {
+        let mut network = Network::line(3);
+        network.meddle(ALICE, never_announce);
+        network.meddle(CAROL, never_pull);
+        let stray = network.stamped(network.now_ms().strict_add_signed(error_ms), &[]);
+        network.accept(ALICE, &stray);
+        network.run_for(seconds(5));
+        network.assert_everywhere(&[stray]);
+    }
 }

@@ -77,7 +77,7 @@ fn waiting_for_what_a_withholder_owed_is_not_the_next_announcers_lag() {
     node.bench.pass(ms(2000));
     node.answer(ALICE, &[]).unwrap();
     assert_eq!(node.ask(BOB), [members]);
-    assert_eq!(node.requests.lag((BOB, node.bench.links.get(BOB).unwrap()), node.bench.now()), Duration::ZERO);
+    assert_eq!(node.requests.lag((BOB, node.bench.links.get(BOB).unwrap()), node.bench.now()), Lag::default());
 }
 
 #[test]

@@ -8,12 +8,12 @@ const FLOOR: usize = 50;
 struct Node {
     bench: Bench,
     pulls: Pulls,
-    is_throttled: bool,
+    pace: Pace,
 }
 
 impl Node {
     fn new() -> Self {
-        let mut node = Self { bench: Bench::new(3), pulls: Pulls::default(), is_throttled: false };
+        let mut node = Self { bench: Bench::new(3), pulls: Pulls::default(), pace: Pace::Prompt };
         node.pass(Duration::ZERO);
         node
     }
@@ -29,7 +29,7 @@ impl Node {
     /// Returns the ages of the slices that a peer is now asked for.
     fn pull(&mut self, link: LinkId) -> Vec<u64> {
         let live = SliceRange::of_slice(slice_before(0));
-        let terms = Terms { floor: FLOOR, is_throttled: self.is_throttled, live, is_owed_in: |_| false };
+        let terms = Terms { floor: FLOOR, pace: self.pace, live, is_owed_in: |_| false };
         let Bench { context, links, holdings } = &mut self.bench;
         self.pulls.advance(context, holdings, (link, links.get_mut(link).unwrap()), &terms);
         let slices = self.bench.sent().into_iter().flat_map(|(_, message)| match message {
@@ -125,7 +125,7 @@ fn a_lost_link_frees_its_slices_at_once() {
 
 #[test]
 fn while_the_flood_lags_pulls_are_few_but_do_not_stop() {
-    let mut node = Node { is_throttled: true, ..Node::new() };
+    let mut node = Node { pace: Pace::Lagging, ..Node::new() };
     node.claim(ALICE, 1..=2, 40);
     assert_eq!(node.pull(ALICE), [2]);
     node.end(ALICE, 40, &[Outcome::Done]).unwrap();

@@ -24,7 +24,7 @@ fn a_late_stamp_is_in_flight_for_a_while_and_a_timely_one_never() {
 #[test]
 fn a_shallow_probe_is_one_zone_that_an_echo_describes_by_slices() {
     let zones = zones_at(START_MS, NOISY_FROM);
-    let queries = zones.queries(SliceRange { start: Slice(0), end: SliceRange::END_MAX }, CLOCK_ERROR, false);
+    let queries = zones.queries(SliceRange { start: Slice(0), end: SliceRange::END_MAX }, CLOCK_ERROR, Depth::Newest);
     assert!(matches!(queries[..], [query] if query.is_narrow() && query.range.end == zones.live().start));
 }
 
@@ -34,13 +34,14 @@ proptest! {
         unix_ms in prop_oneof![0..10_000u64, START_MS..START_MS + 10_000],
         (before, after, clock_error_ms) in (0..5000u64, 1..5000u64, 0..1_000_000u64),
         is_noisy: bool,
+        depth in prop_oneof![Just(Depth::Counts), Just(Depth::Hashes)],
     ) {
         let (zones, now) = (zones_at(unix_ms, if is_noisy { NOISY_FROM } else { 0 }), Slice::containing(unix_ms));
         let span = SliceRange { start: Slice(now.0.saturating_sub(before)), end: Slice(now.0 + after) };
-        let queries = zones.queries(span, ms(clock_error_ms), true);
+        let queries = zones.queries(span, ms(clock_error_ms), depth);
         let covered = queries.iter().flat_map(|query| query.range.slices());
         prop_assert!(covered.eq(span.slices().filter(|&slice| !zones.live().contains(slice))));
-        let is_lawful = |query: &Query| query.method == Method::Tree || query.range.width() <= Query::SUM_WIDTH_MAX;
+        let is_lawful = |query: &Query| query.method != Method::Sum || query.range.width() <= Query::SUM_WIDTH_MAX;
         prop_assert!(queries.iter().all(is_lawful));
     }
 }

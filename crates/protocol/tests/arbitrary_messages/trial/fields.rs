@@ -76,7 +76,7 @@ impl Trial {
         let query = |&[start, end]: &[Slice; 2]| {
             let range = SliceRange { start, end: end.min(Slice(start.0 + COUNT_MAX)) };
             let is_sum = range.width() <= Query::SUM_WIDTH_MAX && self.random.random();
-            Query { range, method: if is_sum { Method::Sum } else { Method::Tree } }
+            Query { range, method: if is_sum { Method::Sum } else { self.pick([Method::Tree, Method::Count]) } }
         };
         borders.as_chunks().0.iter().take(max).map(query).collect()
     }
