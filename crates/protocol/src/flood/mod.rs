@@ -145,6 +145,11 @@ impl Flood {
         self.stream.add(item);
     }
 
+    /// The repair has brought something that is to be passed on only if the flood does too.
+    pub fn hold_back(&mut self, now: Instant, item: Item) {
+        self.stream.hold_back(now, item);
+    }
+
     pub fn submitted(&mut self, item: Item) {
         self.first_hop.add(item);
     }
@@ -211,6 +216,7 @@ impl Flood {
     /// Forgets what is old. Returns the peers that may now be [asked](Self::request) for more.
     pub fn expire(&mut self, context: &mut Context, links: &Links, pace: Pace) -> Vec<LinkId> {
         self.seen.tick(context.now);
+        self.stream.release(context.now, |item| self.seen.is_flooded(item.sighting));
         self.outbox.tick(context.now);
         if pace == Pace::Behind {
             self.requests.shed();

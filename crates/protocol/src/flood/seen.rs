@@ -34,6 +34,8 @@ pub(super) struct Holder(u64);
 /// Set beside the peers' bits where one of them may have the transaction and yet not have named it: it was pulled from
 /// that peer, or sent to it.
 const UNNAMED: u64 = 1 << 63;
+/// Set there once any peer has announced or pushed a transaction that had already come.
+const FLOODED: u64 = 1 << 62;
 
 impl Holder {
     pub fn unnamed(self) -> Self {
@@ -77,7 +79,7 @@ impl Seen {
         let repeat =
             self.twins(short_id).inspect(|_| twins += 1).find(|&at| self.records[at].long_id == record.long_id);
         if let Some(at) = repeat {
-            self.records[at].holders |= holder.0;
+            self.records[at].holders |= holder.0 | if holder.0 & UNNAMED == 0 { FLOODED } else { 0 };
             return Sighting(self.first.wrapping_add(at as u32));
         }
         *self.counts.entry(record.slice).or_default() += 1;
@@ -97,7 +99,7 @@ impl Seen {
         // A peer names each transaction once, so of two twins it means the one that it has not named.
         let at = self.twins(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
         let is_repeat = holder.0 != 0 && self.records[at].holders & holder.unnamed().0 == holder.0;
-        self.records[at].holders |= holder.0;
+        self.records[at].holders |= holder.0 | FLOODED;
         Some((self.records[at].long_id, is_repeat))
     }
 
@@ -112,6 +114,11 @@ impl Seen {
 
     pub fn is_held_by(&self, sighting: Sighting, holder: Holder) -> bool {
         self.records.get(self.place(sighting.0)).is_some_and(|record| record.holders & holder.0 != 0)
+    }
+
+    /// Whether the flood has brought what came first by some other way.
+    pub fn is_flooded(&self, sighting: Sighting) -> bool {
+        self.is_held_by(sighting, Holder(FLOODED))
     }
 
     pub fn mark(&mut self, sighting: Sighting, holder: Holder) {
@@ -131,7 +138,7 @@ impl Seen {
                 self.holders[bit] = Some(link);
                 self.records.iter_mut().for_each(|record| record.holders &= !(1 << bit));
             }
-            None if self.holders.len() < UNNAMED.ilog2() as usize => self.holders.push(Some(link)),
+            None if self.holders.len() < FLOODED.ilog2() as usize => self.holders.push(Some(link)),
             None => {}
         }
     }

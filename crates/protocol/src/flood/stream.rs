@@ -4,11 +4,14 @@
 //!    and each upstream one. Links between listeners thus work both ways, which is what lets the flood reach the old
 //!    nodes of a network from its young ones.
 //! 2. A new neighbour is first told of the last two seconds, so changing neighbours loses nothing. That is the *rewind*.
+//! 3. A pull can overtake the flood, which must not end there. So what was pulled is held back for a while, and passed on
+//!    once a peer announces or pushes it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::outbox::{Batch, Item};
+use super::seen::SEEN_FOR;
 use crate::Instant;
 use crate::wire::SHORT_IDS_MAX;
 
@@ -18,9 +21,13 @@ pub(super) const QUIET_INTERVAL: Duration = Duration::from_millis(200);
 const BATCH_WORTH_SENDING: usize = 24;
 /// Longer than it takes to notice that an upstream peer has fallen silent, and to subscribe to another.
 const REWIND: Duration = Duration::from_secs(2);
+/// Neighbours that pulled it at the same time must still know it by its short ID.
+const HELD_BACK_FOR: Duration = Duration::from_secs(SEEN_FOR.as_secs() / 2);
+const HELD_BACK_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Stream {
+    held_back: VecDeque<(Instant, Item)>,
     pending: Vec<Item>,
     flushed_at: Instant,
     recent: VecDeque<(Instant, Batch)>,
@@ -29,6 +36,22 @@ pub(super) struct Stream {
 impl Stream {
     pub fn add(&mut self, item: Item) {
         self.pending.push(item);
+    }
+
+    pub fn hold_back(&mut self, now: Instant, item: Item) {
+        if self.held_back.len() == HELD_BACK_MAX {
+            self.held_back.pop_front();
+        }
+        self.held_back.push_back((now, item));
+    }
+
+    /// Passes on what was held back and the flood has now brought.
+    pub fn release(&mut self, now: Instant, is_flooded: impl Fn(&Item) -> bool) {
+        self.held_back.retain(|&(at, item)| {
+            let is_due = is_flooded(&item);
+            self.pending.extend(is_due.then_some(item));
+            !is_due && now - at < HELD_BACK_FOR
+        });
     }
 
     pub fn deadline(&self, batch_interval: Duration) -> Instant {

@@ -11,7 +11,8 @@ use crate::wire::Reason;
 use crate::{Event, LinkId, Pool, Traffic};
 
 /// What the repair brings with a stamp this recent is passed on, since downstream peers will have missed it too.
-/// Older history each node pulls for itself. Peers that had it on time must still know it after a flood and a rewind.
+/// Older history each node pulls for itself, unless the flood brings it too.
+/// Peers that had it on time must still know it after a flood and a rewind.
 const FLOODED_AGE_MAX_MS: u64 = SEEN_FOR.as_millis() as u64 - 4000;
 /// While pulls bring more than so many a second, it is history that nobody is going to announce.
 const SIGHTED_PULLS_MAX: f64 = 2000.0;
@@ -56,12 +57,10 @@ impl<P: Pool> Relay<P> {
     fn take(&mut self, link: LinkId, is_pulled: bool, bodies: &[Transaction]) -> Result<usize, Violation> {
         let (now, unix_ms, mut first_copies) = (self.context.now, self.clock.unix_ms(), 0);
         let is_history = is_pulled && self.repair.rate(now) > SIGHTED_PULLS_MAX;
-        // A stray is passed on whatever its stamp. The pull may have overtaken the flood, which would otherwise end here.
-        let is_stray = is_pulled && self.repair.has_strays(now, &mut self.holdings, link, bodies);
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         for body in bodies {
             let age_ms = unix_ms.checked_sub(body.id().created_ms);
-            let is_flooded = !is_pulled || is_stray || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
+            let is_flooded = !is_pulled || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
             let is_sighted = !is_history || age_ms.is_none_or(|age_ms| age_ms < 2 * FLOODED_AGE_MAX_MS);
             let sighting =
                 (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link), is_pulled));
@@ -93,10 +92,9 @@ impl<P: Pool> Relay<P> {
                     self.flood.submitted(Item { entry, sighting, may_push: true, is_crowded });
                     self.repair.accepted(now);
                 }
-                Some(Source { is_flooded: true, sighting: Some(sighting), is_pulled, .. })
-                    if self.context.config.listens =>
-                {
-                    self.flood.pass_on(Item { entry, sighting, may_push: !is_pulled, is_crowded });
+                Some(Source { is_flooded, sighting: Some(sighting), is_pulled, .. }) if self.context.config.listens => {
+                    let item = Item { entry, sighting, may_push: !is_pulled, is_crowded };
+                    if is_flooded { self.flood.pass_on(item) } else { self.flood.hold_back(now, item) }
                 }
                 Some(_) => {}
             }

@@ -29,7 +29,7 @@ mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::{Slice, Transaction};
+use tidewire_transaction::Slice;
 
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
@@ -54,8 +54,6 @@ use zones::{Depth, Zones};
 /// What a node's outbound peers may owe between them, at the least, while it is behind. It then competes for their
 /// uplinks with their downstream peers, whose windows have as large a floor.
 const FLOORS_WHILE_BEHIND: usize = 256;
-/// Strays are at most one in so many of their slices.
-const STRAYS_ONE_IN: usize = 32;
 
 pub(crate) struct Repair {
     zones: Zones,
@@ -411,20 +409,6 @@ impl Repair {
     /// Whether it is for want of this peer's word that the node is in doubt.
     pub fn is_doubter(&self, link: LinkId) -> bool {
         self.readiness.doubters().any(|doubter| doubter == link)
-    }
-
-    /// Whether a parcel that was pulled has the odd transaction that the flood missed, and is no part of a backlog.
-    pub fn has_strays(
-        &self,
-        now: Instant,
-        holdings: &mut Holdings<impl Pool>,
-        link: LinkId,
-        parcel: &[Transaction],
-    ) -> bool {
-        let slices = parcel.chunk_by(|one, next| one.id().slice() == next.id().slice());
-        let held = slices.map(|bodies| holdings.pool.count(bodies[0].id().slice()) as usize);
-        let is_calm = self.is_caught_up() && !self.backlog.is_real(now);
-        is_calm && !self.pulls.is_at_limit(link) && parcel.len() <= 2 + held.sum::<usize>() / STRAYS_ONE_IN
     }
 
     /// The transactions a second that pulls are bringing.

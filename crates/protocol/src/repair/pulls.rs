@@ -236,11 +236,6 @@ impl Pulls {
             && open.any(|open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
     }
 
-    /// Whether a peer has sent all that its oldest open pull allows, and so probably has more.
-    pub fn is_at_limit(&self, link: LinkId) -> bool {
-        self.sources.get(&link).and_then(|source| source.open.front()).is_some_and(|open| open.unanswered == 0)
-    }
-
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
     pub fn has_just_failed(&self, link: LinkId, now: Instant) -> bool {
         self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)

@@ -1,9 +1,9 @@
 use rand::{Rng, SeedableRng};
-use tidewire_protocol::wire::Description;
+use tidewire_protocol::wire::{Description, Reason};
 use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{never_announce, never_pull, withhold_bodies};
+use crate::meddlers::{behave, never_announce, never_pull, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -284,11 +284,17 @@ fn a_slice_too_large_for_one_filter_is_pulled_page_by_page_with_no_body_sent_twi
 fn what_a_pull_brings_ahead_of_the_flood_is_still_passed_on_whatever_its_stamp() {
     for error_ms in [-30_000, 30_000] {
         let mut network = Network::line(3);
-        network.meddle(ALICE, never_announce);
+        let is_flood = |_, it: &Message| {
+            matches!(it, Message::Announce(_) | Message::Bodies { reason: Reason::Pushed { .. }, .. })
+        };
+        let late = network.hold_back(ALICE, is_flood, behave);
         network.meddle(CAROL, never_pull);
         let stray = network.stamped(network.now_ms().strict_add_signed(error_ms), &[]);
         network.accept(ALICE, &stray);
-        network.run_for(seconds(5));
+        network.run_for(seconds(3));
+        assert!(network.holds(BOB, &stray) && !network.holds(CAROL, &stray));
+        network.release(ALICE, &late);
+        network.run_for(seconds(1));
         network.assert_everywhere(&[stray]);
     }
 }
