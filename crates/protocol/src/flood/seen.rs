@@ -1,9 +1,12 @@
 //! The transactions that have come in the last few seconds, by short ID, and which peers are known to have each.
+//!
+//! Each slice has a small table of its own. The few that the flood is in stay in the processor's cache, and an old one is
+//! dropped whole.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use std::collections::VecDeque;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
@@ -21,6 +24,8 @@ const TWINS_MAX: usize = 4;
 /// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
 /// Ten times the peak stays below it.
 const CROWDED_FROM: usize = 8192;
+/// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much.
+const ROWS_PER_RECORD_MAX: usize = 8;
 
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,13 +53,19 @@ pub(super) struct Seen {
     records: VecDeque<Record>,
     /// The sighting of the first record. The numbers wrap.
     first: u32,
-    table: HashTable<u32>,
+    tables: HashMap<Slice, Table, FixedState>,
     hasher: FixedState,
     /// When the records up to each sighting had come.
     marks: VecDeque<(Instant, u32)>,
     holders: Vec<Option<LinkId>>,
-    /// How many of the records each slice has.
-    counts: BTreeMap<Slice, usize>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// Tags and their sightings. Some of those may have been forgotten.
+    rows: HashTable<(u32, u32)>,
+    /// How many of the records are in this slice.
+    count: usize,
 }
 
 struct Record {
@@ -65,8 +76,8 @@ struct Record {
 
 impl Seen {
     pub fn new(naming: Naming, hasher: FixedState) -> Self {
-        let (records, table, marks, holders, counts) = Default::default();
-        Self { naming, records, first: 0, table, hasher, marks, holders, counts }
+        let (records, marks, holders) = Default::default();
+        Self { naming, records, first: 0, tables: HashMap::with_hasher(hasher.clone()), hasher, marks, holders }
     }
 
     /// A repeat makes no second record.
@@ -74,21 +85,20 @@ impl Seen {
         if self.records.len() == RECORDS_MAX {
             self.forget_oldest();
         }
-        let record = Record { slice: id.slice(), long_id: self.naming.long_id(id), holders: holder.0 };
-        let (short_id, mut twins) = (record.short_id(&self.naming), 0);
+        let (slice, long_id, mut twins) = (id.slice(), self.naming.long_id(id), 0);
+        let tag = self.naming.tag(long_id);
         let repeat =
-            self.twins(short_id).inspect(|_| twins += 1).find(|&at| self.records[at].long_id == record.long_id);
+            self.twins(ShortId { slice, tag }).inspect(|_| twins += 1).find(|&at| self.records[at].long_id == long_id);
         if let Some(at) = repeat {
             self.records[at].holders |= holder.0 | if holder.0 & UNNAMED == 0 { FLOODED } else { 0 };
             return Sighting(self.first.wrapping_add(at as u32));
         }
-        *self.counts.entry(record.slice).or_default() += 1;
-        let Self { naming, records, first, table, hasher, .. } = self;
-        let number = first.wrapping_add(records.len() as u32);
-        records.push_back(record);
-        let hash = |number: &u32| hasher.hash_one(records[number.wrapping_sub(*first) as usize].short_id(naming));
+        let number = self.first.wrapping_add(self.records.len() as u32);
+        self.records.push_back(Record { slice, long_id, holders: holder.0 });
+        let Table { rows, count } = self.tables.entry(slice).or_default();
+        *count += 1;
         if twins < TWINS_MAX {
-            table.insert_unique(hasher.hash_one(short_id), number, hash);
+            rows.insert_unique(self.hasher.hash_one(tag), (tag, number), |(tag, _)| self.hasher.hash_one(tag));
         }
         Sighting(number)
     }
@@ -109,7 +119,7 @@ impl Seen {
 
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
     pub fn is_crowded(&self, slice: Slice) -> bool {
-        self.counts.get(&slice).is_some_and(|&count| count > CROWDED_FROM)
+        self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM)
     }
 
     pub fn is_held_by(&self, sighting: Sighting, holder: Holder) -> bool {
@@ -156,11 +166,11 @@ impl Seen {
         }
     }
 
-    fn twins(&self, short_id: ShortId) -> impl Iterator<Item = usize> {
-        let ShortId { slice, tag } = short_id;
-        let candidates = self.table.iter_hash(self.hasher.hash_one(ShortId { slice, tag: self.naming.narrow(tag) }));
-        let is_named = move |record: &Record| record.slice == slice && self.naming.is_tag_of(tag, record.long_id);
-        candidates.map(|&number| self.place(number)).filter(move |&at| is_named(&self.records[at]))
+    fn twins(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
+        let narrow = self.naming.narrow(tag);
+        let rows = self.tables.get(&slice).map(|table| table.rows.iter_hash(self.hasher.hash_one(narrow)));
+        let places = rows.unwrap_or_default().filter(move |row| row.0 == narrow).map(|&(_, number)| self.place(number));
+        places.filter(move |&at| self.records.get(at).is_some_and(|record| self.naming.is_tag_of(tag, record.long_id)))
     }
 
     fn place(&self, number: u32) -> usize {
@@ -169,21 +179,16 @@ impl Seen {
 
     fn forget_oldest(&mut self) {
         let Some(oldest) = self.records.pop_front() else { return };
-        let (hash, number) = (self.hasher.hash_one(oldest.short_id(&self.naming)), self.first);
-        if let Ok(entry) = self.table.find_entry(hash, |&it| it == number) {
+        self.first = self.first.wrapping_add(1);
+        let Entry::Occupied(mut entry) = self.tables.entry(oldest.slice) else { return };
+        let Table { rows, count } = entry.get_mut();
+        *count -= 1;
+        if *count == 0 {
             entry.remove();
+        } else if rows.len() > ROWS_PER_RECORD_MAX * *count {
+            rows.retain(|(_, number)| (number.wrapping_sub(self.first) as usize) < self.records.len());
+            rows.shrink_to_fit(|(tag, _)| self.hasher.hash_one(tag));
         }
-        match self.counts.entry(oldest.slice) {
-            Entry::Occupied(count) if *count.get() == 1 => _ = count.remove(),
-            count => _ = count.and_modify(|count| *count -= 1),
-        }
-        self.first = number.wrapping_add(1);
-    }
-}
-
-impl Record {
-    fn short_id(&self, naming: &Naming) -> ShortId {
-        ShortId { slice: self.slice, tag: naming.tag(self.long_id) }
     }
 }
 

@@ -66,6 +66,10 @@ impl<T> Waiting<T> {
 
     /// Takes out the children that are filed under this parent.
     pub fn remove_children_of(&mut self, parent: &TransactionId) -> Vec<Child<T>> {
+        // This is asked of every transaction, and next to none has a child waiting.
+        if self.oldest_awaited().is_none_or(|oldest| oldest > *parent) {
+            return Vec::new();
+        }
         let first = (*parent, TransactionId { created_ms: 0, hash: [0; 32] });
         let next = || {
             let &(_, child) = self.awaited.range(first..).next().filter(|(awaited, _)| awaited == parent)?;

@@ -24,11 +24,11 @@ fn a_peer_that_names_a_short_id_twice_means_two_transactions() {
 fn neither_repeats_nor_twins_pile_up_under_one_short_id() {
     let (mut seen, first) = (empty(), twins(NARROW).next().unwrap());
     (0..100).for_each(|_| _ = seen.add(first.id(), Holder::default()));
-    assert_eq!(seen.table.len(), 1);
+    assert_eq!(seen.tables[&first.id().slice()].rows.len(), 1);
     twins(NARROW).take(100).for_each(|twin| _ = seen.add(twin.id(), Holder::default()));
-    assert_eq!(seen.table.len(), TWINS_MAX);
+    assert_eq!(seen.tables[&first.id().slice()].rows.len(), TWINS_MAX);
     [at(0), at(1) + SEEN_FOR].into_iter().for_each(|now| seen.tick(now));
-    assert!(seen.table.is_empty() && seen.records.is_empty());
+    assert!(seen.tables.is_empty() && seen.records.is_empty());
 }
 
 #[test]
