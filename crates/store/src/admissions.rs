@@ -216,7 +216,7 @@ impl Admissions {
             }));
             is_wanted
         };
-        let reached = walk.step_in_memory(&self.shared, limit, &mut visit).or_else(|| {
+        let reached = walk.step_in_memory(&self.shared, limit, |id| self.is_sampled(id), &mut visit).or_else(|| {
             may_use_disk.then(|| walk.step_on_disk(&self.shared, limit, visit))?.ok().and(Some(Reached::Midway))
         });
         if walk.after > self.walk.after {

@@ -87,7 +87,7 @@ impl AncestryCheck {
             self.unchecked.extend(is_child.then(|| record.clone()));
             is_child
         };
-        match self.walk.step_in_memory(shared, Position::END, &mut keep_children) {
+        match self.walk.step_in_memory(shared, Position::END, |_| true, &mut keep_children) {
             Some(reached) => Ok(reached),
             None => Ok(self.walk.step_on_disk(shared, Position::END, keep_children).map(|()| Reached::Midway)?),
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidewire_transaction::{SetHash, Slice, Summary, TransactionId};
+use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::ReadError;
 use crate::ancestry::Ancestry;
@@ -97,12 +97,11 @@ impl Catalog {
     /// Takes in a segment. Its summaries replace any that older segments gave, which could not know of its rows.
     pub fn insert(&mut self, segment: Arc<Segment>, listings: &[Listing], file_size: u64) {
         let (number, sealed) = (segment.number(), segment.is_sealed());
-        let mut usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
+        let usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
         self.stats.disk_bytes += usage.size;
         self.segments.insert(number, Filed { segment, usage, damaged: false });
-        for listing in listings {
-            usage = self.account(number, listing);
-        }
+        listings.iter().for_each(|listing| _ = self.account(number, listing));
+        let usage = self.usage(number);
         // Damaged records take room too.
         let unlisted = file_size.saturating_sub(usage.size);
         self.filed_mut(number).usage.size += unlisted;
@@ -112,14 +111,19 @@ impl Catalog {
         }
     }
 
-    /// Counts one more transaction in an open segment.
-    pub fn add(&mut self, segment: u64, id: &TransactionId, size: u32) -> Usage {
-        let slice = id.slice();
-        if let Some(set_hash) = self.slices.get_mut(&slice).and_then(|contents| contents.set_hash.as_mut()) {
-            set_hash.add(&id.hash);
+    /// Counts more transactions of one slice in an open segment. Returns how many that slice has now.
+    pub fn add(&mut self, segment: u64, slice: Slice, added: &[&Transaction]) -> u64 {
+        let share = Share { count: added.len() as u32, body_bytes: added.iter().map(|it| it.size() as u32).sum() };
+        self.unsealed_rows += u64::from(share.count);
+        let contents = self.account(segment, &Listing { slice, share, summary: None });
+        if let Some(set_hash) = &mut contents.set_hash {
+            added.iter().for_each(|transaction| set_hash.add(&transaction.id().hash));
         }
-        self.unsealed_rows += 1;
-        self.account(segment, &Listing { slice, share: Share { count: 1, body_bytes: size }, summary: None })
+        contents.count()
+    }
+
+    pub fn usage(&self, segment: u64) -> Usage {
+        self.segments[&segment].usage
     }
 
     /// Puts a sealed segment in the place of the open one with the same rows.
@@ -278,6 +282,11 @@ impl Catalog {
         self.slices.range(slice.max(self.floor)..).next().map(|(slice, _)| *slice)
     }
 
+    /// The first slice from which on nothing is listed, hidden or not.
+    pub fn end(&self) -> Slice {
+        self.slices.last_key_value().map_or(Slice(0), |(slice, _)| slice.next())
+    }
+
     pub fn count(&self, slice: Slice) -> u64 {
         self.visible(slice).map_or(0, Contents::count)
     }
@@ -374,7 +383,7 @@ impl Catalog {
     }
 
     /// Adds to a segment's share of a slice.
-    fn account(&mut self, segment: u64, &Listing { slice, share: added, summary }: &Listing) -> Usage {
+    fn account(&mut self, segment: u64, &Listing { slice, share: added, summary }: &Listing) -> &mut Contents {
         let contents = self.slices.entry(slice).or_default();
         contents.summary = summary;
         let share = contents.share_mut(segment);
@@ -387,12 +396,12 @@ impl Catalog {
             self.stats.add(&added);
         }
         self.stats.disk_bytes += size;
-        let usage = &mut self.filed_mut(segment).usage;
+        let usage = &mut self.segments.get_mut(&segment).expect("only a listed segment gains rows").usage;
         usage.size += size;
         usage.alive += alive;
         usage.rows += u64::from(added.count);
         usage.slices += u64::from(before == 0);
-        *usage
+        contents
     }
 
     fn filed_mut(&mut self, number: u64) -> &mut Filed {

@@ -6,7 +6,7 @@
 //!
 //! Four parties share a store, and none holds a lock that another needs while it waits for the disk:
 //!
-//! - The owner of the [`Store`] inserts, and asks the index.
+//! - The owner of the [`Store`] inserts, and asks the index. A [`BufferedStore`] makes that cheaper.
 //! - The *writer* thread appends what was inserted, and syncs it when asked.
 //! - The *janitor* thread seals, deletes and rewrites segments, looks for damage, and checks the order after it.
 //! - Any number of [`Reader`]s fetch bodies, list IDs and follow the [`Admissions`].
@@ -15,9 +15,11 @@ mod admissions;
 mod ancestry;
 mod ancestry_check;
 mod block_cache;
+mod buffered;
 mod catalog;
 mod checkpoint;
 mod checkpoints;
+mod chunk;
 mod cursor;
 mod disk;
 mod error;
@@ -46,6 +48,7 @@ mod walk;
 mod writer;
 
 pub use admissions::{Admission, Admissions, Progress};
+pub use buffered::BufferedStore;
 pub use catalog::Stats;
 pub use checkpoint::{Checkpoint, Overlap};
 pub use checkpoints::{Checkpoints, Passed};

@@ -16,6 +16,9 @@ const WIDE_SEGMENT_SIZE_MIN: u64 = 4 * MIB;
 const UNWRITTEN_MAX: u64 = 24 * MIB;
 /// Rows in memory that wait for the janitor, at 80 B each. Clients are refused one segment earlier.
 const UNSEALED_ROWS_MAX: u64 = 3 * SEGMENT_ROWS_MAX;
+/// A [`BufferedStore`](crate::BufferedStore) flushes at either of these, and so overshoots a limit by no more.
+pub(crate) const BUFFERED_BYTES_MAX: u64 = 32 * 1024;
+pub(crate) const BUFFERED_ROWS_MAX: usize = 128;
 /// Many more segments than can wait for the writer to create their files.
 pub(crate) const SEGMENTS_UNWRITTEN_MAX: u64 = 1024;
 
@@ -87,13 +90,14 @@ impl Config {
         (self.lifetime.span_ms() / 16).max(1000) / Slice::MS
     }
 
-    fn segment_size(&self) -> u64 {
+    pub(crate) fn segment_size(&self) -> u64 {
         (self.max_size / 32).min(SEGMENT_SIZE_MAX)
     }
 
     /// The room left by the size of the pool.
     pub(crate) fn room_on_disk(&self, size: u64) -> Room {
-        // The janitor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction.
+        // The janitor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,
+        // and by what was buffered before it.
         let limit = self.max_size - self.segment_size() - MIB / 4;
         Room::below(size, limit - limit / 16, limit, Shortage::PoolFull)
     }

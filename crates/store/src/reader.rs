@@ -7,6 +7,7 @@ use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
 use crate::record::Position;
 use crate::shared::Shared;
+use crate::tail::Hint;
 use crate::{Admissions, Checkpoints, Cursor, ReadError, Stats};
 
 /// Bytes between two wanted records that are cheaper to read than a second system call.
@@ -48,11 +49,11 @@ impl Reader {
         let floor = self.shared.catalog().floor();
         let tail = self.shared.tail();
         let alive = entries.iter().filter(|entry| entry.id.slice() >= floor);
-        let (mut transactions, mut hint) = (Vec::new(), 0);
+        let (mut transactions, mut hint) = (Vec::new(), Hint::default());
         for entry in alive {
             let found = tail.get(Position(entry.position), &mut hint).filter(|found| *found.id() == entry.id)?;
             transactions.reserve(entries.len() - transactions.len());
-            transactions.push(found.clone());
+            transactions.push(found);
         }
         Some(transactions)
     }

@@ -106,11 +106,18 @@ impl Record {
     }
 
     pub fn encode(&self, checksum: Checksum, offset: u32, buffer: &mut Vec<u8>) {
+        let parts = (self.position.origin(), self.admitted_at_ms, &self.transaction.bytes()[..]);
+        Self::encode_parts(checksum, offset, parts, buffer);
+    }
+
+    /// The same, given a record's origin, time of admission and body.
+    pub fn encode_parts(checksum: Checksum, offset: u32, parts: (u32, u64, &[u8]), buffer: &mut Vec<u8>) {
+        let (origin, admitted_at_ms, body) = parts;
         checksum.append(offset, buffer, |fields| {
-            fields.put_u32(self.position.origin());
-            fields.put_u32(self.transaction.size() as u32);
-            fields.put_uint(self.admitted_at_ms, TIME_SIZE);
-            fields.put_slice(self.transaction.bytes());
+            fields.put_u32(origin);
+            fields.put_u32(body.len() as u32);
+            fields.put_uint(admitted_at_ms, TIME_SIZE);
+            fields.put_slice(body);
         });
     }
 

@@ -3,7 +3,7 @@
 //! Each slice has a list of rows and a small hash table of its own. Transactions arrive roughly in the order of their
 //! stamps, when catching up too, so the few in use stay in the processor's cache, and an old one is read in one sweep.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
@@ -16,7 +16,7 @@ use crate::record::Record;
 
 #[derive(Default)]
 pub(crate) struct Rows {
-    slices: BTreeMap<Slice, SliceRows>,
+    slices: HashMap<Slice, SliceRows, RandomState>,
     /// Keyed, since IDs can be ground.
     hasher: RandomState,
     records_end: u32,
@@ -73,12 +73,18 @@ impl Rows {
 
     /// All rows, in the order of their keys.
     pub fn sorted(&self) -> impl Iterator<Item = (TransactionId, Place)> {
-        self.slices.values().flat_map(|rows| in_order_of_hash(&rows.list, |(id, _)| *id)).copied()
+        self.in_order().flat_map(|(_, rows)| in_order_of_hash(&rows.list, |(id, _)| *id)).copied()
     }
 
     /// One for each slice, in order, without summaries.
     pub fn listings(&self) -> Vec<Listing> {
-        self.slices.iter().map(|(&slice, rows)| Listing { slice, share: rows.share(), summary: None }).collect()
+        self.in_order().map(|(&slice, rows)| Listing { slice, share: rows.share(), summary: None }).collect()
+    }
+
+    fn in_order(&self) -> impl Iterator<Item = (&Slice, &SliceRows)> {
+        let mut slices: Vec<_> = self.slices.iter().collect();
+        slices.sort_unstable_by_key(|(slice, _)| **slice);
+        slices.into_iter()
     }
 }
 

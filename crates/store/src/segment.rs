@@ -115,8 +115,9 @@ impl Segment {
         self.open_rows().read().expect(POISONED)
     }
 
-    pub fn add(&self, id: TransactionId, place: Place) {
-        self.open_rows().write().expect(POISONED).add(id, place);
+    pub fn add(&self, added: impl Iterator<Item = (TransactionId, Place)>) {
+        let mut rows = self.open_rows().write().expect(POISONED);
+        added.for_each(|(id, place)| rows.add(id, place));
     }
 
     pub fn find(&self, id: &TransactionId) -> Result<Option<Place>, ReadError> {

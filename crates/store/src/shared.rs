@@ -9,15 +9,16 @@ use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, Transact
 
 use crate::block_cache::BlockCache;
 use crate::catalog::Catalog;
+use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Identity;
 use crate::index::Place;
 use crate::locator::Locator;
-use crate::record::{Checksum, Position, Record};
+use crate::record::{Checksum, Position};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
-use crate::tail::{Tail, Waiter};
+use crate::tail::{Hint, Tail, Waiter};
 use crate::{Config, DiskError, ReadError};
 
 /// The four minutes that wrong clocks span are 12 segments at the peak. Only an attacker puts a slice into many more.
@@ -32,7 +33,7 @@ pub(crate) struct Shared {
     pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
-    /// The position of the last record that a look-up can find. The tail may be one ahead of it.
+    /// The position of the last record that a look-up can find. The tail may be a chunk ahead of it.
     indexed: AtomicU64,
     blocks: BlockCache,
     /// The writer waits on this with the tail, and the janitor on the next with the catalog.
@@ -83,7 +84,7 @@ impl Shared {
     /// One transaction, if it is held and intact.
     pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
         let Some((segment, place)) = self.find(id)? else { return Ok(None) };
-        if let Some(recent) = self.tail().get(segment.position(place), &mut 0) {
+        if let Some(recent) = self.tail().get(segment.position(place), &mut Hint::default()) {
             return Ok(Some(recent.detached()));
         }
         self.read(&segment, id, place)
@@ -149,8 +150,8 @@ impl Shared {
         Ok(summary)
     }
 
-    pub fn append(&self, record: Record) {
-        let batch_is_ready = self.tail().append(record);
+    pub fn append(&self, chunk: Arc<Chunk>) {
+        let batch_is_ready = self.tail().append(chunk);
         if batch_is_ready {
             self.writer_bell.notify_one();
         }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
+use crate::catalog::Catalog;
+use crate::chunk::Chunk;
 use crate::folder::Folder;
 use crate::index::Place;
 use crate::janitor::{BadSectors, Janitor};
-use crate::record::{Position, Record};
+use crate::limits::BUFFERED_ROWS_MAX;
+use crate::record::Position;
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::tail::Packer;
 use crate::writer::Writer;
 use crate::{Config, Directory, Disk, DiskError, OpenError, ReadError, Reader, Room, Shortage, recovery};
 
@@ -26,10 +29,31 @@ pub struct Store {
     shared: Arc<Shared>,
     janitor: Arc<Janitor>,
     threads: Vec<JoinHandle<()>>,
-    /// The segment that takes insertions, and the first unexpired slice when it began to.
-    active: Arc<Segment>,
-    active_since: Slice,
-    packer: Packer,
+    active: Active,
+    /// The first slice that is not hidden, as the catalog has it.
+    floor: Slice,
+}
+
+/// The segment that takes insertions, and what is known of it without a lock.
+struct Active {
+    segment: Arc<Segment>,
+    /// The first unexpired slice when it began.
+    since: Slice,
+    /// No other segment has anything from this slice on.
+    alone_from: Slice,
+    records_end: u32,
+    /// With its index.
+    size: u64,
+}
+
+impl Active {
+    /// It must be empty.
+    fn new(segment: Arc<Segment>, catalog: &Catalog) -> Self {
+        let size = catalog.usage(segment.number()).size;
+        // Mending a segment may bring back records that could not be read when it was listed.
+        let alone_from = if catalog.has_damaged_segment() { Slice(u64::MAX) } else { catalog.end() };
+        Self { segment, since: catalog.floor(), alone_from, records_end: 0, size }
+    }
 }
 
 impl Store {
@@ -53,8 +77,8 @@ impl Store {
         let janitor = Arc::new(Janitor::new(shared.clone(), folder.clone()));
         let writer = Writer::new(shared.clone(), folder, active.clone());
 
-        let (threads, packer) = Default::default();
-        let mut store = Self { shared, janitor: janitor.clone(), threads, active, active_since: floor, packer };
+        let active = Active::new(active, &shared.catalog());
+        let mut store = Self { shared, janitor: janitor.clone(), threads: Vec::new(), active, floor };
         store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
         store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
         Ok(store)
@@ -72,6 +96,9 @@ impl Store {
 
     /// Whether the transaction is held.
     pub fn contains(&self, id: &TransactionId) -> Result<bool, ReadError> {
+        if id.slice() >= self.active.alone_from.max(self.floor) {
+            return Ok(self.active.segment.rows().find(id).is_some());
+        }
         Ok(self.shared.find(id)?.is_some())
     }
 
@@ -83,26 +110,9 @@ impl Store {
 
     /// Admits a transaction that is not yet held. Call it only while [`Store::room`] is not [`Room::Full`].
     pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
-        let (id, size) = (*transaction.id(), transaction.size() as u32);
-        let origin = self.active.records_end();
-        let position = Position::new(self.active.number(), origin);
-        // In this order, so that a reader who finds it in the index also finds its body, and a follower who is told of it
-        // finds it in the index.
-        self.shared.append(Record { position, admitted_at_ms: now_ms, transaction: self.packer.pack(transaction) });
-        self.active.add(id, Place { origin, offset: origin, size });
-        let mut catalog = self.shared.catalog();
-        let (usage, pool_size) = (catalog.add(self.active.number(), &id, size), catalog.size());
-        let has_just_been_stuffed = catalog.count(id.slice()) == Summary::ORDERED_MAX + 1;
-        drop(catalog);
-        self.shared.mark_indexed(position);
-        if has_just_been_stuffed {
-            // Its set hash is begun while there is little to read. If the disk fails that, the next question begins it.
-            let _ = self.shared.summary(id.slice());
-        }
-        if self.shared.config.segment_is_full(usage, pool_size) {
-            self.begin_segment();
-        }
-        Entry { id, position: position.0, size }
+        let position = self.next_position().0;
+        self.insert_all(std::slice::from_ref(transaction), now_ms);
+        Entry { id: *transaction.id(), position, size: transaction.size() as u32 }
     }
 
     /// Appends everything held in one slice to `entries`, in no order. After damage, one may come twice.
@@ -134,6 +144,7 @@ impl Store {
     /// Leaves everything stamped before this slice out of every answer, until a later call gives an earlier slice.
     pub fn hide_before(&mut self, slice: Slice) {
         self.shared.catalog().hide_before(slice);
+        self.floor = slice;
     }
 
     /// Hides everything stamped before this slice and lets it be deleted. Nothing else is, however full the pool. Call
@@ -141,14 +152,14 @@ impl Store {
     pub fn expire_before(&mut self, slice: Slice) {
         let mut catalog = self.shared.catalog();
         catalog.expire_before(slice);
-        let floor = catalog.floor();
-        let damaged = catalog.needs_mending(self.active.number());
+        self.floor = catalog.floor();
+        let damaged = catalog.needs_mending(self.active.segment.number());
         drop(catalog);
         // The janitor leaves the active segment alone, so one that needs it must end.
-        let aged = floor.0.abs_diff(self.active_since.0) >= self.shared.config.segment_slices();
-        if self.active.records_end() == 0 {
-            self.active_since = floor;
-        } else if (aged || damaged) && self.active.has_file() {
+        let aged = self.floor.0.abs_diff(self.active.since.0) >= self.shared.config.segment_slices();
+        if self.active.records_end == 0 {
+            self.active.since = self.floor;
+        } else if (aged || damaged) && self.active.segment.has_file() {
             self.begin_segment();
         }
     }
@@ -207,9 +218,50 @@ impl Store {
         self.shared.flush()
     }
 
+    pub(crate) fn next_position(&self) -> Position {
+        Position::new(self.active.segment.number(), self.active.records_end)
+    }
+
+    /// Each of the records that are inserted together must begin within so many bytes.
+    pub(crate) fn room_in_segment(&self) -> u64 {
+        self.shared.config.segment_size().saturating_sub(self.active.size)
+    }
+
+    /// Admits one or more, end to end from the [next position](Self::next_position).
+    pub(crate) fn insert_all(&mut self, transactions: &[Transaction], now_ms: u64) {
+        let chunk = Arc::new(Chunk::new(self.next_position(), now_ms, transactions));
+        let (last, Active { segment, records_end, .. }) = (chunk.last, &mut self.active);
+        // In this order, so that a reader who finds one in the index also finds its body, and a follower who is told of
+        // one finds it in the index.
+        self.shared.append(chunk);
+        segment.add(transactions.iter().map(|transaction| {
+            let place = Place { origin: *records_end, offset: *records_end, size: transaction.size() as u32 };
+            *records_end = place.end();
+            (*transaction.id(), place)
+        }));
+        let (number, mut just_stuffed) = (segment.number(), Vec::new());
+        let mut by_slice: SmallVec<[_; BUFFERED_ROWS_MAX]> = transactions.iter().collect();
+        by_slice.sort_unstable_by_key(|transaction| transaction.id().slice());
+        let mut catalog = self.shared.catalog();
+        for added in by_slice.chunk_by(|one, next| one.id().slice() == next.id().slice()) {
+            let slice = added[0].id().slice();
+            let count = catalog.add(number, slice, added);
+            just_stuffed.extend((count - added.len() as u64..count).contains(&Summary::ORDERED_MAX).then_some(slice));
+        }
+        let (usage, pool_size) = (catalog.usage(number), catalog.size());
+        drop(catalog);
+        self.shared.mark_indexed(last);
+        // A set hash is begun while there is little to read. If the disk fails that, the next question begins it.
+        just_stuffed.into_iter().for_each(|slice| _ = self.shared.summary(slice));
+        self.active.size = usage.size;
+        if self.shared.config.segment_is_full(usage, pool_size) {
+            self.begin_segment();
+        }
+    }
+
     fn begin_segment(&mut self) {
-        self.active = self.shared.begin_segment(self.active.number() + 1);
-        self.active_since = self.shared.catalog().floor();
+        let segment = self.shared.begin_segment(self.active.segment.number() + 1);
+        self.active = Active::new(segment, &self.shared.catalog());
     }
 }
 

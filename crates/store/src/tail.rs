@@ -1,27 +1,25 @@
 //! The end of the log, in memory: both the writer's queue and the cache that peers and followers are served from.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use bytes::BytesMut;
 use tidewire_transaction::Transaction;
 
 use crate::DiskError;
-use crate::record::{Position, Record};
+use crate::chunk::Chunk;
+use crate::record::Position;
 
-/// Records that are written already are kept for this long, and within this much memory: 2.3 s at 7,000 tx/s.
+/// Records that are written already are kept for this long, and within this much memory: 2.6 s at 7,000 tx/s.
 const KEPT_MS: u64 = 5_000;
 const KEPT_BYTES: u64 = 8 << 20;
-/// Stepping over this many records costs less than a search, whose every step misses the cache.
-const NEAR_RECORDS: usize = 48;
-/// What a record costs beyond its body: its place in the queue, and its part of what is left over in a block.
-const RECORD_OVERHEAD: u64 = size_of::<Record>() as u64 + 48;
-/// The writer is woken when this much waits, and takes at most this much at a time, give or take a record.
+/// The writer is woken when this much waits, and takes at most this much at a time, give or take a chunk.
 const BATCH_BYTES: u64 = 512 * 1024;
 
 pub(crate) type Waiter = Box<dyn FnOnce(Result<(), DiskError>) + Send>;
 
 pub(crate) struct Tail {
-    records: VecDeque<Record>,
+    /// Each beside the position of its last record, so that a search need not look into them.
+    chunks: VecDeque<(Position, Arc<Chunk>)>,
     bytes: u64,
     unwritten_bytes: u64,
     /// The last record to have been dropped from memory, written, synced and appended. Before there is one, each is the
@@ -41,7 +39,7 @@ impl Tail {
     pub fn new(active: u64) -> Self {
         let before = Position::new(active, 0).previous();
         Self {
-            records: VecDeque::new(),
+            chunks: VecDeque::new(),
             bytes: 0,
             unwritten_bytes: 0,
             dropped: before,
@@ -55,39 +53,37 @@ impl Tail {
         }
     }
 
-    /// Returns whether this record completes a batch for the writer.
-    pub fn append(&mut self, record: Record) -> bool {
+    /// Returns whether this chunk completes a batch for the writer.
+    pub fn append(&mut self, chunk: Arc<Chunk>) -> bool {
         let had_batch = self.has_batch();
-        self.bytes += weight(&record);
-        self.unwritten_bytes += weight(&record);
-        self.last = record.position;
-        self.records.push_back(record);
+        self.bytes += chunk.weight();
+        self.unwritten_bytes += chunk.weight();
+        self.last = chunk.last;
+        self.chunks.push_back((chunk.last, chunk));
         self.trim();
         self.has_batch() && !had_batch
     }
 
     /// Looks first just after `hint`, where the last search ended, since peers ask for records that lie close together.
-    pub fn get(&self, position: Position, hint: &mut usize) -> Option<&Transaction> {
-        if position <= self.dropped {
-            return None;
+    pub fn get(&self, position: Position, hint: &mut Hint) -> Option<Transaction> {
+        let holds = |(_, chunk): &(_, Arc<Chunk>)| (chunk.position(hint.member)..=chunk.last).contains(&position);
+        if !self.chunks.get(hint.chunk).is_some_and(holds) {
+            *hint = Hint { chunk: self.chunks.partition_point(|(last, _)| *last < position), member: 0 };
         }
-        let near = self.records.range(*hint..).take(NEAR_RECORDS).position(|record| record.position == position);
-        *hint = match near {
-            Some(steps) => *hint + steps,
-            None => self.records.binary_search_by_key(&position, |record| record.position).ok()?,
-        };
-        Some(&self.records[*hint].transaction)
+        let (_, chunk) = self.chunks.get(hint.chunk)?;
+        hint.member = (hint.member..chunk.count()).find(|&at| chunk.position(at) == position)?;
+        Some(chunk.record(hint.member).transaction)
     }
 
-    /// The records after a position, if all of them are in memory.
-    pub fn after(&self, position: Position) -> Option<impl Iterator<Item = &Record>> {
-        let rest = || self.records.range(self.records.partition_point(|record| record.position <= position)..);
-        (position >= self.dropped).then(rest)
+    /// The chunks with records after a position, if all of those are in memory.
+    pub fn after(&self, position: Position) -> Option<impl Iterator<Item = &Arc<Chunk>>> {
+        let rest = || self.chunks.range(self.chunks.partition_point(|(last, _)| *last <= position)..);
+        (position >= self.dropped).then(|| rest().map(|(_, chunk)| chunk))
     }
 
     /// Everything before this is in the files, and everything from it on is in memory.
     pub fn start(&self) -> Position {
-        self.records.front().map_or(self.last.next(), |record| record.position)
+        self.chunks.front().map_or(self.last.next(), |(_, chunk)| chunk.first)
     }
 
     pub fn last(&self) -> Position {
@@ -106,24 +102,24 @@ impl Tail {
         self.unwritten_bytes >= BATCH_BYTES
     }
 
-    /// The next records to write to a segment.
-    pub fn batch(&self, segment: u64) -> impl Iterator<Item = &Record> {
+    /// The next chunks to write to a segment.
+    pub fn batch(&self, segment: u64) -> impl Iterator<Item = &Arc<Chunk>> {
         let mut bytes = 0;
-        self.after(self.written).into_iter().flatten().take_while(move |record| {
-            let fits = bytes < BATCH_BYTES && record.position.segment() == segment;
-            bytes += weight(record);
+        self.after(self.written).into_iter().flatten().take_while(move |chunk| {
+            let fits = bytes < BATCH_BYTES && chunk.first.segment() == segment;
+            bytes += chunk.weight();
             fits
         })
     }
 
-    pub fn mark_written(&mut self, batch: &[Record]) {
-        self.unwritten_bytes -= batch.iter().map(weight).sum::<u64>();
-        self.written = batch.last().map_or(self.written, |record| record.position);
+    pub fn mark_written(&mut self, batch: &[Arc<Chunk>]) {
+        self.unwritten_bytes -= batch.iter().map(|chunk| chunk.weight()).sum::<u64>();
+        self.written = batch.last().map_or(self.written, |chunk| chunk.last);
     }
 
     /// Drops the records of this finished segment and of those before it.
     pub fn forget_through(&mut self, segment: u64) {
-        while self.records.front().is_some_and(|oldest| oldest.position.segment() <= segment) {
+        while self.chunks.front().is_some_and(|(last, _)| last.segment() <= segment) {
             self.drop_oldest();
         }
     }
@@ -191,11 +187,11 @@ impl Tail {
         self.syncs
     }
 
-    /// Runs on the owner's thread, so that bodies are freed where they were allocated. Never drops the newest record.
+    /// Runs on the owner's thread, so that bodies are freed where they were allocated. Never drops the newest chunk.
     fn trim(&mut self) {
-        let now_ms = self.records.back().map_or(0, |newest| newest.admitted_at_ms);
-        while let Some(oldest) = self.records.front()
-            && oldest.position <= self.written
+        let now_ms = self.chunks.back().map_or(0, |(_, newest)| newest.admitted_at_ms);
+        while let Some((last, oldest)) = self.chunks.front()
+            && *last <= self.written
             && (self.bytes > KEPT_BYTES || oldest.admitted_at_ms.abs_diff(now_ms) > KEPT_MS)
         {
             self.drop_oldest();
@@ -203,37 +199,18 @@ impl Tail {
     }
 
     fn drop_oldest(&mut self) {
-        if let Some(oldest) = self.records.pop_front() {
-            self.bytes -= weight(&oldest);
-            self.dropped = oldest.position;
+        if let Some((last, oldest)) = self.chunks.pop_front() {
+            self.bytes -= oldest.weight();
+            self.dropped = last;
         }
     }
 }
 
-/// Copies bodies end to end into blocks. A block is one allocation, freed with its last body, and is read in order.
+/// Where a search of the tail ended. It holds only while the tail stays locked.
 #[derive(Default)]
-pub(crate) struct Packer {
-    block: BytesMut,
-}
-
-impl Packer {
-    const BLOCK_SIZE: usize = 60 << 10;
-    /// Larger bodies are allocated singly, so that no more than this is left over in a block.
-    const BODY_SIZE_MAX: usize = 4 << 10;
-
-    pub fn pack(&mut self, transaction: &Transaction) -> Transaction {
-        if transaction.size() > Self::BODY_SIZE_MAX {
-            return transaction.detached();
-        }
-        if transaction.size() > self.block.capacity() {
-            self.block = BytesMut::with_capacity(Self::BLOCK_SIZE);
-        }
-        transaction.copied_into(&mut self.block)
-    }
-}
-
-fn weight(record: &Record) -> u64 {
-    record.transaction.size() as u64 + RECORD_OVERHEAD
+pub(crate) struct Hint {
+    chunk: usize,
+    member: usize,
 }
 
 #[cfg(test)]

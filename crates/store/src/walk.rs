@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
+use tidewire_transaction::TransactionId;
+
 use crate::ReadError;
 use crate::record::{Position, Record};
 use crate::segment::Segment;
@@ -34,26 +36,31 @@ impl Walk {
     }
 
     /// Visits the next few records before `limit`, unless that would take the disk. `visit` says whether it kept one.
+    /// Those that are not `wanted` it passes over, for next to nothing.
     pub fn step_in_memory(
         &mut self,
         shared: &Shared,
         limit: Position,
+        wanted: impl Fn(&TransactionId) -> bool,
         mut visit: impl FnMut(&Record) -> bool,
     ) -> Option<Reached> {
-        let (tail, mut bytes) = (shared.tail(), 0);
-        let Some(records) = tail.after(self.after) else {
-            return (self.after.next() >= limit).then_some(Reached::Limit);
+        let (tail, after, mut bytes) = (shared.tail(), self.after, 0);
+        let Some(chunks) = tail.after(after) else {
+            return (after.next() >= limit).then_some(Reached::Limit);
         };
-        for (count, record) in records.take_while(|record| shared.is_indexed(record.position)).enumerate() {
-            if record.position >= limit {
+        let chunks = chunks.take_while(|chunk| shared.is_indexed(chunk.last));
+        let members = chunks.flat_map(|chunk| (0..chunk.count()).map(move |at| (chunk, at, chunk.position(at))));
+        for (count, (chunk, at, position)) in members.filter(|&(.., position)| position > after).enumerate() {
+            if position >= limit {
                 *self = Self::after(self.after.max(limit.previous()));
                 return Some(Reached::Limit);
             }
             if count == STEP_RECORDS || bytes >= STEP_BYTES {
                 return Some(Reached::Midway);
             }
-            *self = Self::after(record.position);
-            bytes += if visit(record) { record.transaction.size() } else { 0 };
+            *self = Self::after(position);
+            let kept = wanted(chunk.id(at)).then(|| chunk.record(at)).filter(&mut visit);
+            bytes += kept.map_or(0, |record| record.transaction.size());
         }
         Some(Reached::End)
     }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::DiskError;
+use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::manifest::Watermark;
-use crate::record::Record;
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::tail::Tail;
@@ -28,7 +28,7 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
-    batch: Vec<Record>,
+    batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
 }
 
@@ -84,9 +84,7 @@ impl Writer {
     /// A write that fails is simply made again later: the records stay in the tail until one succeeds.
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.buffer.clear();
-        for record in &self.batch {
-            record.encode(self.segment.checksum(), record.position.origin(), &mut self.buffer);
-        }
+        self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);

@@ -3,12 +3,14 @@
 //! An ID begins with the time at which its transaction was created. So all nodes agree, without talking, on how to cut
 //! a pool into [`Slice`]s of time, and announcing, reconciling, indexing and expiry all work slice by slice.
 
+mod bundle;
 mod id;
 mod lifetime;
 mod slice;
 mod summary;
 mod transaction;
 
+pub use bundle::Bundle;
 pub use id::{MalformedId, TransactionId};
 pub use lifetime::Lifetime;
 pub use slice::{Entry, Slice};

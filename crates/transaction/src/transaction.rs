@@ -1,6 +1,6 @@
 //! The bytes of a transaction.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 use sha2::{Digest, Sha256};
 
 use crate::TransactionId;
@@ -122,11 +122,9 @@ impl Transaction {
         Self { id: self.id, bytes: Bytes::copy_from_slice(&self.bytes) }
     }
 
-    /// A copy whose bytes are cut from the spare room of `block`, so that many can share one allocation.
-    pub fn copied_into(&self, block: &mut BytesMut) -> Self {
-        block.clear();
-        block.extend_from_slice(&self.bytes);
-        Self { id: self.id, bytes: block.split().freeze() }
+    /// The bytes must be a copy of those that gave the ID.
+    pub(crate) fn of_copy(id: TransactionId, bytes: Bytes) -> Self {
+        Self { id, bytes }
     }
 
     fn payload_offset(&self) -> usize {

@@ -106,7 +106,7 @@ impl Batches {
 /// The API hears nothing until the sync is over, which spares its thread a wake-up.
 fn reply_when_durable(Batch { mut verdicts, loan, reply, .. }: Batch, pool: &mut DiskPool) {
     let held = verdicts.iter_mut().filter(|(_, verdict)| *verdict == Verdict::Held);
-    let (saved, unsaved): (Vec<_>, Vec<_>) = held.partition(|(id, _)| pool.store.is_synced(id));
+    let (saved, unsaved): (Vec<_>, Vec<_>) = held.partition(|(id, _)| pool.store.flush().is_synced(id));
     let repeats = saved.into_iter().map(|(id, _)| *id).collect();
     let will_sync = !unsaved.is_empty() && pool.can_sync();
     if !will_sync {

@@ -220,8 +220,9 @@ impl Driver {
         self.relay.pool_mut().check_syncs();
         let tickets = self.batches.open(&transactions, for_answers, reply);
         for (ticket, transaction) in tickets.zip(transactions) {
-            self.handle(now, Input::Submitted { ticket, transaction });
+            self.give(now, Input::Submitted { ticket, transaction });
         }
+        self.carry_out(now);
         drop(for_bodies);
         self.batches.submitted(self.relay.pool_mut());
         count
@@ -250,7 +251,7 @@ impl Driver {
 
     fn tick(&mut self) -> Result<(), DiskError> {
         let (now, pool) = (self.clocks.now(), self.relay.pool_mut());
-        if let Some(failure) = pool.store.failure() {
+        if let Some(failure) = pool.store.flush().failure() {
             return Err(failure);
         }
         pool.check_syncs();
@@ -267,7 +268,7 @@ impl Driver {
     fn tick_relay(&mut self, now: Now) {
         self.apply_policy(now);
         // In this order, the protocol hears of all that the counted damage has cost, unless the store is still mending.
-        let (store, pool) = (&mut self.relay.pool_mut().store, &self.network.bodies);
+        let (store, pool) = (self.relay.pool_mut().store.flush(), &self.network.bodies);
         let was_caught_up = self.vitals.milestones.caught_up().holds_for(pool);
         let mended = (!was_caught_up).then(|| pool.stats().damage_found).filter(|_| !store.is_mending());
         store.take_damaged_slices().into_iter().for_each(|slice| self.relay.handle(now, Input::Damaged(slice)));
@@ -284,6 +285,11 @@ impl Driver {
 
     fn handle(&mut self, now: Now, input: Input) {
         self.give(now, input);
+        self.carry_out(now);
+    }
+
+    /// Does what the protocol says, and lets links and clients see what it has admitted.
+    fn carry_out(&mut self, now: Now) {
         while let Some(output) = self.relay.poll_output().or_else(|| self.go_between.as_mut()?.poll_output()) {
             match output {
                 Output::Answer { ticket, verdict } => self.batches.judge(ticket, verdict, self.relay.pool_mut()),
@@ -293,6 +299,7 @@ impl Driver {
                 Output::Close { link, reason } => self.close(link, reason),
             }
         }
+        self.relay.pool_mut().store.flush();
     }
 
     fn give(&mut self, now: Now, input: Input) {

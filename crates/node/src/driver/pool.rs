@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use tidewire_protocol::{Pool, Room, Unreadable};
-use tidewire_store::{DiskError, Shortage, Store};
+use tidewire_store::{BufferedStore, DiskError, Shortage, Store};
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::ages::Ages;
@@ -20,7 +20,7 @@ pub(crate) const LACKS_ANCESTORS: &str = "this node's disk may have lost a paren
 
 /// A store that also turns clients away while its syncs are stalling.
 pub(crate) struct DiskPool {
-    pub store: Store,
+    pub store: BufferedStore,
     pub time: TimeFile,
     /// How many transactions it has taken since the start.
     pub admitted: u64,
@@ -52,6 +52,7 @@ impl Waiter {
 
 impl DiskPool {
     pub fn new(store: Store, time: TimeFile) -> Self {
+        let store = BufferedStore::new(store);
         Self { store, time, admitted: 0, ages: Ages::default(), syncs: VecDeque::new(), sync_overdue: false }
     }
 
@@ -64,7 +65,9 @@ impl DiskPool {
     pub fn sync(&mut self, done: impl FnOnce(Synced) + Send + 'static) {
         let waiter = Arc::new(Waiter(Mutex::new(Some(Box::new(done)))));
         self.syncs.push_back((Instant::now(), Arc::downgrade(&waiter)));
-        self.store.when_synced(move |outcome| waiter.tell(outcome.map_or_else(Synced::Failed, |()| Synced::Done)));
+        self.store
+            .flush()
+            .when_synced(move |outcome| waiter.tell(outcome.map_or_else(Synced::Failed, |()| Synced::Done)));
     }
 
     /// Notices that the disk has stalled, or recovered.
@@ -100,27 +103,27 @@ impl Pool for DiskPool {
     }
 
     fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable> {
-        self.store.for_each_entry(slice, visit).or(Err(Unreadable))
+        self.store.flush().for_each_entry(slice, visit).or(Err(Unreadable))
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
-        self.store.first_slice_from(slice)
+        self.store.flush().first_slice_from(slice)
     }
 
     fn count(&mut self, slice: Slice) -> u64 {
-        self.store.count(slice)
+        self.store.flush().count(slice)
     }
 
     fn summary(&mut self, slice: Slice) -> Result<Summary, Unreadable> {
-        self.store.summary(slice).or(Err(Unreadable))
+        self.store.flush().summary(slice).or(Err(Unreadable))
     }
 
     fn hide_before(&mut self, slice: Slice) {
-        self.store.hide_before(slice);
+        self.store.flush().hide_before(slice);
     }
 
     fn expire_before(&mut self, slice: Slice) {
-        self.store.expire_before(slice);
+        self.store.flush().expire_before(slice);
     }
 
     fn record_time(&mut self, unix_ms: u64) {

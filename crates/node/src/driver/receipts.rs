@@ -54,7 +54,7 @@ impl Receipts {
         }
         let forgotten = self.0.iter().flat_map(|request| &request.ids).filter(|id| known.remove(id) == Some(None));
         for id in forgotten.take(REBROADCASTS_MAX) {
-            if let Ok(Some(entry)) = relay.pool().store.entry(id) {
+            if let Ok(Some(entry)) = relay.pool_mut().store.flush().entry(id) {
                 relay.rebroadcast(entry);
             }
         }

@@ -1,0 +1,81 @@
+//! Inserting many transactions for the price of one.
+//!
+//! An insertion takes three locks and an allocation, and asking for room takes two locks more. Transactions come by the
+//! dozen, so this gathers them as a `BufWriter` gathers bytes. The store can be reached only through
+//! [`BufferedStore::flush`], so its owner never sees it lack one. Other threads do until then.
+
+use std::cell::OnceCell;
+
+use tidewire_transaction::{Entry, Transaction, TransactionId};
+
+use crate::index::Key;
+use crate::limits::{BUFFERED_BYTES_MAX, BUFFERED_ROWS_MAX};
+use crate::record::HEADER_SIZE;
+use crate::{DiskError, ReadError, Room, Store};
+
+/// A [`Store`], and the insertions that it has yet to be given.
+pub struct BufferedStore {
+    store: Store,
+    pending: Vec<Transaction>,
+    /// The starts of their hashes, which are quicker to search.
+    hash_starts: Vec<u64>,
+    /// The size of their records.
+    size: u64,
+    admitted_at_ms: u64,
+    room: OnceCell<Room>,
+}
+
+impl BufferedStore {
+    /// With nothing in its buffer.
+    pub fn new(store: Store) -> Self {
+        let (pending, hash_starts, room) = Default::default();
+        Self { store, pending, hash_starts, size: 0, admitted_at_ms: 0, room }
+    }
+
+    /// [`Store::contains`], counting what is buffered.
+    pub fn contains(&self, id: &TransactionId) -> Result<bool, ReadError> {
+        let may_be_pending = self.hash_starts.contains(&Key(*id).hash_start());
+        Ok(may_be_pending && self.pending.iter().any(|pending| pending.id() == id) || self.store.contains(id)?)
+    }
+
+    /// [`Store::room`], as it was when first asked after the last flush. The limits allow for what is buffered.
+    pub fn room(&self) -> Room {
+        *self.room.get_or_init(|| self.store.room())
+    }
+
+    /// [`Store::insert`], except that no [`Reader`](crate::Reader) finds the transaction before the next flush.
+    pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
+        if now_ms != self.admitted_at_ms {
+            self.flush();
+            self.admitted_at_ms = now_ms;
+        }
+        let (id, size) = (*transaction.id(), transaction.size() as u32);
+        let entry = Entry { id, position: self.store.next_position().0 + self.size, size };
+        self.pending.push(transaction.clone());
+        self.hash_starts.push(Key(id).hash_start());
+        self.size += u64::from(HEADER_SIZE + size);
+        if self.size >= BUFFERED_BYTES_MAX.min(self.store.room_in_segment()) || self.pending.len() == BUFFERED_ROWS_MAX
+        {
+            self.flush();
+        }
+        entry
+    }
+
+    /// Gives the store what is buffered, and returns it.
+    pub fn flush(&mut self) -> &mut Store {
+        if !self.pending.is_empty() {
+            self.store.insert_all(&self.pending, self.admitted_at_ms);
+            self.pending.clear();
+            self.hash_starts.clear();
+            self.size = 0;
+        }
+        self.room.take();
+        &mut self.store
+    }
+
+    /// [`Store::close`], after a flush. Merely dropping it loses what is buffered, of which no sync has been asked.
+    pub fn close(mut self) -> Result<(), DiskError> {
+        self.flush();
+        self.store.close()
+    }
+}
