@@ -111,7 +111,10 @@ impl Feed {
         if manner.is_portable && selection.after.is_none() {
             api.checkpointer.have_a_recent_one().await;
         }
-        let (log, sample) = (api.pool.admissions(cursor, NonZeroU64::MIN), selection.sample.unwrap_or(NonZeroU64::MIN));
+        let sample = selection.sample.unwrap_or(NonZeroU64::MIN);
+        // The log samples more cheaply, but the other filters have to see every admission.
+        let is_plain = key.is_none() && overlap.is_none() && from_ms == 0;
+        let log = api.pool.admissions(cursor, if is_plain { sample } else { NonZeroU64::MIN });
         Ok(Self { api, manner, log, progress: Progress::More, key, sample, from_ms, overlap, passed, _seat: seat })
     }
 
