@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 /// A third of the interval between announcements, so that napping does not stretch that.
 const BEAT: Duration = Duration::from_micros(13_400);
+/// With packets further apart than this, a nap would too often end with nothing to do, and only add a wake-up.
+const USUAL_WAIT_MAX: Duration = Duration::from_micros(BEAT.as_micros() as u64 / 2);
 /// How long the thread goes without naps after it has moved part of a backlog.
 const HURRY_FOR: Duration = Duration::from_millis(50);
 
@@ -20,8 +22,8 @@ pub(crate) struct Pace {
 struct State {
     woke_at: Instant,
     rested_at: Instant,
-    /// The last wait for a packet was longer than a beat, so a nap would only add a wake-up.
-    is_quiet: bool,
+    /// How long the thread has lately had to wait for a packet, after any nap.
+    usual_wait: Duration,
     hurries_until: Instant,
     is_wanted: bool,
 }
@@ -30,7 +32,7 @@ impl Pace {
     /// Makes a runtime of one thread keep a pace.
     pub fn set_on(runtime: &mut tokio::runtime::Builder) -> Arc<Self> {
         let now = Instant::now();
-        let state = State { woke_at: now, rested_at: now, is_quiet: true, hurries_until: now, is_wanted: false };
+        let state = State { woke_at: now, rested_at: now, usual_wait: BEAT, hurries_until: now, is_wanted: false };
         let pace = Arc::new(Self { state: state.into(), bell: Condvar::new() });
         let (napping, waking) = (pace.clone(), pace.clone());
         runtime.on_thread_park(move || napping.nap()).on_thread_unpark(move || waking.wake());
@@ -51,7 +53,7 @@ impl Pace {
 
     fn nap(&self) {
         let (mut state, now) = (self.state(), Instant::now());
-        if !state.is_quiet && state.hurries_until <= now {
+        if state.usual_wait < USUAL_WAIT_MAX && state.hurries_until <= now {
             let rest = (state.woke_at + BEAT).saturating_duration_since(now);
             state = self.bell.wait_timeout_while(state, rest, |state| !state.is_wanted).expect("panics abort").0;
         }
@@ -60,7 +62,8 @@ impl Pace {
 
     fn wake(&self) {
         let (mut state, now) = (self.state(), Instant::now());
-        (state.woke_at, state.is_quiet) = (now, now - state.rested_at > BEAT);
+        let wait = (now - state.rested_at).min(2 * BEAT);
+        (state.woke_at, state.usual_wait) = (now, (7 * state.usual_wait + wait) / 8);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
