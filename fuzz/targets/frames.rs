@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|script: [Option<Step>; 16]| {
         match step {
             Step::Send(bytes, times) => {
                 let bytes = bytes.repeat(usize::from(times).min(SEND_SIZE_MAX / bytes.len().max(1)));
-                wire.extend(sealer.seal(&bytes).expect("anything can be sealed"));
+                wire.extend(sealer.seal(&bytes, &mut Vec::new()).expect("anything can be sealed"));
                 sent.extend(bytes);
             }
             Step::Read(size) => {

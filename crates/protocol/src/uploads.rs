@@ -16,6 +16,8 @@ use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output, Parcel};
 
 /// A parcel is closed once it holds this many bytes.
 const PARCEL_SIZE: usize = 60 * 1024;
+/// About as many as fill one.
+const PARCEL_ENTRIES: usize = 160;
 /// How many parcels may be with the driver for a link before the flood's next must wait, and the repair's.
 const PARCELS_MAX: [usize; 2] = [8, 2];
 /// What one peer may have waiting: both its windows, and its credit.
@@ -146,7 +148,7 @@ impl Queue {
         if self.leaving.len() >= PARCELS_MAX[class as usize] || !context.may_upload(class) {
             return false;
         }
-        let (mut entries, mut size) = (Vec::new(), 0);
+        let (mut entries, mut size) = (Vec::with_capacity(job.entries.len().min(PARCEL_ENTRIES)), 0);
         // A cap is overdrawn by up to a parcel.
         let size_max =
             context.config.max_upload.map_or(PARCEL_SIZE, |cap| (cap.get() as usize / 20).clamp(1, PARCEL_SIZE));

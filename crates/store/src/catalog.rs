@@ -55,7 +55,7 @@ impl Filed {
 #[derive(Default)]
 struct Contents {
     /// By segment, oldest first.
-    shares: Vec<(u64, Share)>,
+    shares: SmallVec<[(u64, Share); 2]>,
     /// Cleared by every change. One from a segment's listing may cover rows that are gone, which its count gives away.
     summary: Option<Summary>,
     /// For a slice that is too large to hash again. It takes in each new transaction, and is cleared by a loss.
@@ -357,7 +357,8 @@ impl Catalog {
         }
         let mut shares = Vec::new();
         self.slices.retain(|&slice, contents| {
-            shares.extend(contents.shares.extract_if(.., |(held, _)| *held == number).map(|(_, share)| (slice, share)));
+            let at = contents.shares.iter().position(|(held, _)| *held == number);
+            shares.extend(at.map(|at| (slice, contents.shares.remove(at).1)));
             !contents.shares.is_empty()
         });
         shares.iter().filter(|(slice, _)| *slice >= self.floor).for_each(|(_, share)| self.stats.subtract(share));

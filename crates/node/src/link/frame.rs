@@ -26,9 +26,11 @@ pub(super) struct Sealer {
 }
 
 impl Sealer {
-    /// The fewest frames that carry `plain`, end to end.
-    pub fn seal(&mut self, plain: &[u8]) -> Result<Vec<u8>, snow::Error> {
-        let mut wire = vec![0; plain.len() + plain.len().div_ceil(PAYLOAD_MAX) * OVERHEAD];
+    /// The fewest frames that carry `plain`, end to end. They are made in `buffer`, which grows if it must.
+    pub fn seal<'a>(&mut self, plain: &[u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8], snow::Error> {
+        let size = plain.len() + plain.len().div_ceil(PAYLOAD_MAX) * OVERHEAD;
+        buffer.resize(size.max(buffer.len()), 0);
+        let wire = &mut buffer[..size];
         for (payload, frame) in plain.chunks(PAYLOAD_MAX).zip(wire.chunks_mut(PAYLOAD_MAX + OVERHEAD)) {
             let (length, sealed) = frame.split_at_mut(LENGTH_SIZE);
             let size = self.keys.write_message(self.nonce, payload, sealed)?;
@@ -89,10 +91,11 @@ mod tests {
     #[tokio::test]
     async fn a_stream_survives_being_cut_anywhere() {
         let (mut sealer, mut opener) = one_direction().await;
-        for size in [1, 1000, PAYLOAD_MAX, PAYLOAD_MAX + 1, 3 * PAYLOAD_MAX + 7] {
+        let mut buffer = Vec::new();
+        for size in [1, 1000, PAYLOAD_MAX, PAYLOAD_MAX + 1, 3 * PAYLOAD_MAX + 7, 2] {
             let sent: Vec<u8> = (0..size).map(|at| (at % 251) as u8).collect();
             for cut in [1, 2, 19, 1500, 1 << 16, usize::MAX] {
-                let (wire, mut plain) = (sealer.seal(&sent).unwrap(), BytesMut::new());
+                let (wire, mut plain) = (sealer.seal(&sent, &mut buffer).unwrap(), BytesMut::new());
                 let frames: usize = wire.chunks(cut).map(|piece| opener.open(piece, &mut plain).unwrap()).sum();
                 assert_eq!(plain, sent);
                 assert_eq!((frames, wire.len()), (size.div_ceil(PAYLOAD_MAX), size + frames * OVERHEAD));
@@ -105,7 +108,7 @@ mod tests {
     async fn altered_repeated_and_stunted_frames_are_refused() {
         let (mut sealer, mut opener) = one_direction().await;
         let mut open = |wire: &[u8]| opener.open(wire, &mut BytesMut::new());
-        let wire = sealer.seal(b"payment").unwrap();
+        let wire = sealer.seal(b"payment", &mut Vec::new()).unwrap().to_vec();
         let mut altered = wire.clone();
         altered[LENGTH_SIZE] ^= 1;
         assert!(open(&altered).is_err());

@@ -218,10 +218,10 @@ mod tests {
         let (mut sealer, mut message) = (frame::split(theirs.keys).0, Vec::new());
         Message::Subscribe { insists: false }.encode(&mut message);
 
-        peer.write_all(&sealer.seal(&message).unwrap()).await.unwrap();
+        peer.write_all(sealer.seal(&message, &mut Vec::new()).unwrap()).await.unwrap();
         assert!(matches!(news.recv().await, Some(News::OnLink(_, Input::Received { .. }))));
         drop(outbox);
-        peer.write_all(&sealer.seal(&message).unwrap()).await.unwrap();
+        peer.write_all(sealer.seal(&message, &mut Vec::new()).unwrap()).await.unwrap();
         assert!(matches!(news.recv().await, Some(News::OnLink(_, Input::Closed(_)))));
     }
 }

@@ -3,6 +3,7 @@
 //! A link's task runs only once the driver has ended its turn, and then sends all that is queued in one frame and one
 //! write. A parcel waits in the queue as a list of entries: its bodies are read when the socket is ready for them.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,6 +17,11 @@ use super::{Facts, LinkError, Network, News};
 
 /// The memory that may wait for one peer: at 7,000 tx/s, most of a minute of announcements. Bodies do not wait here.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
+
+thread_local! {
+    /// All links seal into one buffer, which so stays in the processor's cache.
+    static SEALED: RefCell<Vec<u8>> = RefCell::default();
+}
 
 /// Something to send.
 pub(crate) enum Outgoing {
@@ -98,11 +104,10 @@ impl Network {
                 }
                 next = if plain.len() < frame::PAYLOAD_MAX { queue.items.try_recv().ok() } else { None };
             }
-            let wire = sealer.seal(&plain)?;
-            drop(plain);
-            socket.write_all(&wire).await?;
-            self.meter.count_sent(wire.len());
-            facts.sent.fetch_add(wire.len() as u64, Relaxed);
+            let (size, rest) = seal_and_write(&mut sealer, plain, &socket)?;
+            socket.write_all(&rest).await?;
+            self.meter.count_sent(size);
+            facts.sent.fetch_add(size as u64, Relaxed);
             for _ in 0..parcels {
                 self.report(News::OnLink(link, Input::Served(link))).await;
             }
@@ -125,4 +130,16 @@ impl Network {
         self.pace.hurry();
         Ok(self.reads.run(read).await?)
     }
+}
+
+/// Returns the size of the frames, and that part of them which the socket had no room for.
+fn seal_and_write(sealer: &mut Sealer, plain: Vec<u8>, socket: &WriteHalf<'_>) -> Result<(usize, Vec<u8>), LinkError> {
+    SEALED.with_borrow_mut(|buffer| {
+        let wire = sealer.seal(&plain, buffer)?;
+        let written = match socket.try_write(wire) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            written => written?,
+        };
+        Ok((wire.len(), wire[written..].to_vec()))
+    })
 }

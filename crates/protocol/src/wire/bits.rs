@@ -27,8 +27,12 @@ impl BitWriter {
 
     /// So many zeros, and a one.
     pub fn unary(&mut self, number: u64) {
-        (0..number / 31).for_each(|_| self.low_bits(0, 31));
-        self.low_bits(1 << (number % 31), number as u32 % 31 + 1);
+        let mut rest = number;
+        while rest >= 32 {
+            self.low_bits(0, 32);
+            rest -= 32;
+        }
+        self.low_bits(1 << rest, rest as u32 + 1);
     }
 
     /// Elias's gamma code, for a number from 1 up: its width in unary, and then all but its top bit.
