@@ -1,6 +1,7 @@
 //! The store, through its public interface, on a simulated disk and on a real one.
 
 mod ancestry;
+mod buffered;
 mod checkpoints;
 mod clocks;
 mod damage;
