@@ -63,6 +63,11 @@ impl Reader {
         self.shared.get(id)
     }
 
+    /// Whether what has this stamp is hidden as expired. Never waits.
+    pub fn has_expired(&self, created_ms: u64) -> bool {
+        Slice::containing(created_ms) < self.shared.catalog().floor()
+    }
+
     /// Whether every unexpired ancestor of what is held is held too. After damage that is in doubt until the log has been
     /// checked, and false until what it took is back. Never waits.
     pub fn has_all_ancestors(&self) -> bool {

@@ -67,7 +67,9 @@ async fn wait_for(api: &Api, client: &Client, id: TransactionId, deadline: Insta
 async fn look_up(api: &Api, id: TransactionId) -> Result<Transaction, Problem> {
     let (pool, caught_up) = (api.pool.clone(), api.milestones.caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
-    found.ok_or_else(|| match caught_up.holds_from(id.created_ms, &api.pool) {
+    // No peer can bring back what has expired, whatever else from that time is still in doubt.
+    let doubtful_ms = if api.pool.has_expired(id.created_ms) { u64::MAX } else { id.created_ms };
+    found.ok_or_else(|| match caught_up.holds_from(doubtful_ms, &api.pool) {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
     })
