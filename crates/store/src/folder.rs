@@ -47,9 +47,10 @@ impl Folder {
     pub fn open(disk: Box<dyn Disk>) -> Result<Self, OpenError> {
         let names = disk.list()?;
         let has = |wanted| names.iter().any(|name| name == wanted);
+        let has_segments = names.iter().any(|name| segment_number(name).is_some());
         let identity = if has(FORMAT) {
             read_format(&*disk.open(FORMAT)?)?
-        } else if names.iter().any(|name| segment_number(name).is_some()) {
+        } else if has_segments {
             return Err(OpenError::DamagedFormat);
         } else {
             write_format(&*disk)?
@@ -57,7 +58,15 @@ impl Folder {
         if has(FORMAT) && has(DRAFT) {
             disk.remove(DRAFT)?;
         }
-        let open_or_create = |name| if has(name) { disk.open(name) } else { disk.create(name) };
+        if !has(WATERMARK) && !has_segments {
+            // From the start there is one that is intact, so that no crash can look like damage to it.
+            disk.sync()?;
+            write_whole(&*disk, WATERMARK, &encode_watermark(identity, Watermark { segment: 0, offset: 0 }))?;
+        }
+        let open_or_create = |name| match disk.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name),
+            opened => opened,
+        };
         let (watermark, roll_file) = (open_or_create(WATERMARK)?, open_or_create(ROLL)?);
         disk.sync()?;
         Ok(Self { disk, identity, watermark, roll_file, roll: Mutex::default() })
@@ -147,12 +156,7 @@ impl Folder {
     }
 
     pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
-        let mut bytes = Vec::new();
-        self.checksum(0).append(0, &mut bytes, |fields| {
-            fields.put_u64(watermark.segment);
-            fields.put_u32(watermark.offset);
-        });
-        self.watermark.write(0, &bytes).map_err(DiskError::stalled)?;
+        self.watermark.write(0, &encode_watermark(self.identity, watermark)).map_err(DiskError::stalled)?;
         self.watermark.sync().map_err(DiskError::failed)
     }
 }
@@ -174,6 +178,15 @@ fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let mut numbers: Vec<_> = disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
     numbers.sort_unstable();
     Ok(numbers)
+}
+
+fn encode_watermark(identity: Identity, watermark: Watermark) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Checksum::new(identity.secret, 0).append(0, &mut bytes, |fields| {
+        fields.put_u64(watermark.segment);
+        fields.put_u32(watermark.offset);
+    });
+    bytes
 }
 
 fn read_watermark(file: &dyn File, identity: Identity, unreadable: &mut Unreadable) -> Option<Watermark> {
@@ -208,11 +221,16 @@ fn format_text(Identity { tag, secret }: Identity) -> String {
 
 fn write_format(disk: &dyn Disk) -> io::Result<Identity> {
     let identity = Identity { tag: rand::random(), secret: rand::random() };
-    let draft = disk.create(DRAFT)?;
-    draft.write(0, format_text(identity).as_bytes())?;
-    draft.sync()?;
-    disk.rename(DRAFT, FORMAT)?;
+    write_whole(disk, FORMAT, format_text(identity).as_bytes())?;
     Ok(identity)
+}
+
+/// A loss of power leaves all of it or no file.
+fn write_whole(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = disk.create(DRAFT)?;
+    draft.write(0, bytes)?;
+    draft.sync()?;
+    disk.rename(DRAFT, name)
 }
 
 fn read_format(file: &dyn File) -> Result<Identity, OpenError> {

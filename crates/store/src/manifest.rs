@@ -38,6 +38,7 @@ pub(crate) struct Manifest {
     pub present: Vec<u64>,
     counts: BTreeMap<u64, u32>,
     roll: BTreeSet<u64>,
+    /// `None` if it is damaged.
     watermark: Option<Watermark>,
 }
 
@@ -67,11 +68,16 @@ impl Manifest {
         was_being_written.then(|| watermark.map_or(0, |watermark| watermark.offset))
     }
 
+    /// Whether a gap that ends at this offset is surely a torn write, so that no record after it was acknowledged.
+    pub fn is_torn_at(&self, segment: u64, offset: u32) -> bool {
+        self.watermark.is_some() && self.synced(segment).is_some_and(|synced| offset > synced)
+    }
+
     /// The segments that should have a file and have none, each with what that has cost if that is known.
     pub fn missing(&self) -> BTreeMap<u64, Option<Flaw>> {
         let is_absent = |segment: &u64| self.present.binary_search(segment).is_err();
         // A segment is deleted only once there is a newer one.
-        let unfinished = self.watermark.filter(|watermark| self.present.last() < Some(&watermark.segment));
+        let unfinished = self.watermark.filter(|it| it.offset > 0 && self.present.last() < Some(&it.segment));
         let unfinished = unfinished.map(|watermark| (watermark.segment, Flaw::LostBytes(watermark.offset.into())));
         let finished = self.counts.iter().filter(|(segment, _)| is_absent(segment));
         let finished = finished.map(|(&segment, &count)| (segment, Flaw::LostTransactions(count.into())));

@@ -74,7 +74,7 @@ fn recover_unsealed(
     let (mut rows, mut has_gaps, mut unreadable) = (Rows::default(), false, Unreadable::default());
     for (offset, record) in Scanner::new(&*file, checksum, 0..size).reading_around(&mut unreadable) {
         let follows_gap = offset > rows.records_end();
-        if follows_gap && offset > synced {
+        if follows_gap && manifest.is_torn_at(number, offset) {
             break;
         }
         has_gaps |= follows_gap;

@@ -85,7 +85,7 @@ impl Verification {
     fn check_unsealed(&mut self, file: &dyn File, checksum: Checksum, size: u32, manifest: &Manifest) -> Rows {
         let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(checksum.segment()));
         for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()) {
-            if offset > rows.records_end() && synced.is_some_and(|synced| offset > synced) {
+            if offset > rows.records_end() && manifest.is_torn_at(checksum.segment(), offset) {
                 break;
             }
             lost_bytes += offset - rows.records_end();

@@ -1,7 +1,7 @@
 //! Bytes that change on the disk after they were synced.
 
 use rand::Rng;
-use tidewire_store::{Config, OpenError, Store};
+use tidewire_store::{Config, Flaw, OpenError, Store};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::forgery::Forger;
@@ -114,6 +114,18 @@ fn a_flipped_bit_costs_only_its_own_record_after_a_loss_of_power_too() {
     sync(&store).unwrap();
     let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
     disk.tamper(&disk.segments()[0], |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
+
+    let store = open(&disk, START_MS);
+    assert_holds(&store, &without(&transactions, 10..11));
+    assert_eq!(store.reader().stats().damage_found, 1);
+}
+
+#[test]
+fn a_damaged_watermark_does_not_make_other_damage_pass_for_a_torn_write() {
+    let (disk, name, transactions) = closed_pool(false);
+    disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
+    disk.tamper("synced", |bytes| bytes.fill(0));
+    assert_eq!(crate::verify::findings(&disk), (99, vec![Flaw::LostBytes(RECORD_SIZE as u64)]));
 
     let store = open(&disk, START_MS);
     assert_holds(&store, &without(&transactions, 10..11));

@@ -4,6 +4,7 @@ use tidewire_store::{Disk, Flaw, OpenError, verify};
 
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::SimulatedDisk;
+use crate::support::*;
 
 /// The rows of a hundred transactions, in two blocks with a checksum each.
 const BLOCKS_SIZE: usize = 100 * 50 + 2 * 4;
@@ -71,8 +72,12 @@ fn a_folder_without_its_format_is_not_judged_and_a_torn_end_is_no_damage() {
 
 #[test]
 fn records_after_a_gap_that_was_never_synced_are_part_of_the_torn_end() {
-    let (disk, name, _) = closed_pool(false);
-    disk.tamper("synced", Vec::clear);
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let (name, before_any_sync) = (disk.segments().remove(0), disk.bytes("synced"));
+    fill(&mut store, START_MS, 100, 200);
+    store.close().unwrap();
+    disk.tamper("synced", |bytes| *bytes = before_any_sync);
     disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
     assert_eq!(findings(&disk), (10, vec![Flaw::TornEnd(90 * RECORD_SIZE as u64)]));
 }
