@@ -14,15 +14,17 @@ use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::ReadError;
 use crate::ancestry::Ancestry;
+use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
-use crate::locator::{Locator, Locators};
+use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::segment::Segment;
 
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
     slices: BTreeMap<Slice, Contents>,
     locators: Locators,
+    filters: Filters,
     /// Under this lock, so that nobody sees damage without its gap.
     pub ancestry: Ancestry,
     /// The first slice that is not hidden.
@@ -49,6 +51,13 @@ impl Filed {
     pub fn dead(&self) -> u64 {
         self.usage.size.saturating_sub(self.usage.alive + Share::SEGMENT_OVERHEAD)
     }
+}
+
+/// What spares the look-ups in a slice from reading the index of each segment that it lies in.
+pub(crate) enum Shortcut {
+    Locator(Vec<Arc<Segment>>),
+    /// One for each of these, which hold so many of the slice.
+    Filters(Vec<(Arc<Segment>, usize)>),
 }
 
 /// One slice that holds something.
@@ -83,6 +92,7 @@ impl Catalog {
             segments: BTreeMap::new(),
             slices: BTreeMap::new(),
             locators: Locators::default(),
+            filters: Filters::default(),
             ancestry: Ancestry::default(),
             floor,
             kept_from: Slice(0),
@@ -155,6 +165,7 @@ impl Catalog {
     pub fn remove(&mut self, number: u64) {
         let shares = self.take_out(number);
         self.note_losses(shares, &[]);
+        self.filters.forget_segment(number);
         self.locators.retain(|slice| self.slices.contains_key(slice));
     }
 
@@ -263,15 +274,27 @@ impl Catalog {
         let is_beyond_locator = |number: &u64| locator.is_none_or(|locator| *number >= locator.end);
         let newer = contents.shares.iter().rev().map(|(number, _)| *number).take_while(is_beyond_locator);
         let numbers = newer.chain(locator.into_iter().flat_map(|locator| locator.segments(id)));
-        numbers.filter_map(|number| self.segment(number)).collect()
+        numbers.filter(|&number| !self.filters.rule_out(id, number)).filter_map(|number| self.segment(number)).collect()
     }
 
-    /// Counts indexes that a look-up reads in vain. Once that pays for a locator, returns the segments to build it from.
-    pub fn waste_reads(&mut self, slice: Slice, reads: u64) -> Option<Vec<Arc<Segment>>> {
-        let shares = &self.slices.get(&slice)?.shares;
-        let finished = &shares[..shares.partition_point(|(number, _)| *number < self.writing)];
-        let is_due = self.locators.waste(slice, reads, finished.iter().map(|(_, share)| share));
-        is_due.then(|| finished.iter().map(|(number, _)| self.segments[number].segment.clone()).collect())
+    /// Counts indexes that a look-up reads in vain. Once that pays for a shortcut, says what to build.
+    pub fn waste_reads(&mut self, slice: Slice, reads: u64) -> Option<Shortcut> {
+        let contents = self.slices.get(&slice)?;
+        let is_stuffed = contents.count() > SLICE_ROWS_MAX;
+        let is_to_read = |number: u64| number < self.writing && !(is_stuffed && self.filters.has(slice, number));
+        let to_read = contents.shares.iter().filter(|(number, _)| is_to_read(*number));
+        self.locators.waste(slice, reads, to_read.clone().map(|(_, share)| share)).then_some(())?;
+        let segments = to_read.map(|(number, share)| (self.segments[number].segment.clone(), share.count as usize));
+        Some(match is_stuffed {
+            true => Shortcut::Filters(segments.collect()),
+            false => Shortcut::Locator(segments.map(|(segment, _)| segment).collect()),
+        })
+    }
+
+    pub fn set_filter(&mut self, slice: Slice, segment: u64, filter: Filter) {
+        if self.segments.contains_key(&segment) {
+            self.filters.insert(slice, segment, filter);
+        }
     }
 
     pub fn set_locator(&mut self, slice: Slice, locator: Locator) {

@@ -23,6 +23,7 @@ mod chunk;
 mod cursor;
 mod disk;
 mod error;
+mod filters;
 mod flaw;
 mod folder;
 mod index;

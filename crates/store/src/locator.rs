@@ -19,10 +19,8 @@ use crate::record::Position;
 
 /// Rows in all locators, at 8 B each. It is enough for three minutes of slices that each lie in 300 segments.
 const ROWS_MAX: usize = 1 << 20;
-/// A slice with more rows is stuffed. One of those has a place apart, so that its locator does not push out all the others.
-const ORDINARY_ROWS_MAX: usize = 1 << 18;
-/// A locator of this size takes 32 MB, and building it holds up its caller for some 300 ms. A larger slice gets none.
-const SLICE_ROWS_MAX: u64 = 1 << 22;
+/// A slice with more rows is stuffed, and gets [filters](crate::filters) instead.
+pub(crate) const SLICE_ROWS_MAX: u64 = 1 << 16;
 
 /// Which segment has each of a slice's transactions, among the segments that were finished when it was built.
 ///
@@ -71,35 +69,24 @@ const _: () = assert!((Locator::SEGMENT_MASK + 1).is_power_of_two());
 pub(crate) struct Locators {
     built: BTreeMap<Slice, Locator>,
     rows: usize,
-    stuffed: Option<(Slice, Locator)>,
     /// At most one entry for each slice that holds anything.
     wasted_reads: BTreeMap<Slice, u64>,
 }
 
 impl Locators {
     pub fn get(&self, slice: Slice) -> Option<&Locator> {
-        let stuffed = self.stuffed.as_ref().filter(|(stuffed, _)| *stuffed == slice);
-        stuffed.map(|(_, locator)| locator).or_else(|| self.built.get(&slice))
+        self.built.get(&slice)
     }
 
-    /// Returns whether the reads wasted on the slice now pay for a locator of these shares, and if so starts over.
+    /// Returns whether the reads wasted on the slice now pay for reading these shares, and if so starts over.
     pub fn waste<'a>(&mut self, slice: Slice, reads: u64, shares: impl Iterator<Item = &'a Share>) -> bool {
-        let (rows, price) =
-            shares.fold((0, 0), |(rows, price), share| (rows + u64::from(share.count), price + share.blocks()));
         let wasted = self.wasted_reads.entry(slice).or_default();
         *wasted += reads;
-        let is_due = rows <= SLICE_ROWS_MAX && *wasted >= price && self.wasted_reads.remove(&slice).is_some();
-        // Or the old and the new would be in memory together.
-        self.stuffed.take_if(|_| is_due && rows > ORDINARY_ROWS_MAX as u64);
-        is_due
+        *wasted >= shares.map(Share::blocks).sum() && self.wasted_reads.remove(&slice).is_some()
     }
 
     /// When memory runs out all the others go, and those that are still needed soon pay for themselves again.
     pub fn insert(&mut self, slice: Slice, locator: Locator) {
-        if locator.rows.len() > ORDINARY_ROWS_MAX {
-            self.stuffed = Some((slice, locator));
-            return;
-        }
         if self.rows + locator.rows.len() > ROWS_MAX {
             (self.built, self.rows) = Default::default();
         }
@@ -109,7 +96,6 @@ impl Locators {
 
     pub fn retain(&mut self, mut is_held: impl FnMut(&Slice) -> bool) {
         self.wasted_reads.retain(|slice, _| is_held(slice));
-        self.stuffed.take_if(|(slice, _)| !is_held(slice));
         self.built.retain(|slice, _| is_held(slice));
         self.rows = self.built.values().map(|locator| locator.rows.len()).sum();
     }

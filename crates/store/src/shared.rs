@@ -2,15 +2,18 @@
 //!
 //! No thread holds two locks, or any while it touches the disk.
 
+use std::ops::RangeInclusive;
+use std::slice::from_ref;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::block_cache::BlockCache;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Shortcut};
 use crate::chunk::Chunk;
 use crate::error::POISONED;
+use crate::filters::Filter;
 use crate::folder::Identity;
 use crate::index::Place;
 use crate::locator::Locator;
@@ -74,7 +77,7 @@ impl Shared {
             }
             // The rest are counted in advance, since most look-ups are for something new.
             let is_first_miss = segment.is_sealed() && !std::mem::replace(&mut has_missed, true);
-            if is_first_miss && self.build_locator_if_due(id.slice(), 1 + candidates.len() as u64)? {
+            if is_first_miss && self.build_shortcut_if_due(id.slice(), 1 + candidates.len() as u64)? {
                 candidates = self.catalog().candidates(id).into_iter();
             }
         }
@@ -113,15 +116,8 @@ impl Shared {
 
     /// The IDs in a slice, each once, in ascending order of hash.
     pub fn ids(&self, slice: Slice) -> Result<Vec<TransactionId>, ReadError> {
-        let mut entries = Vec::new();
-        self.entries(slice, &mut entries)?;
-        let (mut ids, mut previous) = (Vec::with_capacity(entries.len()), None::<&Entry>);
-        for entry in in_order_of_hash(&entries, |entry| entry.id) {
-            match previous.replace(entry).filter(|previous| previous.id == entry.id) {
-                Some(copy) => self.report_duplicate(Position(entry.position.max(copy.position))),
-                None => ids.push(entry.id),
-            }
-        }
+        let mut ids = Vec::with_capacity(self.catalog().count(slice) as usize);
+        self.for_each_id(slice, |id| ids.push(id))?;
         Ok(ids)
     }
 
@@ -142,10 +138,15 @@ impl Shared {
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }
-        let ids = self.ids(slice)?;
-        let hashes = || ids.iter().map(|id| &id.hash);
-        let set_hash = (ids.len() as u64 > Summary::ORDERED_MAX).then(|| Box::new(SetHash::of(hashes())));
-        let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(hashes()), |set_hash| set_hash.summary());
+        let (mut hashes, mut set_hash) = (Vec::new(), None::<Box<SetHash>>);
+        self.for_each_id(slice, |id| match &mut set_hash {
+            Some(set_hash) => set_hash.add(&id.hash),
+            None => {
+                hashes.push(id.hash);
+                set_hash = (hashes.len() as u64 > Summary::ORDERED_MAX).then(|| Box::new(SetHash::of(&hashes)));
+            }
+        })?;
+        let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(&hashes), |set_hash| set_hash.summary());
         self.catalog().keep_summary(slice, summary, set_hash);
         Ok(summary)
     }
@@ -233,33 +234,64 @@ impl Shared {
         self.closing.load(Ordering::SeqCst)
     }
 
+    /// Goes through [`Self::ids`].
+    fn for_each_id(&self, slice: Slice, mut visit: impl FnMut(TransactionId)) -> Result<(), ReadError> {
+        let (holders, count) = self.catalog().holders(slice);
+        for piece in pieces(count) {
+            let (mut entries, mut previous) = (Vec::with_capacity(count as usize * piece.len() / 256), None::<&Entry>);
+            self.visit_piece(&holders, slice, &piece, |entry| entries.push(entry))?;
+            for entry in in_order_of_hash(&entries, |entry| entry.id) {
+                match previous.replace(entry).filter(|previous| previous.id == entry.id) {
+                    Some(copy) => self.report_duplicate(Position(entry.position.max(copy.position))),
+                    None => visit(entry.id),
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn visit_entries(
         &self,
         segments: &[Arc<Segment>],
         slice: Slice,
         mut visit: impl FnMut(Entry),
     ) -> Result<(), ReadError> {
-        // A stuffed slice can fill whole segments. So their shares are read a sixteenth at a time, and past the cache,
-        // which they would only fill.
-        let is_stuffed = self.catalog().count(slice) > READ_WHOLE_MAX;
-        let cache = (segments.len() > ORDINARY_HOLDERS_MAX && !is_stuffed).then_some(&self.blocks);
-        let step = if is_stuffed { 16 } else { 256 };
-        let pieces = (0..=u8::MAX).step_by(step).map(|first| first..=first + (step - 1) as u8);
+        let count = self.catalog().count(slice);
+        pieces(count).try_for_each(|piece| self.visit_piece(segments, slice, &piece, &mut visit))
+    }
+
+    fn visit_piece(
+        &self,
+        segments: &[Arc<Segment>],
+        slice: Slice,
+        piece: &RangeInclusive<u8>,
+        mut visit: impl FnMut(Entry),
+    ) -> Result<(), ReadError> {
+        // A slice that is read in pieces would only fill the cache.
+        let cache = (segments.len() > ORDINARY_HOLDERS_MAX && piece.len() == 256).then_some(&self.blocks);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
-            for piece in pieces.clone() {
-                let rows = self.ask(segment, |segment| segment.slice(slice, &piece, cache))?;
-                rows.into_iter().map(entry).for_each(&mut visit);
-            }
+            let rows = self.ask(segment, |segment| segment.slice(slice, piece, cache))?;
+            rows.into_iter().map(entry).for_each(&mut visit);
         }
         Ok(())
     }
 
-    fn build_locator_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
-        let Some(segments) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
-        let rows_max = self.catalog().count(slice) as usize;
-        let locator = Locator::build(rows_max, |visit| self.visit_entries(&segments, slice, visit))?;
-        self.catalog().set_locator(slice, locator);
+    fn build_shortcut_if_due(&self, slice: Slice, wasted_reads: u64) -> Result<bool, ReadError> {
+        let Some(shortcut) = self.catalog().waste_reads(slice, wasted_reads) else { return Ok(false) };
+        match shortcut {
+            Shortcut::Locator(segments) => {
+                let rows_max = self.catalog().count(slice) as usize;
+                let locator = Locator::build(rows_max, |visit| self.visit_entries(&segments, slice, visit))?;
+                self.catalog().set_locator(slice, locator);
+            }
+            Shortcut::Filters(shares) => {
+                for (segment, count) in shares {
+                    let filter = Filter::build(count, |visit| self.visit_entries(from_ref(&segment), slice, visit))?;
+                    self.catalog().set_filter(slice, segment.number(), filter);
+                }
+            }
+        }
         Ok(true)
     }
 
@@ -281,4 +313,10 @@ impl Shared {
         let segment = self.catalog().segment(later_copy.segment());
         segment.inspect(|segment| self.report_damage(segment));
     }
+}
+
+/// The first bytes of the hashes that are read together. A stuffed slice can fill whole segments, so it is cut up.
+fn pieces(count: u64) -> impl Iterator<Item = RangeInclusive<u8>> {
+    let width = if count > READ_WHOLE_MAX { 16 } else { 256 };
+    (0..=u8::MAX).step_by(width).map(move |first| first..=first + (width - 1) as u8)
 }

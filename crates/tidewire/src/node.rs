@@ -146,7 +146,7 @@ struct TuningFlags {
 
 /// Has `start` make a node from these settings, and runs it until it fails or is told to stop. SIGHUP reloads them.
 pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
-    use_one_heap();
+    keep_heap_small();
     let set_level = flags.logs.start()?;
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
@@ -167,13 +167,16 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
 }
 
 /// glibc gives each thread a heap, and each stays as large as it has ever been. Peers that keep all the readers busy
-/// would make that 15 MB more.
+/// would make that 15 MB more. And once a large block has been freed, it takes the next ones from the heap too, where
+/// each table that doubles leaves a hole as large as itself.
 #[allow(unsafe_code, reason = "a running process has no other way to tell its allocator")]
-fn use_one_heap() {
-    // SAFETY: it takes two numbers, and only affects threads that start later.
+fn keep_heap_small() {
+    // SAFETY: each takes two numbers, and only affects later allocations.
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
     }
 }
 

@@ -399,6 +399,8 @@ pub struct Limits {
     /// The delivery time at p99 during that heal, of new transactions with no ancestor in the backlog.
     #[serde(with = "humantime_serde")]
     pub fresh_p99: Duration,
+    /// The processor time of the average node, as a share of one core.
+    pub cpu: Option<f64>,
     /// The most memory that any node has resident.
     pub memory: Option<ByteSize>,
     /// How much more memory and disk the nodes may use late in the measured time than early, as a share.
@@ -431,6 +433,7 @@ impl Default for Limits {
             copies: None,
             storm: None,
             fresh_p99: Duration::from_secs(10),
+            cpu: None,
             memory: None,
             drift: None,
         }

@@ -147,6 +147,8 @@ fn limit_verdicts(report: &Report) -> Vec<Verdict> {
     // The nodes count these themselves, and must not pass by leaving them uncounted.
     let bodies = costs.bodies_per_transaction.or((report.accepted > 0).then_some(f64::INFINITY));
     judge("duplicates", "bodies received per transaction", Unit::Ratio, bodies, limits.bodies_per_transaction);
+    let cpu = costs.all.cpu_percent.map(|percent| percent / 100.0);
+    judge("cpu", "of a core for the average node", Unit::Percent, cpu, limits.cpu);
     let memory_max = limits.memory.map(|memory| memory.as_u64() as f64 / 1e6);
     judge("memory", "resident in the largest node", Unit::Megabytes, costs.all.peak_memory_mb, memory_max);
     verdicts
