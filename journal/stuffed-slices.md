@@ -4,8 +4,8 @@
 whole slice again, which nobody paid for.
 **The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
 the repair streams such a slice into a sketch of many parts.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 17% and 94 MB, or 125 MB with three million. Without the attack it
-takes 15% and 46 MB. So the aim of at most twice the usual is met for CPU, and missed for memory: narrowly with one million, and plainly with three.
+**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 11% and 68 MB, or 13% and 77 MB with three million. Without the attack it
+takes 12% and 44 MB. The aim was at most twice the usual.
 
 ## The digest
 
@@ -79,8 +79,31 @@ The last three steps differ by less than runs do. They are there for what the st
   I wiped one node after the stuffing, at 1,000 tx/s. It had about a quarter of the slice after a minute, was not ready when the run ended at 77 s, and took 38 s to get the ordinary backlog. Now a page that fills up
   is halved (`073fdc4`). The node had 97% after half a minute and all within 77 s, and the ordinary backlog took 25 s. Duplicates fell from 36 B for each transaction to 1.
 
+## Where the memory was
+
+I had put the 94 MB down to load and to the locator. `heaptrack` on one node showed 71 MB allocated at the peak, in a process that otherwise had 89 MB resident:
+
+| | MB | |
+|---|---|---|
+| Ten seconds of announcements, and of what has been seen | 22 | Load, which stuffing trebles |
+| The open segment's index, and the end of the log | 23 | As without the attack |
+| The locator | 8.5 | 8 B for each member, and built anew from the whole slice as that grows |
+| The keys of *other* slices | 7.4 | The stuffing's stamps are late, so probes turned to sums, which keep up to two minutes of keys at hand |
+
+The same command and seed, one run each of a release build, on an overloaded machine:
+
+| | Stuffed | CPU, % of a core | MB |
+|---|---|---|---|
+| No attack | | 11.5 | 44 |
+| A Bloom filter for each segment's share in place of the locator, at 1.5 B a member; and blocks of over 2 MiB kept out of glibc's heap | 3 million | 15.5 | 103 |
+| **And late stamps in a stuffed slice are no reason for sums** | **3 million** | **12.8** | **77** |
+| | **1 million** | **11.2** | **68** |
+
+The first two changes were not measured apart. My first forms of the third used the tree whenever late stamps lay in fewer than three slices, or in fewer than three old ones. An overloaded network
+in the stories then accepted 40,843 and 41,832 where it must take 42,000, so now only stuffed slices are let off.
+
 ## What is left
 
-- **Memory.** Stuffing is also load, here twice the usual on top of it, and 20,000 ordinary transactions a second take 73 MB. The store's locator adds 8 B for each member of the slice.
+- **Late stamps in other slices** bring the sums back, and with them two minutes of keys: 13 MB at the peak. With three million stuffed as well, that is over twice the usual.
 - **Catching up.** A node that lacks most of the slice still takes it a page at a time, and reads all that it has for each. The last few tens of thousands come slowly, since so few for each page do not pay for the read. Three million were not tried.
 - **Pulls by strangers.** Each link can ask for one read of the slice every 8 s. One ration for all would bound that, but would let attackers keep the slice from honest peers.

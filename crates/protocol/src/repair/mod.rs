@@ -442,7 +442,8 @@ impl Repair {
         // What is about to expire at either end would differ for no reason.
         let margin = pulls::expiry_margin(context, peer) + BUCKET;
         let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
-        let mut queries = self.zones.queries(span, Duration::from_millis(lifetime.max_clock_error_ms), depth);
+        let clock_error = Duration::from_millis(lifetime.max_clock_error_ms);
+        let mut queries = self.zones.queries(span, clock_error, depth, |slice| holdings.is_stuffed(slice));
         // What differed a moment ago is still in flight, so another look would tell nothing. The probe is then only a ping.
         if depth != Depth::Newest || now >= self.looked_at.get(&link).map_or(now, |&at| at + zones::FLIGHT_TIME) {
             self.looked_at.insert(link, now);

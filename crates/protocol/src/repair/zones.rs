@@ -86,18 +86,35 @@ impl Zones {
 
     /// Whether late stamps are in flight beyond the newest zone.
     pub fn is_noisy(&self) -> bool {
+        self.is_noisy_but_for(|_| false)
+    }
+
+    fn is_noisy_but_for(&self, mut is_left_out: impl FnMut(Slice) -> bool) -> bool {
         let newest = self.newest();
         let beyond = self.in_flight.range(..newest.start).chain(self.in_flight.range(newest.end..));
-        beyond.take(NOISY_FROM).map(|(_, count)| *count as usize).sum::<usize>() >= NOISY_FROM
+        beyond
+            .filter(|(slice, _)| !is_left_out(**slice))
+            .take(NOISY_FROM)
+            .map(|(_, count)| *count as usize)
+            .sum::<usize>()
+            >= NOISY_FROM
     }
 
     /// What a probe covers, within the `span` that both ends hold.
-    pub(super) fn queries(&self, span: SliceRange, clock_error: Duration, depth: Depth) -> Vec<Query> {
+    ///
+    /// A stuffed slice is cheap to hash anew, so it is no reason for sums, which keep minutes of keys in memory.
+    pub(super) fn queries(
+        &self,
+        span: SliceRange,
+        clock_error: Duration,
+        depth: Depth,
+        is_stuffed: impl FnMut(Slice) -> bool,
+    ) -> Vec<Query> {
         let (newest, live) = (self.newest(), self.live());
         // For the stamps that clients can give now, and for all others.
         let (near, far) = match depth {
             Depth::Counts => (Method::Count, Method::Count),
-            _ => (if self.is_noisy() { Method::Sum } else { Method::Tree }, Method::Tree),
+            _ => (if self.is_noisy_but_for(is_stuffed) { Method::Sum } else { Method::Tree }, Method::Tree),
         };
         let reach = (clock_error.as_millis() as u64 / Slice::MS + 8 * BUCKET).min(Query::SUM_WIDTH_MAX);
         let reach = if near == Method::Tree { 0 } else { reach };

@@ -22,9 +22,19 @@ fn a_late_stamp_is_in_flight_for_a_while_and_a_timely_one_never() {
 }
 
 #[test]
+fn late_stamps_in_a_stuffed_slice_are_compared_by_the_tree() {
+    let (zones, span) = (zones_at(START_MS, NOISY_FROM), SliceRange { start: Slice(0), end: SliceRange::END_MAX });
+    for is_stuffed in [false, true] {
+        let queries = zones.queries(span, CLOCK_ERROR, Depth::Hashes, |_| is_stuffed);
+        assert_eq!(queries.iter().all(|query| query.method == Method::Tree), is_stuffed);
+    }
+}
+
+#[test]
 fn a_shallow_probe_is_one_zone_that_an_echo_describes_by_slices() {
     let zones = zones_at(START_MS, NOISY_FROM);
-    let queries = zones.queries(SliceRange { start: Slice(0), end: SliceRange::END_MAX }, CLOCK_ERROR, Depth::Newest);
+    let queries =
+        zones.queries(SliceRange { start: Slice(0), end: SliceRange::END_MAX }, CLOCK_ERROR, Depth::Newest, |_| false);
     assert!(matches!(queries[..], [query] if query.is_narrow() && query.range.end == zones.live().start));
 }
 
@@ -38,7 +48,7 @@ proptest! {
     ) {
         let (zones, now) = (zones_at(unix_ms, if is_noisy { NOISY_FROM } else { 0 }), Slice::containing(unix_ms));
         let span = SliceRange { start: Slice(now.0.saturating_sub(before)), end: Slice(now.0 + after) };
-        let queries = zones.queries(span, ms(clock_error_ms), depth);
+        let queries = zones.queries(span, ms(clock_error_ms), depth, |_| false);
         let covered = queries.iter().flat_map(|query| query.range.slices());
         prop_assert!(covered.eq(span.slices().filter(|&slice| !zones.live().contains(slice))));
         let is_lawful = |query: &Query| query.method != Method::Sum || query.range.width() <= Query::SUM_WIDTH_MAX;
