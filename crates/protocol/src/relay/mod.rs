@@ -248,7 +248,7 @@ impl<P: Pool> Relay<P> {
             self.rate.per_second(now),
             self.flood.offered(now),
         );
-        let Conditions { pace, rate, .. } = self.conditions();
+        let conditions @ Conditions { pace, rate, .. } = self.conditions();
         let load = Load {
             admitted: rate,
             pulled: self.repair.rate(now),
@@ -273,7 +273,7 @@ impl<P: Pool> Relay<P> {
         let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
-        self.repair.send_probes(parties, rate, self.flood.first_hop().is_limited(now));
+        self.repair.send_probes(parties, conditions, self.flood.first_hop().is_limited(now));
         claimants.into_iter().for_each(|link| self.pull(link));
     }
 

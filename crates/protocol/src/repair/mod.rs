@@ -44,7 +44,7 @@ use crate::{Event, HandoverProgress, Instant, LinkId, Message, Pool, SliceRange}
 use backlog::Backlog;
 use comparison::Comparison;
 use handover::Handover;
-use prober::Prober;
+use prober::{Phase, Prober};
 use pulls::{Pulls, Terms};
 use readiness::Readiness;
 use responder::Responder;
@@ -54,10 +54,13 @@ use zones::{Depth, Zones};
 /// What a node's outbound peers may owe between them, at the least, while it is behind. It then competes for their
 /// uplinks with their downstream peers, whose windows have as large a floor.
 const FLOORS_WHILE_BEHIND: usize = 256;
+/// How many are probed in one tick.
+const WITNESSES_AT_ONCE: usize = 4;
 
 pub(crate) struct Repair {
     zones: Zones,
     prober: Prober,
+    phase: Phase,
     comparisons: BTreeMap<LinkId, Comparison>,
     /// When the newest zone was last compared with each peer.
     looked_at: BTreeMap<LinkId, Instant>,
@@ -98,6 +101,7 @@ impl Repair {
         let (prober, readiness, work) = (Prober::new(now), Readiness::new(now), Work::new(now));
         let (backlog, absent_until) = (Backlog::new(), zones.live().end);
         Self {
+            phase: Phase::Calm,
             zones,
             prober,
             comparisons,
@@ -118,7 +122,7 @@ impl Repair {
         self.work.link_up(link, now);
         self.readiness.link_up(now, link, is_outbound);
         if is_outbound {
-            self.probe(parties, link, Depth::Hashes);
+            self.probe(parties, link, if self.phase == Phase::Calm { Depth::Hashes } else { Depth::Counts });
         }
     }
 
@@ -134,37 +138,44 @@ impl Repair {
 
     // Comparing.
 
-    /// Sends the probes that are due.
-    pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, rate: f64, is_uplink_thin: bool) {
+    /// Sends the probes that are due. A link has one comparison at a time, so those that something waits for go first.
+    pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, conditions: Conditions, is_uplink_thin: bool) {
         let now = parties.context.now;
         self.prober.is_uplink_thin = is_uplink_thin;
-        let is_catching_up = self.backlog.is_being_pulled(now, rate);
-        let (depth, rate) = match self.zones.is_noisy() {
-            _ if is_catching_up => (Depth::Counts, f64::MAX),
-            true => (Depth::Newest, rate),
-            false => (Depth::Hashes, rate),
+        self.phase = match self.zones.is_noisy() {
+            _ if self.backlog.is_being_pulled(now, conditions.rate) => Phase::CatchingUp,
+            true if self.backlog.is_real(now) => Phase::Finishing,
+            true => Phase::Noisy,
+            false => Phase::Calm,
         };
-        if depth != Depth::Hashes
-            && let Some(link) =
-                self.prober.next_deep(now, parties.links, self.backlog.is_real(now) && !is_catching_up, |link| {
-                    !self.comparisons.contains_key(&link)
-                })
-        {
-            self.probe(parties, link, Depth::Hashes);
-        }
-        while let Some(link) = self.prober.next(now, parties.links, rate, |link| {
-            !self.comparisons.contains_key(&link) && !self.pulls.has_just_failed(link, now)
-        }) {
+        while let Some((link, depth)) = self.next_probe(now, parties.links, conditions) {
             self.probe(parties, link, depth);
         }
-        let witnesses = self.readiness.due(now).filter(|link| !self.comparisons.contains_key(link));
-        for link in witnesses.take(if is_catching_up { 1 } else { 4 }).collect::<Vec<_>>() {
-            self.probe(parties, link, Depth::Hashes);
+    }
+
+    fn next_probe(&mut self, now: Instant, links: &Links, conditions: Conditions) -> Option<(LinkId, Depth)> {
+        let is_idle = |link| !self.comparisons.contains_key(&link);
+        let is_fit = |link| is_idle(link) && !self.pulls.has_just_failed(link, now);
+        let is_catching_up = self.phase == Phase::CatchingUp;
+        let heirs = self.handover.iter().flat_map(|handover| handover.due(now, links));
+        let hashing = self.comparisons.values().filter(|it| it.depth == Depth::Hashes && it.began_at == now).count();
+        let witnesses =
+            self.readiness.due(now).filter(|_| hashing < if is_catching_up { 1 } else { WITNESSES_AT_ONCE });
+        if let Some(link) = heirs.chain(witnesses).find(|&link| is_idle(link)) {
+            return Some((link, Depth::Hashes));
         }
-        let heirs = self.handover.iter().flat_map(|handover| handover.due(now, parties.links));
-        for link in heirs.filter(|link| !self.comparisons.contains_key(link)).collect::<Vec<_>>() {
-            self.probe(parties, link, Depth::Hashes);
-        }
+        let is_dry = |link| is_catching_up && is_idle(link) && self.pulls.is_running_dry(now, links, link);
+        let usual_depth = match self.phase {
+            Phase::Calm => Depth::Hashes,
+            // Its backlog may be growing, so what it saw a rotation ago would not do.
+            _ if conditions.has_arrears => Depth::Counts,
+            _ => Depth::Newest,
+        };
+        let rate = if is_catching_up { f64::MAX } else { conditions.rate };
+        let refill = self.prober.next_refill(now, links, is_dry).map(|link| (link, Depth::Counts));
+        refill
+            .or_else(|| self.prober.next_deep(now, links, self.phase, is_fit))
+            .or_else(|| self.prober.next(now, links, rate, is_fit).map(|link| (link, usual_depth)))
     }
 
     /// The outbound peers that a partition seems to have taken, if that is nearly all.

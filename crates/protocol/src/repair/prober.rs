@@ -3,13 +3,17 @@
 //! The node probes its outbound peers in rotation, at one pace however many it has, so that nothing here grows with the
 //! number of links. The probe is also the only heartbeat, and the measure of the round trip.
 //!
+//! Those probes cover all of history while that is calm. Otherwise they keep to the newest zone, and slower rotations go
+//! deeper: by hashes, and in a catch-up by counts, both to find suppliers and to keep those that deliver busy.
+//!
 //! A partition may leave a node with so few peers that they are an island, and it dials no others while its slots are
 //! full. So if three in four leave their probes unanswered while another goes on answering, they are given up at once.
 //! A node that is left with only a few, or none, gives up the others a little later.
 
 use std::time::Duration;
 
-use crate::links::{Links, SILENCE_MAX};
+use super::zones::Depth;
+use crate::links::{Links, Peer, SILENCE_MAX};
 use crate::{Instant, LinkId};
 
 /// With 32 peers, the one honest peer of a node under siege is heard every 2 s.
@@ -22,14 +26,29 @@ const QUIET_BELOW: f64 = 300.0;
 const QUIET_AFTER: Duration = Duration::from_secs(15);
 /// However many peers there are, each is probed well before it would take the link for dead.
 const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
-/// The pause between two probes by hashes while those are costly, and while the last of a backlog is being looked for.
-const DEEP_INTERVAL: Duration = Duration::from_secs(3);
-const DEEP_INTERVAL_AFTER_BACKLOG: Duration = Duration::from_millis(750);
+/// While probes by hashes are costly, the pause between two, and the same while the last of a backlog is looked for.
+const HASHES_INTERVAL: Duration = Duration::from_secs(3);
+const HASHES_INTERVAL_AT_THE_END: Duration = Duration::from_millis(750);
+/// The pause in each of the rotations by counts.
+const COUNTS_INTERVAL: Duration = Duration::from_millis(250);
 /// After a stall of the node's own line, the answers that were held up come within this time of each other.
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
 /// With fewer peers that answer, a node may be on an island however many it had. It waits so long to be sure.
 const PEERS_ENOUGH: usize = 4;
 const CUT_AFTER: Duration = Duration::from_secs(3);
+
+/// What the history before the newest zone is like.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// It does not change, so every probe covers it, for next to nothing.
+    Calm,
+    /// Late stamps are in flight there.
+    Noisy,
+    /// A backlog is being pulled.
+    CatchingUp,
+    /// It is noisy, and may hide the last of a backlog.
+    Finishing,
+}
 
 pub(super) struct Prober {
     /// Such a node keeps the quiet pace, whatever the traffic.
@@ -37,21 +56,21 @@ pub(super) struct Prober {
     stranded_since: Option<Instant>,
     due_at: Instant,
     busy_at: Instant,
-    deep_due_at: Instant,
-    /// Whom the last probe went to, and the last deep one among late stamps.
-    last: [LinkId; 2],
+    usual: Rotation,
+    hashes: Rotation,
+    counts: Rotation,
+    refills: Rotation,
 }
+
+/// Whom its last probe went to, and when.
+#[derive(Clone, Copy)]
+struct Rotation(LinkId, Instant);
 
 impl Prober {
     pub fn new(now: Instant) -> Self {
-        Self {
-            is_uplink_thin: false,
-            stranded_since: None,
-            due_at: now,
-            busy_at: now,
-            deep_due_at: now,
-            last: [LinkId(0); 2],
-        }
+        let [usual, hashes, counts, refills] = [Rotation(LinkId(0), now); 4];
+        let (is_uplink_thin, stranded_since) = Default::default();
+        Self { is_uplink_thin, stranded_since, due_at: now, busy_at: now, usual, hashes, counts, refills }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -65,20 +84,27 @@ impl Prober {
         let interval = if self.is_uplink_thin || now - self.busy_at > QUIET_AFTER { QUIET_INTERVAL } else { INTERVAL };
         let interval = interval.min(ROTATION_MAX / links.outbound_count().max(1) as u32);
         self.due_at = self.due_at.max(now - 2 * INTERVAL) + interval;
-        rotate(&mut self.last[0], links, is_idle)
+        self.usual.turn(now, Duration::ZERO, links.outbound(), is_idle)
     }
 
-    /// The same for the probes by hashes, while those are too costly to be the usual ones.
+    /// The same for the probes that go beyond the newest zone, in a phase in which the usual ones do not.
     pub fn next_deep(
         &mut self,
         now: Instant,
         links: &Links,
-        is_after_backlog: bool,
+        phase: Phase,
         is_idle: impl Fn(LinkId) -> bool,
-    ) -> Option<LinkId> {
-        let link = rotate(&mut self.last[1], links, |link| now >= self.deep_due_at && is_idle(link))?;
-        self.deep_due_at = now + if is_after_backlog { DEEP_INTERVAL_AFTER_BACKLOG } else { DEEP_INTERVAL };
-        Some(link)
+    ) -> Option<(LinkId, Depth)> {
+        let interval = if phase == Phase::Finishing { HASHES_INTERVAL_AT_THE_END } else { HASHES_INTERVAL };
+        let hashes = self.hashes.turn(now, interval, links.outbound().filter(|_| phase != Phase::Calm), &is_idle);
+        let others = links.outbound().filter(|_| phase == Phase::CatchingUp);
+        let counts = || self.counts.turn(now, COUNTS_INTERVAL, others, &is_idle).map(|link| (link, Depth::Counts));
+        hashes.map(|link| (link, Depth::Hashes)).or_else(counts)
+    }
+
+    /// The same among the peers, inbound ones too, that are delivering a backlog and running out of claims.
+    pub fn next_refill(&mut self, now: Instant, links: &Links, is_dry: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+        self.refills.turn(now, COUNTS_INTERVAL, links.iter(), is_dry)
     }
 
     /// The outbound peers to give up, if the node is stranded. `probed_at` says when a peer's open comparison began.
@@ -101,10 +127,19 @@ impl Prober {
     }
 }
 
-fn rotate(last: &mut LinkId, links: &Links, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
-    let idle = links.outbound().map(|(link, _)| link).filter(|&link| is_idle(link));
-    *last = idle.min_by_key(|&link| (link <= *last, link))?;
-    Some(*last)
+impl Rotation {
+    fn turn<'a>(
+        &mut self,
+        now: Instant,
+        pause: Duration,
+        peers: impl Iterator<Item = (LinkId, &'a Peer)>,
+        is_fit: impl Fn(LinkId) -> bool,
+    ) -> Option<LinkId> {
+        let Self(last, _) = Some(*self).filter(|Self(_, at)| now - *at >= pause)?;
+        let next = peers.map(|(link, _)| link).filter(|&link| is_fit(link)).min_by_key(|&link| (link <= last, link))?;
+        *self = Self(next, now);
+        Some(next)
+    }
 }
 
 #[cfg(test)]

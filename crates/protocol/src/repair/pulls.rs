@@ -236,6 +236,12 @@ impl Pulls {
             && open.any(|open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
     }
 
+    /// Whether a peer is delivering, and has claimed too little to go on for long.
+    pub fn is_running_dry(&self, now: Instant, links: &Links, link: LinkId) -> bool {
+        let earned = links.get(link).map_or(0, |peer| peer.repair.earned(now) as u64);
+        earned > 0 && self.claimed_by(link) < 2 * earned
+    }
+
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
     pub fn has_just_failed(&self, link: LinkId, now: Instant) -> bool {
         self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)
