@@ -132,7 +132,9 @@ fn are_diallers_behind(links: &Links, one_in: usize) -> bool {
     for (_, peer) in links.iter().filter(|(_, peer)| !peer.is_outbound()) {
         *netgroups.entry(peer.netgroup()).or_insert(false) |= peer.strain.is_behind;
     }
-    !netgroups.is_empty() && one_in * netgroups.values().filter(|&&is_behind| is_behind).count() >= netgroups.len()
+    let behind = netgroups.values().filter(|&&is_behind| is_behind).count();
+    // One slow node is no overload, even where it is the only dialler.
+    behind > 1 && one_in * behind >= netgroups.len()
 }
 
 #[cfg(test)]
