@@ -60,6 +60,8 @@ pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Connections accepted at a time: few beside the 256 seats that are never reserved, and enough for a burst when turns are long.
+const NEWCOMERS_PER_TURN: usize = 16;
 /// Limits a request's head, and each read of its body.
 const BUFFER_SIZE: usize = 16 << 10;
 /// How long the unread rest of a refused request is swallowed.
@@ -115,9 +117,11 @@ impl Api {
         tokio::spawn(self.clone().watch());
         tokio::spawn(self.clone().take_checkpoints());
         loop {
-            let ((stream, from), routes) = (socket::accept(&listener).await, routes.clone());
-            tokio::spawn(self.crowd.seat(move |client| converse(stream, from, client, routes)));
-            // Those who are in get their turn between any two newcomers, or a request could lose its seat unread.
+            for _ in 0..NEWCOMERS_PER_TURN {
+                let ((stream, from), routes) = (socket::accept(&listener).await, routes.clone());
+                tokio::spawn(self.crowd.seat(move |client| converse(stream, from, client, routes)));
+            }
+            // Those who are in get their turn between newcomers, or a request could lose its seat unread.
             tokio::task::yield_now().await;
         }
     }
