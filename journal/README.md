@@ -55,7 +55,10 @@ The entries below were written of the first design. Their findings led to the se
 | [pins-and-bans](pins-and-bans.md) | Keys that last only where they are pinned, and who may choose a node's peers |
 | [reachability](reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
 | [live-page](live-page.md) | A page that needs no build and has no power, and a delivery time that costs 4 ns |
-| [client](client.md) | When to wrap a payment anew, and how to follow from node to node |
+| [client](client.md) | When to wrap a payment anew, and how a follower first moved from node to node |
+| [failover](failover.md) | A cursor that is good at any node, and what starting at a time would skip |
+| [waiters](waiters.md) | Ten thousand payees on one node, and readers that starved submitters |
+| [relayed](relayed.md) | What a payer can learn from a peer's receipt |
 | [settings](settings.md), [operating](operating.md) | One declaration for each setting; and what trying the runbook showed |
 | [log-formats](log-formats.md) | What had to change for libraries to write the log |
 | [static-release](static-release.md) | musl's allocator cost a fifth more CPU; and why not static glibc |

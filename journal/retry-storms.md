@@ -32,6 +32,7 @@ I expected the last to win, since it never closes a connection that has done not
 kernel's backlog, where idlers and clients look alike, and 2,048 evictions a second cannot drain it.
 
 The turn between accepts mattered more than I had guessed: without it, connections were evicted before their requests had been read.
+It is now [a turn for every 16](waiters.md#readers-starved-submitters).
 Closing after each answer removes the last request in 17,000, but lets idle connections take keep-alive away from everyone. That one
 is a request crossing with a close, which every HTTP client has to retry anyway. So the simpler rule stayed.
 On a machine with three times more work than cores, it left 66 requests unanswered in one second of a recovery, and none after.
