@@ -84,7 +84,8 @@ impl Reader {
             next = slice.next();
             let (mut ids, error) = shared.ids(slice).map_or_else(|error| (Vec::new(), Some(error)), |ids| (ids, None));
             ids.retain(|id| created_ms.contains(&id.created_ms));
-            ids.sort_unstable();
+            // They are in the order of their hashes already.
+            ids.sort_by_key(|id| id.created_ms);
             Some(ids.into_iter().map(Ok).chain(error.map(Err)))
         });
         slices.flatten()
