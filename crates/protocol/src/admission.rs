@@ -8,7 +8,8 @@
 //!    that have dialled it are until few are. Those are strangers, so something must bear them out: the flood has surged,
 //!    they are pulling, or the listener's own line or processor has a standing queue.
 //! 3. A node **shuts its door** while three in four of its outbound peers see overload, if it has lately seen some sign of
-//!    that itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind.
+//!    that itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind. One vote is
+//!    never enough: a lone peer that is slow shuts the [first hop's](crate::flood) window.
 //! 4. It reopens for a share of the time, which is the smaller the longer it was shut, and soon doubles. That is TCP's
 //!    slow start, on a share and not a rate, so nothing depends on how many nodes there are or on which have clients.
 //!
@@ -94,7 +95,7 @@ impl Admission {
             self.concurs_until = now + SIGN_LIFE;
         }
         let votes = links.outbound().filter(|(_, peer)| peer.strain.sees_overload).count();
-        self.door.swing(context, now < self.concurs_until && votes > 0 && 4 * votes >= 3 * links.outbound_count());
+        self.door.swing(context, now < self.concurs_until && votes > 1 && 4 * votes >= 3 * links.outbound_count());
         (std::mem::replace(&mut self.strain, strain) != strain).then_some(strain)
     }
 

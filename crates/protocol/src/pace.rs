@@ -45,6 +45,11 @@ pub(crate) struct Lag {
     pub to_clear: Duration,
 }
 
+impl Lag {
+    /// A wait that makes the node look for a better peer, and no more.
+    pub const BLAMELESS: Duration = STRAINED_FROM.waited;
+}
+
 #[derive(Default)]
 pub(crate) struct PaceMeter {
     pub pace: Pace,

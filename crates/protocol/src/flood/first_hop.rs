@@ -1,12 +1,10 @@
-//! Getting what clients submitted here off this node, and noticing when that is more than its uplink carries.
+//! Getting what clients submitted here off this node.
 //!
 //! 1. Each batch goes to a few *carriers*: an upstream peer and some others. It is *unbroadcast* until a peer sends its
 //!    receipt. One that stays so is announced again to another, for a few seconds, and then left to the repair.
 //! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
-//! 3. If peers answer, and still no receipt is prompt, the uplink is the bottleneck. Then clients get a window too: the
-//!    node accepts only while less is unbroadcast than has left in the last second or so. Attackers can stage that
-//!    only until the search finds an honest peer, and a node that is cut off never sees it, since nobody answers.
+//! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
 //!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
 
@@ -16,8 +14,8 @@ use std::time::Duration;
 use super::outbox::{Batch, Item};
 use super::seen::SEEN_FOR;
 use super::stream::QUIET_INTERVAL;
+use super::uplink::Uplink;
 use crate::links::{Links, Peer};
-use crate::measure::Rate;
 use crate::wire::{Receipt, SHORT_IDS_MAX};
 use crate::{Instant, LinkId};
 
@@ -29,15 +27,8 @@ const REBROADCAST_FOR: Duration = Duration::from_secs(9);
 const SEARCH_WIDTH: usize = 4;
 /// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.
 pub(super) const QUEUED_FOR: Duration = Duration::from_secs(20);
-/// So long without a prompt receipt, in which so much was accepted, shows a thin uplink.
-const BOTTLENECK_AFTER: Duration = Duration::from_millis(1500);
-const BOTTLENECK_BYTES: usize = 192 << 10;
-/// With no answer from any peer for so long, the node is cut off.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1200);
-/// The clients' window, however little has left.
-const WINDOW_FLOOR_BYTES: f64 = 8192.0;
-/// The window is lifted once it has turned nobody away for so long.
-const WINDOW_LIFE: Duration = Duration::from_secs(3);
+/// What was stranded has had two heals' time to spread by then, even if no comparison has proven it.
+const SOLE_HOLDER_FOR: Duration = Duration::from_secs(60);
 
 const _: () = assert!(REBROADCAST_FOR.as_secs() < SEEN_FOR.as_secs());
 
@@ -49,19 +40,15 @@ pub(crate) struct FirstHop {
     carriers: Vec<Carrier>,
     /// Those of the last few seconds, oldest first.
     batches: VecDeque<Sent>,
-    /// Of what is pending, or may still be waiting for the uplink.
-    bytes: usize,
+    pub uplink: Uplink,
     /// The transactions that were left to the repair.
     stranded: usize,
+    /// When it last grew, or the node was last cut off.
+    stranded_at: Instant,
     /// When the first batch was sent since the last prompt receipt.
     unanswered_since: Option<Instant>,
-    /// When the newest whole batch was sent whose receipt was prompt. A piece slips through the thinnest line.
-    flowed_at: Instant,
-    answered_at: Instant,
     /// The peer that a search last tried.
     tried: Option<LinkId>,
-    left: Rate,
-    window_until: Instant,
 }
 
 struct Carrier {
@@ -90,7 +77,7 @@ pub(super) struct Dispatch {
 
 impl FirstHop {
     pub fn add(&mut self, item: Item) {
-        self.bytes += item.entry.size as usize;
+        self.uplink.queued += item.entry.size as usize;
         self.pending.push(item);
     }
 
@@ -108,7 +95,7 @@ impl FirstHop {
     ) -> (Vec<Item>, Vec<Dispatch>) {
         let (items, mut dispatches) = (std::mem::take(&mut self.pending), Vec::new());
         // Trying several peers at once finds a prompt one sooner, and in pieces that costs no second copy.
-        let pieces = if self.is_late(now, links) && !self.is_limited(now) { SEARCH_WIDTH } else { 1 };
+        let pieces = if self.is_late(now, links) && !self.uplink.is_limited(now) { SEARCH_WIDTH } else { 1 };
         for batch in items.chunks(items.len().div_ceil(pieces).clamp(1, SHORT_IDS_MAX)).map(Batch::from) {
             self.choose_carriers(now, links, upstream, fanout);
             let receipt = Receipt(self.next_receipt);
@@ -139,16 +126,16 @@ impl FirstHop {
         let Some(sent) = self.batches.get_mut(at) else { return };
         let Some(&(_, told_at)) = sent.told.iter().find(|(told, _)| *told == link) else { return };
         sent.is_confirmed = true;
-        let flowed_at = if sent.is_piece { self.flowed_at } else { self.flowed_at.max(sent.at) };
+        let flowed_at = if sent.is_piece { self.uplink.flowed_at } else { self.uplink.flowed_at.max(sent.at) };
         // A link keeps its order, so what went before is not waiting for the uplink either, even if it gets no receipt.
         let is_ahead = |&(told, at): &(LinkId, Instant)| told == link && at <= told_at;
         for sent in self.batches.range_mut(..=at).filter(|sent| !sent.has_left && sent.told.iter().any(is_ahead)) {
             sent.has_left = true;
-            self.bytes -= size_of(&sent.batch);
-            self.left.add(now, size_of(&sent.batch));
+            self.uplink.queued -= size_of(&sent.batch);
+            self.uplink.left.add(now, size_of(&sent.batch));
         }
         if now - told_at <= patience(peer) {
-            (self.unanswered_since, self.flowed_at) = (None, flowed_at);
+            (self.unanswered_since, self.uplink.flowed_at) = (None, flowed_at);
             let is_searching = self.carriers.len() <= 1;
             match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
                 Some(carrier) => carrier.owes_since = None,
@@ -160,17 +147,12 @@ impl FirstHop {
 
     /// Makes a peer a carrier, if it is none yet. Returns what to announce to it.
     pub(super) fn adopt(&mut self, now: Instant, link: LinkId, fanout: usize) -> Vec<Dispatch> {
-        if fanout == 0 || self.is_limited(now) || self.carriers.iter().any(|carrier| carrier.link == link) {
+        if fanout == 0 || self.uplink.is_limited(now) || self.carriers.iter().any(|carrier| carrier.link == link) {
             return Vec::new();
         }
         self.carriers.insert(0, Carrier { link, owes_since: None });
         let untold = self.batches.iter_mut().filter(|sent| sent.told.iter().all(|(told, _)| *told != link));
         untold.map(|sent| sent.tell(&mut self.carriers[0], now, true)).collect()
-    }
-
-    /// Some peer has answered something, so the node is not cut off.
-    pub fn answered(&mut self, now: Instant) {
-        self.answered_at = now;
     }
 
     /// A peer has been found to hold all that this node does.
@@ -186,22 +168,23 @@ impl FirstHop {
         upstream: Option<LinkId>,
         fanout: usize,
     ) -> Vec<Dispatch> {
-        let is_limited = self.is_limited(now);
+        let is_limited = self.uplink.is_limited(now);
         let is_queued = |sent: &Sent| is_limited && !sent.has_left;
         while let Some(old) =
             self.batches.pop_front_if(|sent| now - sent.at > if is_queued(sent) { QUEUED_FOR } else { REBROADCAST_FOR })
         {
-            self.bytes -= if old.has_left { 0 } else { size_of(&old.batch) };
-            self.stranded += if old.is_confirmed { 0 } else { old.batch.len() };
+            self.uplink.queued -= if old.has_left { 0 } else { size_of(&old.batch) };
+            if !old.is_confirmed {
+                (self.stranded, self.stranded_at) = (self.stranded + old.batch.len(), now);
+            }
         }
-        if now - self.answered_at > CUT_OFF_AFTER {
-            (self.unanswered_since, self.flowed_at) = (None, now);
-        } else if self.is_bottleneck(now, links) {
-            self.window_until = now + WINDOW_LIFE;
+        if self.uplink.is_cut_off(now) {
+            (self.unanswered_since, self.uplink.flowed_at, self.stranded_at) = (None, now, now);
+        } else if let Some((waited, bytes)) = self.stall(now, links) {
+            self.uplink.stalled(now, waited, bytes);
         }
-        // On a thin uplink, a second copy would only hold up the first. But no uplink is too thin for a few.
-        let is_few = self.bytes as f64 <= WINDOW_FLOOR_BYTES;
-        let may_hurry = !self.is_limited(now) && (is_few || !self.is_late(now, links));
+        // On a thin uplink, a second copy would only hold up the first.
+        let may_hurry = !self.uplink.is_limited(now) && (self.uplink.is_nearly_empty() || !self.is_late(now, links));
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
                 links.get(link).is_none_or(|peer| {
@@ -222,26 +205,9 @@ impl FirstHop {
         dispatches
     }
 
-    /// Whether the uplink has been found to be the bottleneck.
-    pub fn is_limited(&self, now: Instant) -> bool {
-        now < self.window_until
-    }
-
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.
     pub fn is_sole_holder(&self, now: Instant) -> bool {
-        self.stranded > 0 || self.is_limited(now)
-    }
-
-    /// Whether a submission would be beyond the clients' window.
-    pub fn is_full(&self, now: Instant) -> bool {
-        self.is_limited(now) && self.bytes as f64 > WINDOW_FLOOR_BYTES + self.left.count(now)
-    }
-
-    /// A client has been turned away.
-    pub fn refused(&mut self, now: Instant) {
-        if self.is_full(now) && now - self.answered_at <= WINDOW_LIFE {
-            self.window_until = now + WINDOW_LIFE;
-        }
+        self.stranded > 0 && now - self.stranded_at < SOLE_HOLDER_FOR || self.uplink.is_limited(now)
     }
 
     /// How many submissions no peer is known to hold.
@@ -256,11 +222,12 @@ impl FirstHop {
         sent.chain(self.pending.iter().map(|item| (item, false)))
     }
 
-    fn is_bottleneck(&self, now: Instant, links: &Links) -> bool {
-        let since =
-            self.batches.iter().rev().take_while(|sent| sent.at > self.flowed_at).filter(|it| !it.told.is_empty());
-        since.clone().last().is_some_and(|oldest| now - oldest.at > BOTTLENECK_AFTER && is_long(now - oldest.at, links))
-            && since.map(|sent| size_of(&sent.batch)).sum::<usize>() >= BOTTLENECK_BYTES
+    /// If what was sent since the uplink last flowed is overdue, how long the oldest has waited, and how large it all is.
+    fn stall(&self, now: Instant, links: &Links) -> Option<(Duration, usize)> {
+        let since = self.batches.iter().rev().take_while(|sent| sent.at > self.uplink.flowed_at);
+        let since = since.filter(|sent| !sent.told.is_empty());
+        let waited = Some(now - since.clone().last()?.at).filter(|&waited| is_long(waited, links))?;
+        Some((waited, since.map(|sent| size_of(&sent.batch)).sum()))
     }
 
     fn is_late(&self, now: Instant, links: &Links) -> bool {
@@ -273,7 +240,7 @@ impl FirstHop {
             links.get(it.link).is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
         };
         let failed: Vec<_> = self.carriers.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
-        let fanout = if is_late || self.is_limited(now) { fanout.min(1) } else { fanout };
+        let fanout = if is_late || self.uplink.is_limited(now) { fanout.min(1) } else { fanout };
         self.carriers.truncate(fanout);
         while self.carriers.len() < fanout {
             let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);

@@ -6,6 +6,7 @@
 //! | `downstream` | who may subscribe to it                                          |
 //! | `stream`     | when a batch for all of those is closed                          |
 //! | `first_hop`  | who is sent its own clients' transactions, and whether they left |
+//! | `uplink`     | whether those are more than its line carries                     |
 //! | `outbox`     | what of a batch a peer is pushed, and what it is announced       |
 //! | `requests`   | which announced transactions are asked for, and of whom          |
 //! | `credit`     | who may push to the node                                         |
@@ -20,6 +21,7 @@ mod outbox;
 mod requests;
 mod seen;
 mod stream;
+mod uplink;
 mod upstream;
 
 use tidewire_transaction::{Slice, Transaction, TransactionId};
@@ -168,7 +170,7 @@ impl Flood {
         let Some(peer) = links.get(link) else { return };
         self.outbox.grant(link, if peer.features.has(Features::PUSH) { credit } else { 0 });
         for &receipt in receipts {
-            self.first_hop.answered(now);
+            self.first_hop.uplink.answered(now);
             self.first_hop.confirmed(now, link, peer, receipt);
         }
     }
@@ -327,7 +329,7 @@ impl Flood {
         let now = sender.context.now;
         let batches = self.stream.flush(now);
         // On a thin uplink, the node's own submissions are all that it can afford to send.
-        if !self.first_hop.is_limited(now) {
+        if !self.first_hop.uplink.is_limited(now) {
             self.streamed_to = self.downstream.links().chain(self.upstream.links()).collect();
             for link in self.streamed_to.clone() {
                 batches.iter().for_each(|batch| self.stream_to(sender, link, batch, true));
@@ -340,7 +342,8 @@ impl Flood {
     /// A peer has become a neighbour.
     fn welcome(&mut self, sender: &mut Sender, link: LinkId) {
         self.seen.track(link);
-        if self.first_hop.is_limited(sender.context.now) {
+        // Every peer is new to such a node, and each would take a copy of what one could pass on to the rest.
+        if self.first_hop.is_sole_holder(sender.context.now) {
             return;
         }
         self.stream.rewind().iter().for_each(|batch| self.stream_to(sender, link, batch, false));

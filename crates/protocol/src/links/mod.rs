@@ -144,7 +144,12 @@ impl Peer {
 
     /// Whether it has brought nothing at all for twice as long as an answer may take, counting from this time on.
     pub fn is_withholding(&self, since: Instant, now: Instant) -> bool {
-        now - since.max(self.link.supplied_at.unwrap_or(since)) > 2 * self.round_trip().timeout()
+        now - since.max(self.supplied_at()) > 2 * self.round_trip().timeout()
+    }
+
+    /// When it last brought a transaction that was new.
+    pub fn supplied_at(&self) -> Instant {
+        self.link.supplied_at.unwrap_or_default()
     }
 
     /// The first copies a second that it is delivering.

@@ -97,7 +97,7 @@ impl<P: Pool> Relay<P> {
                 let gate =
                     &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
                 if self.intake.submit(gate, ticket, transaction, busy) {
-                    self.flood.first_hop_mut().refused(self.context.now);
+                    self.flood.first_hop_mut().uplink.refused(self.context.now);
                 }
                 self.spread_admissions();
             }
@@ -184,7 +184,7 @@ impl<P: Pool> Relay<P> {
 
     /// Gives a held transaction another [first hop](Self::first_hops), if there is a peer and the uplink has room.
     pub fn rebroadcast(&mut self, entry: Entry) {
-        if self.links.iter().next().is_some() && !self.flood.first_hop().is_full(self.context.now) {
+        if self.links.iter().next().is_some() && !self.flood.first_hop().uplink.is_full(self.context.now) {
             let is_crowded = self.flood.is_crowded(entry.id.slice());
             let sighting = self.flood.sight(&entry.id, None, false);
             self.flood.submitted(Item { entry, sighting, may_push: false, is_crowded });
@@ -258,7 +258,7 @@ impl<P: Pool> Relay<P> {
         if let Some(strain) = self.admission.tick(&mut self.context, &self.links, self.pace.is_strained(load), load) {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
         }
-        if self.flood.first_hop().is_limited(now) {
+        if self.flood.first_hop().uplink.is_limited(now) {
             self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
         }
         if !self.is_available() {
@@ -273,7 +273,7 @@ impl<P: Pool> Relay<P> {
         let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
-        self.repair.send_probes(parties, conditions, self.flood.first_hop().is_limited(now));
+        self.repair.send_probes(parties, conditions, self.flood.first_hop().uplink.is_limited(now));
         claimants.into_iter().for_each(|link| self.pull(link));
     }
 
@@ -314,7 +314,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn busy(&self) -> Option<Busy> {
-        let uplink = self.flood.first_hop().is_full(self.context.now).then_some(Busy::Uplink);
+        let uplink = self.flood.first_hop().uplink.is_full(self.context.now).then_some(Busy::Uplink);
         intake::refusal(&self.clock, &self.holdings).or(uplink).or((!self.admission.is_open()).then_some(Busy::Behind))
     }
 
@@ -322,7 +322,7 @@ impl<P: Pool> Relay<P> {
     fn is_available(&self) -> bool {
         self.pace.pace != Pace::Behind
             && !self.holdings.is_full()
-            && !self.flood.first_hop().is_limited(self.context.now)
+            && !self.flood.first_hop().uplink.is_limited(self.context.now)
     }
 
     fn conditions(&self) -> Conditions {

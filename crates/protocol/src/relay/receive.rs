@@ -51,7 +51,7 @@ impl<P: Pool> Relay<P> {
         match message {
             Message::Probe(probe) => {
                 // A thin uplink has no room for comparisons with all comers. Its own probes find what they would.
-                let zones = match self.flood.first_hop().is_limited(parties.context.now) {
+                let zones = match self.flood.first_hop().uplink.is_limited(parties.context.now) {
                     true => vec![Parts::Refused; probe.zones.len()],
                     false => self.repair.describe(
                         parties,
@@ -70,7 +70,7 @@ impl<P: Pool> Relay<P> {
             Message::Echo(Echo { unix_ms, report, zones }) => {
                 self.links.get_mut(link).into_iter().for_each(|peer| peer.report = Some(report));
                 self.heard_time(link, unix_ms);
-                self.flood.first_hop_mut().answered(self.context.now);
+                self.flood.first_hop_mut().uplink.answered(self.context.now);
                 self.receive_parts(link, zones, true)?;
             }
             Message::Parts(parts) => self.receive_parts(link, parts, false)?,
@@ -80,7 +80,7 @@ impl<P: Pool> Relay<P> {
             }
             Message::Pull(pull) => {
                 // Over a thin uplink, insisting would only have a slice sent twice.
-                let insists = pull.insists && !self.flood.first_hop().is_limited(parties.context.now);
+                let insists = pull.insists && !self.flood.first_hop().uplink.is_limited(parties.context.now);
                 self.repair.serve(parties, &mut self.uploads, link, &Pull { insists, ..pull })?;
             }
             Message::PullEnd(outcomes) => {

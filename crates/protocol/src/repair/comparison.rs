@@ -145,7 +145,9 @@ impl Comparison {
     }
 
     fn follow(&mut self, context: &mut Context, differences: Vec<Difference>) {
-        let found = differences.len();
+        let (found, appetite) = (differences.len(), self.appetite);
+        // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
+        let is_thorough = |it: &Difference| it.query.method == Method::Sum && appetite < APPETITE_OF_A_CATCH_UP;
         let (backlog, mut few): (Vec<_>, Vec<_>) =
             differences.into_iter().partition(|it| it.theirs.abs_diff(it.ours) > BACKLOG_FROM);
         for is_theirs in [true, false] {
@@ -154,15 +156,13 @@ impl Comparison {
             let oldest = oldest.take(FOLLOWED_MAX).take_while(|(at, it)| {
                 let is_wanted = followed < 2 * self.appetite;
                 followed += it.theirs.abs_diff(it.ours);
-                is_wanted || *at < FOLLOWED_MIN / 2
+                is_wanted || *at < FOLLOWED_MIN / 2 || is_thorough(it)
             });
             self.queries.extend(oldest.map(|(_, it)| it.query));
         }
         few.shuffle(&mut context.random);
-        // Sums are for late stamps, which leave a few in flight in every part. A real miss could be in any of them.
         let is_wanted = |&(at, it): &(usize, &Difference)| {
-            it.query.method == Method::Sum && self.appetite < APPETITE_OF_A_CATCH_UP
-                || (at as u64).saturating_sub(FOLLOWED_MIN as u64) * it.theirs.max(it.ours) <= self.appetite
+            is_thorough(it) || (at as u64).saturating_sub(FOLLOWED_MIN as u64) * it.theirs.max(it.ours) <= self.appetite
         };
         self.queries.extend(few.iter().enumerate().filter(is_wanted).take(FOLLOWED_MAX).map(|(_, it)| it.query));
         self.queries.sort_unstable_by_key(|query| query.range);

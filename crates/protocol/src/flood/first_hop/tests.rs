@@ -36,7 +36,7 @@ fn a_batch_is_unbroadcast_until_a_peer_that_was_sent_it_gives_its_receipt() {
     confirm(&bench, &mut first_hop, ALICE, Receipt(receipt.0.wrapping_add(1)));
     assert_eq!(first_hop.unbroadcast(), 1);
     told.iter().for_each(|&link| confirm(&bench, &mut first_hop, link, receipt));
-    assert_eq!((first_hop.unbroadcast(), first_hop.bytes), (0, 0));
+    assert_eq!((first_hop.unbroadcast(), first_hop.uplink.queued), (0, 0));
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repai
     let (told, end, mut repeats) = (links_of(&submit(&bench, &mut first_hop, 400)), bench.now() + SEEN_FOR, Vec::new());
     while bench.now() < end {
         bench.pass(STEP);
-        first_hop.answered(bench.now());
+        first_hop.uplink.answered(bench.now());
         repeats.extend(tick(&bench, &mut first_hop));
     }
     assert!(!repeats.is_empty() && links_of(&repeats).is_disjoint(&told));
@@ -72,18 +72,18 @@ fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out(
 /// Whether clients are ever turned away while they submit a megabyte a second.
 fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
-    first_hop.answered(bench.now());
+    first_hop.uplink.answered(bench.now());
     (0..100).any(|_| {
         let dispatches = submit(&bench, &mut first_hop, 100_000);
         bench.pass(STEP);
         if !is_cut_off {
-            first_hop.answered(bench.now());
+            first_hop.uplink.answered(bench.now());
         }
         for dispatch in dispatches.iter().filter(|dispatch| gives_receipts(dispatch.link)) {
             confirm(&bench, &mut first_hop, dispatch.link, dispatch.receipt);
         }
         tick(&bench, &mut first_hop);
-        first_hop.is_full(bench.now())
+        first_hop.uplink.is_full(bench.now())
     })
 }
 

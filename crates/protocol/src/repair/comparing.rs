@@ -1,0 +1,185 @@
+//! The repair's first half: sending probes, answering those of peers, and following up what differs.
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::comparison::Comparison;
+use super::prober::Phase;
+use super::zones::{self, Depth};
+use super::{Conditions, Parties, Repair, pulls, responder};
+use crate::context::Violation;
+use crate::links::Links;
+use crate::range::BUCKET;
+use crate::wire::{Method, Parts, Probe, Query, SliceFingerprint};
+use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
+
+/// How many witnesses are probed in one tick.
+const WITNESSES_AT_ONCE: usize = 4;
+
+impl Repair {
+    /// Sends the probes that are due. A link has one comparison at a time, so those that something waits for go first.
+    pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, conditions: Conditions, is_uplink_thin: bool) {
+        let now = parties.context.now;
+        self.prober.is_uplink_thin = is_uplink_thin;
+        self.phase = match self.zones.is_noisy() {
+            _ if self.backlog.is_being_pulled(now, conditions.rate) => Phase::CatchingUp,
+            true if self.backlog.is_real(now) => Phase::Finishing,
+            true => Phase::Noisy,
+            false => Phase::Calm,
+        };
+        while let Some((link, depth)) = self.next_probe(now, parties.links, conditions) {
+            self.probe(parties, link, depth);
+        }
+    }
+
+    fn next_probe(&mut self, now: Instant, links: &Links, conditions: Conditions) -> Option<(LinkId, Depth)> {
+        let is_idle = |link| !self.comparisons.contains_key(&link);
+        let is_fit = |link| is_idle(link) && !self.pulls.has_just_failed(link, now);
+        let is_catching_up = self.phase == Phase::CatchingUp;
+        let heirs = self.handover.iter().flat_map(|handover| handover.due(now, links));
+        let hashing = self.comparisons.values().filter(|it| it.depth == Depth::Hashes && it.began_at == now).count();
+        let witnesses =
+            self.readiness.due(now).filter(|_| hashing < if is_catching_up { 1 } else { WITNESSES_AT_ONCE });
+        if let Some(link) = heirs.chain(witnesses).find(|&link| is_idle(link)) {
+            return Some((link, Depth::Hashes));
+        }
+        let is_dry = |link| is_catching_up && is_idle(link) && self.pulls.is_running_dry(now, links, link);
+        let usual_depth = match self.phase {
+            Phase::Calm => Depth::Hashes,
+            // Its backlog may be growing, so what it saw a rotation ago would not do.
+            _ if conditions.has_arrears => Depth::Counts,
+            _ => Depth::Newest,
+        };
+        let rate = if is_catching_up { f64::MAX } else { conditions.rate };
+        let refill = self.prober.next_refill(now, links, is_dry).map(|link| (link, Depth::Counts));
+        refill
+            .or_else(|| self.prober.next_deep(now, links, self.phase, is_fit))
+            .or_else(|| self.prober.next(now, links, rate, is_fit).map(|link| (link, usual_depth)))
+    }
+
+    /// The outbound peers that a partition seems to have taken, if that is nearly all.
+    pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
+        let probed_at = |link| self.comparisons.get(&link).map(|it| it.began_at);
+        self.prober.absentees(now, links, self.readiness.is_caught_up(), probed_at)
+    }
+
+    /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.
+    pub fn answered(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        link: LinkId,
+        mut parts: Vec<Parts>,
+        is_echo: bool,
+    ) -> Result<bool, Violation> {
+        let Parties { context, links, holdings } = parties;
+        let unasked = Violation("an answer to no question");
+        let mut comparison = self.comparisons.remove(&link).filter(|it| it.is_probing == is_echo).ok_or(unasked)?;
+        let (peer, now) = (links.get_mut(link).ok_or(unasked)?, context.now);
+        if is_echo {
+            peer.link.round_trip.sample(now, now - comparison.began_at);
+            peer.answered_at = now;
+            comparison.appetite = comparison.appetite.max(peer.report.map_or(0, |report| report.pulled));
+        }
+        if !self.work.allows(link, now) {
+            let is_costly = |at: usize| !is_echo || comparison.queries.get(at).is_none_or(|query| !query.is_narrow());
+            parts
+                .iter_mut()
+                .enumerate()
+                .filter(|(at, it)| is_costly(*at) && **it != Parts::Same)
+                .for_each(|(_, it)| *it = Parts::Refused);
+        }
+        holdings.limit_work(self.work.budget(link, now).filter(|_| !is_echo));
+        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts);
+        self.work.charge(link, now, holdings.take_work());
+        let findings = findings?;
+        self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
+        if is_echo && comparison.depth >= Depth::Counts && peer.is_outbound() {
+            self.backlog.shown(link, findings.surplus);
+        }
+        if !findings.offers.is_empty() {
+            context.send(link, Message::Offer(findings.offers));
+        }
+        if !comparison.queries.is_empty() {
+            context.count(Event::Split, 1);
+            context.send(link, Message::Split(comparison.queries.clone()));
+            self.comparisons.insert(link, Comparison { is_probing: false, ..comparison });
+            return Ok(false);
+        }
+        if comparison.was_refused {
+            self.readiness.fell_short(now, link);
+        } else if comparison.depth == Depth::Hashes {
+            self.readiness.compared(link, comparison.began_at, comparison.is_exact);
+        }
+        if let Some(handover) = self.handover.as_mut().filter(|_| comparison.depth == Depth::Hashes) {
+            handover.compared(link, comparison.began_at, comparison.doubts);
+        }
+        Ok(comparison.depth == Depth::Hashes && !comparison.is_partial && !comparison.has_offered)
+    }
+
+    /// What the node holds in the ranges of a peer's probe or split.
+    pub fn describe(
+        &mut self,
+        parties: &mut Parties<impl Pool>,
+        link: LinkId,
+        queries: impl Iterator<Item = (Query, Option<u32>)>,
+    ) -> Vec<Parts> {
+        let Parties { context, links, holdings } = parties;
+        let (mut parts_left, now) = (Parts::ALL_MAX as u64, context.now);
+        let mut describe = |(query, hash): (Query, Option<u32>)| {
+            let peer = links.get(link).filter(|_| self.work.allows(link, now))?;
+            parts_left = parts_left.checked_sub(query.range.width().min(if query.is_narrow() {
+                u64::MAX
+            } else {
+                query.parts().len() as u64
+            }))?;
+            holdings.limit_work(self.work.budget(link, now));
+            let parts = responder::describe(holdings, &self.zones, &peer.salt, query, hash);
+            self.work.charge(link, now, holdings.take_work());
+            parts.ok()
+        };
+        let all: Vec<_> = queries.map(|query| describe(query).unwrap_or(Parts::Refused)).collect();
+        context.count(Event::WorkRefused, usize::from(all.contains(&Parts::Refused)));
+        all
+    }
+
+    pub fn offered(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
+        let now = parties.context.now;
+        if let Some(peer) = parties.links.get(link).filter(|_| self.work.allows(link, now)) {
+            self.pulls.claimed(now, parties.holdings, (link, peer), slices, self.zones.newest().start);
+            // Even an empty offer has all the peer's claims gone through.
+            let steps = slices.len() + self.pulls.claims_of(link) / 4;
+            self.work.charge(link, now, crate::work::price::SLICE * steps as u64);
+        }
+    }
+
+    pub(super) fn probe(
+        &mut self,
+        Parties { context, links, holdings }: &mut Parties<impl Pool>,
+        link: LinkId,
+        depth: Depth,
+    ) {
+        let (Some(peer), now, lifetime) = (links.get(link), context.now, context.config.lifetime) else { return };
+        // What is about to expire at either end would differ for no reason.
+        let margin = pulls::expiry_margin(context, peer) + BUCKET;
+        let span = SliceRange { start: Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET), ..holdings.span() };
+        let clock_error = Duration::from_millis(lifetime.max_clock_error_ms);
+        let mut queries = self.zones.queries(span, clock_error, depth, |slice| holdings.is_stuffed(slice));
+        // What differed a moment ago is still in flight, so another look would tell nothing. The probe is then only a ping.
+        if depth != Depth::Newest || now >= self.looked_at.get(&link).map_or(now, |&at| at + zones::FLIGHT_TIME) {
+            self.looked_at.insert(link, now);
+        } else {
+            queries.clear();
+        }
+        let is_whole = depth == Depth::Hashes && (!self.is_caught_up() || self.handover.is_some());
+        let live = is_whole.then(|| Query { range: self.zones.live(), method: Method::Tree });
+        queries.extend(live);
+        queries.sort_unstable_by_key(|query| query.range);
+        // A node that cannot read its disk still has to keep its links alive, and any hash will do for that.
+        let mut hash = |query| holdings.fingerprint(query, &peer.salt).map_or(0, |fingerprint| fingerprint.hash);
+        let zones = queries.iter().map(|&query| (query, hash(query))).collect();
+        holdings.take_work();
+        context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
+        let live = queries.iter().position(|&it| Some(it) == live);
+        self.comparisons.insert(link, Comparison::new(now, depth, queries, live, self.backlog.rate(now) as u64));
+    }
+}
