@@ -4,8 +4,8 @@
 whole slice again, which nobody paid for.
 **The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
 the repair streams such a slice into a sketch of many parts.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 11% and 68 MB, or 13% and 77 MB with three million. Without the attack it
-takes 12% and 44 MB. The aim was at most twice the usual.
+**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 13%, and 68 MB in the best run, or 77 MB with three million. Without the attack it
+takes 12% and 44 MB. The aim of at most twice the usual is met for CPU. For memory it is not met reliably: later runs on a crowded machine took 90 to 148 MB.
 
 ## The digest
 
@@ -96,11 +96,18 @@ The same command and seed, one run each of a release build, on an overloaded mac
 |---|---|---|---|
 | No attack | | 11.5 | 44 |
 | A Bloom filter for each segment's share in place of the locator, at 1.5 B a member; and blocks of over 2 MiB kept out of glibc's heap | 3 million | 15.5 | 103 |
-| **And late stamps in a stuffed slice are no reason for sums** | **3 million** | **12.8** | **77** |
-| | **1 million** | **11.2** | **68** |
+| And an old slice that is being filled is no reason for sums | 3 million | 12.8 | 77 |
+| | 1 million | 11.2 | 68 |
+| **Only a stuffed slice is let off**, on later code | **1 million** | **9.2** | **90** |
+| | **3 million**, stopped after 180 s | | **119** |
+| The same beside the whole audit, with 1.2% `busy` | 1 million | 12.6 | 115 |
+| | 3 million, stopped after 240 s | | 148 |
 
 The first two changes were not measured apart. My first forms of the third used the tree whenever late stamps lay in fewer than three slices, or in fewer than three old ones. An overloaded network
 in the stories then accepted 40,843 and 41,832 where it must take 42,000, so now only stuffed slices are let off.
+
+The later runs are worse, and I have not shown why. In the two that ran side by side, all twelve nodes gained some 15 MB in the same six seconds, from 70 to 75 MB at the most, which points to a stall of the machine: that makes ordinary stamps late, and brings the sums back.
+It needs a run on a quiet machine.
 
 ## What is left
 
