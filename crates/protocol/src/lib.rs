@@ -43,6 +43,8 @@ mod pool;
 mod range;
 mod relay;
 mod repair;
+#[cfg(test)]
+mod specification;
 mod status;
 #[cfg(test)]
 mod testing;

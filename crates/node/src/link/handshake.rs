@@ -38,12 +38,16 @@ pub(super) async fn perform(
     identity: &Identity,
     meter: &Meter,
 ) -> Result<Session, LinkError> {
-    let builder = snow::Builder::new(PATTERN.parse()?).prologue(PROLOGUE)?.local_private_key(&identity.secret)?;
+    let builder = builder(&identity.secret)?;
     let noise = match role {
         Role::Dialler => builder.build_initiator()?,
         Role::Listener => builder.build_responder()?,
     };
     tokio::time::timeout(TIMEOUT, take_turns(stream, noise, meter)).await?
+}
+
+fn builder(secret: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
+    snow::Builder::new(PATTERN.parse()?).prologue(PROLOGUE)?.local_private_key(secret)
 }
 
 async fn take_turns(
@@ -94,6 +98,29 @@ pub(super) mod tests {
         let (dialler, listener) = shake_hands().await;
         assert_eq!(dialler.peer, Identity::from_secret([2; 32]).key);
         assert_eq!(listener.peer, Identity::from_secret([1; 32]).key);
+    }
+
+    #[test]
+    fn the_frames_are_those_of_the_specification() {
+        let expect = |name: String, frame: &[u8]| {
+            let row = format!("| {name} | `{}` |", const_hex::encode(frame));
+            assert!(include_str!("../../../../docs/test-vectors.md").contains(&row), "{row}");
+        };
+        let secrets = [1, 2, 3, 4].map(|byte| [byte; 32]);
+        let end = |at: usize| builder(&secrets[at]).unwrap().fixed_ephemeral_key_for_testing_only(&secrets[at + 2]);
+        let mut ends = [end(0).build_initiator().unwrap(), end(1).build_responder().unwrap()];
+        let mut buffer = [0; MESSAGE_SIZE_MAX];
+        for number in 1..=3 {
+            let size = ends[1 - number % 2].write_message(&[], &mut buffer).unwrap();
+            ends[number % 2].read_message(&buffer[..size], &mut []).unwrap();
+            expect(format!("Handshake {number}"), &[&(size as u16).to_be_bytes(), &buffer[..size]].concat());
+        }
+        for (name, end) in ["dialler", "listener"].into_iter().zip(ends) {
+            let (mut sealer, _) = crate::link::frame::split(end.into_stateless_transport_mode().unwrap());
+            for place in ["first", "second"] {
+                expect(format!("The {name}'s {place} frame"), sealer.seal(&[1, 4], &mut Vec::new()).unwrap());
+            }
+        }
     }
 
     #[tokio::test]

@@ -1,7 +1,5 @@
 use super::*;
-use crate::MemoryPool;
 use crate::testing::*;
-use crate::wire::Naming;
 
 fn hashes(count: usize) -> Vec<u64> {
     transactions(slice_before(0), count).iter().map(|it| NAMING.long_id(it.id())).collect()
@@ -10,23 +8,6 @@ fn hashes(count: usize) -> Vec<u64> {
 fn fingerprint_of<'a>(hashes: impl IntoIterator<Item = &'a u64>) -> Fingerprint {
     let (count, sum) = hashes.into_iter().fold((0, 0u64), |(count, sum), &hash| (count + 1, sum.wrapping_add(hash)));
     fingerprint(count, sum)
-}
-
-/// These were worked out from the text of `docs/protocol.md` by another program.
-#[test]
-fn names_and_fingerprints_are_those_of_the_specification() {
-    let naming = Naming { salt: Salt([0x0706_0504_0302_0100, 0x0f0e_0d0c_0b0a_0908]), bits: 20 };
-    let (salt, mut holdings) = (naming.salt, Holdings::new(MemoryPool::default()));
-    let ids = [0xee, 0xef].map(|payload| holdings.admit(&Transaction::new(2, &[], &[payload]).unwrap(), 0).id);
-    let elements = ids.map(|id| salt.element(Key::of(&id.hash)));
-    assert_eq!(ids.map(|id| naming.long_id(&id)), [0x3add_4d96_b26a_9820, 0x1822_7809_d9f6_f8c5]);
-    assert_eq!((ids.map(|id| naming.short_id(&id).tag), elements), ([0xf59dd, 0x8a550], [0xb26a_9820, 0xd9f6_f8c5]));
-    assert_eq!(tidewire_sketch::syndromes(&elements, 0..2), [0x6b9c_60e5, 0x135f_dc5e]);
-
-    let range = SliceRange { start: Slice(0), end: Slice(20) };
-    let hash = |method| holdings.fingerprint(Query { range, method }, &salt).unwrap().hash;
-    assert_eq!([Method::Tree, Method::Sum].map(hash), [0xdb5e_1516, 0x52ff_c5a0]);
-    assert_eq!(holdings.slice_fingerprint(Slice(0), &salt, false).unwrap().sample, 0xf8c5);
 }
 
 #[test]

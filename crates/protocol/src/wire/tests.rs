@@ -113,6 +113,15 @@ fn every_message_has_the_bytes_that_the_specification_gives() {
 }
 
 #[test]
+fn the_specification_lists_these_examples() {
+    let table = crate::specification::VECTORS.split("\n## ").find(|section| section.starts_with("Messages")).unwrap();
+    let listed: BTreeSet<_> = table.lines().filter_map(|row| row.strip_suffix("` |")?.rsplit('`').next()).collect();
+    let examples = examples();
+    let tested = examples.iter().map(|(_, hex)| hex.as_str()).collect();
+    assert_eq!(listed.symmetric_difference(&tested).next(), None, "docs/test-vectors.md needs a row for each example");
+}
+
+#[test]
 fn a_stream_may_be_cut_anywhere() {
     let (mut stream, mut decoded) = (BytesMut::new(), Vec::new());
     for byte in examples().iter().flat_map(|(_, hex)| framed(hex)) {
