@@ -84,9 +84,14 @@ impl Naming {
         self.narrow(Self::wide_tag(long_id))
     }
 
-    /// For a crowded slice: 31 bits of the same product, and a bit above them that no other tag has.
+    /// Where ordinary tags collide too often: 31 bits of the same product, and a bit above them that no other tag has.
     pub fn wide_tag(long_id: u64) -> u32 {
         WIDE | (long_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33) as u32
+    }
+
+    /// Whether a tag is a wide one.
+    pub fn is_wide(tag: u32) -> bool {
+        tag >= WIDE
     }
 
     /// The ordinary tag that a tag of either width stands for.

@@ -188,7 +188,9 @@ impl Event {
             Self::RequestStalled => ("stalled_requests", "Requests and pulls that others were asked for instead"),
             Self::AnnouncementSkipped => ("skipped_announcements", "Announcements left to reconciliation"),
             Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with another"),
-            Self::CollisionUnsolved => ("unsolved_collisions", "Announcements whose checksum stayed wrong"),
+            Self::CollisionUnsolved => {
+                ("unsolved_collisions", "Announcements that were asked for again, since their checksum stayed wrong")
+            }
             Self::PushSuspended => ("push_suspensions", "Times a peer lost its credit for pushing duplicates"),
             Self::Rebroadcast => ("rebroadcast_transactions", "Submissions announced again, as no peer had them"),
             Self::UpstreamReplaced => ("upstream_replacements", "Upstream peers dropped as silent or after a trial"),

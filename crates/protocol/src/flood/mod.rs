@@ -166,6 +166,11 @@ impl Flood {
         sender.uploads.add(sender.context, link, Purpose::Request, self.outbox.requested(link, number, selection))
     }
 
+    pub fn reannounce(&mut self, sender: &mut Sender, link: LinkId, number: u16) {
+        let Some(peer) = sender.links.get(link) else { return };
+        self.outbox.reannounce(sender.context, link, peer.naming, number);
+    }
+
     pub fn acked(&mut self, now: Instant, links: &Links, link: LinkId, credit: u64, receipts: &[Receipt]) {
         let Some(peer) = links.get(link) else { return };
         self.outbox.grant(link, if peer.features.has(Features::PUSH) { credit } else { 0 });

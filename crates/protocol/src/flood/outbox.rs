@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_transaction::Entry;
+use tidewire_transaction::{Entry, Slice};
 
 use super::Sighting;
 use crate::context::{Context, Violation};
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
-use crate::{Instant, LinkId, Message};
+use crate::{Instant, LinkId, Message, ShortId};
 
 /// How long an announcement can be asked for. Its receiver gives up on it sooner, but this node may read the request late.
 const ANNOUNCED_FOR: Duration = crate::links::SILENCE_MAX;
@@ -59,6 +59,8 @@ struct Announced {
     batch: Batch,
     /// For each short ID, its place in the batch, until it has been asked for.
     places: Vec<u16>,
+    /// It has wide tags because the peer asked for them.
+    is_repeat: bool,
 }
 
 /// Stands for the place of what has been asked for, so that nothing is sent twice.
@@ -81,22 +83,29 @@ impl Outbox {
             }
         }
         if !places.is_empty() {
-            let announcement = announce(batch, &mut places, naming, receipt);
-            context.send(link, Message::Announce(announcement));
-            outlet.announced.push_back(Announced { at: context.now, batch: batch.clone(), places });
+            let announced = Announced { at: context.now, batch: batch.clone(), places, is_repeat: false };
+            outlet.announce(context, link, naming, announced, receipt);
         }
         Ok(())
     }
 
     /// What a peer has asked for. That is nothing if it asks too late.
     pub fn requested(&mut self, link: LinkId, number: u16, selection: &Selection) -> Vec<Entry> {
-        let Some(outlet) = self.links.get_mut(&link) else { return Vec::new() };
-        let Some(Announced { batch, places, .. }) = outlet.announced.get_mut(number.wrapping_sub(outlet.first).into())
-        else {
-            return Vec::new();
-        };
+        let announced = self.links.get_mut(&link).and_then(|outlet| outlet.find(number));
+        let Some(Announced { batch, places, .. }) = announced else { return Vec::new() };
         let taken = selection.apply(places.iter_mut()).map(|at| std::mem::replace(at, TAKEN));
         taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect()
+    }
+
+    /// Replaces what is left of an announcement by one with wide tags. That one is not replaced in its turn.
+    pub fn reannounce(&mut self, context: &mut Context, link: LinkId, naming: Naming, number: u16) {
+        let Some(outlet) = self.links.get_mut(&link) else { return };
+        let Some(old) = outlet.find(number).filter(|old| !old.is_repeat) else { return };
+        let places: Vec<_> = old.places.drain(..).filter(|&at| at != TAKEN).collect();
+        let new = Announced { at: context.now, batch: old.batch.clone(), places, is_repeat: true };
+        if !new.places.is_empty() {
+            outlet.announce(context, link, naming, new, None);
+        }
     }
 
     pub fn grant(&mut self, link: LinkId, credit: u64) {
@@ -118,23 +127,42 @@ impl Outbox {
     }
 }
 
-/// Also puts the places in the order of the short IDs.
-fn announce(batch: &Batch, places: &mut [u16], naming: Naming, receipt: Option<Receipt>) -> Announcement {
-    let mut checksum = 0;
-    // One number sorts faster than three fields.
-    let pack = |&at: &u16| {
-        let Item { entry: Entry { id, .. }, is_crowded, .. } = &batch[usize::from(at)];
-        let long_id = naming.long_id(id);
-        checksum ^= long_id;
-        let tag = if *is_crowded { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
-        u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
-    };
-    let mut packed: Vec<_> = places.iter().map(pack).collect();
-    packed.sort_unstable();
-    places.iter_mut().zip(&packed).for_each(|(at, &packed)| *at = packed as u16);
-    let unpack =
-        |&it: &u128| crate::ShortId { slice: tidewire_transaction::Slice((it >> 64) as u64), tag: (it >> 16) as u32 };
-    Announcement { short_ids: packed.iter().map(unpack).collect(), checksum, receipt }
+impl Outlet {
+    fn announce(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        naming: Naming,
+        mut new: Announced,
+        receipt: Option<Receipt>,
+    ) {
+        context.send(link, Message::Announce(new.name(naming, receipt)));
+        self.announced.push_back(new);
+    }
+
+    fn find(&mut self, number: u16) -> Option<&mut Announced> {
+        self.announced.get_mut(number.wrapping_sub(self.first).into())
+    }
+}
+
+impl Announced {
+    /// Also puts the places in the order of the short IDs.
+    fn name(&mut self, naming: Naming, receipt: Option<Receipt>) -> Announcement {
+        let mut checksum = 0;
+        // One number sorts faster than three fields.
+        let pack = |&at: &u16| {
+            let Item { entry: Entry { id, .. }, is_crowded, .. } = &self.batch[usize::from(at)];
+            let long_id = naming.long_id(id);
+            checksum ^= long_id;
+            let tag = if *is_crowded || self.is_repeat { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
+            u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
+        };
+        let mut packed: Vec<_> = self.places.iter().map(pack).collect();
+        packed.sort_unstable();
+        self.places.iter_mut().zip(&packed).for_each(|(at, &packed)| *at = packed as u16);
+        let unpack = |&it: &u128| ShortId { slice: Slice((it >> 64) as u64), tag: (it >> 16) as u32 };
+        Announcement { short_ids: packed.iter().map(unpack).collect(), checksum, receipt }
+    }
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@
 //!    the long IDs must equal its checksum. If one match was false, the difference turns the long ID that was assumed
 //!    into another with the same short ID. That shows which it was, and it is asked for after all. If several were
 //!    false, those are asked for that the peer seems to have named twice. If it waits for a receipt, all are asked for,
-//!    and it sends those that it has not.
+//!    and it sends those that it has not. Failing all that, it is asked to announce the rest again, by wide tags.
 //!
 //! So a peer that announces and withholds can delay one window's floor of transactions, until the repair brings them.
 //! One that answers with a twin of its own making delays nothing.
@@ -176,7 +176,11 @@ impl Requests {
                         room -= places.len();
                         true
                     }
-                    Check::Unsolved => (context.count(Event::CollisionUnsolved, 1), true).1,
+                    Check::Unsolved => {
+                        context.count(Event::CollisionUnsolved, 1);
+                        context.send(link, Message::Reannounce { announcement: waiting.number });
+                        true
+                    }
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();
@@ -337,7 +341,8 @@ impl Waiting {
         if difference == 0 {
             return Check::Sound;
         }
-        if self.repeated.len() > 1 {
+        // Wide tags are not taken for each other, and one that is named twice has been announced again.
+        if self.repeated.iter().filter(|&&at| !Naming::is_wide(short_ids[usize::from(at)].tag)).count() > 1 {
             return Check::Repeats;
         }
         match (0..short_ids.len()).find(|&at| seen.naming.is_tag_of(short_ids[at].tag, self.long_ids[at] ^ difference))

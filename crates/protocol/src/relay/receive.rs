@@ -39,6 +39,7 @@ impl<P: Pool> Relay<P> {
             Message::Request { announcement, selection } => {
                 self.flood.requested(sender, link, announcement, &selection)?
             }
+            Message::Reannounce { announcement } => self.flood.reannounce(sender, link, announcement),
             Message::Ack { credit, receipts } => self.flood.acked(now, &self.links, link, credit, &receipts),
             Message::Bodies { reason, transactions } => self.receive_bodies(link, reason, &transactions)?,
             other => self.receive_repair(link, other)?,

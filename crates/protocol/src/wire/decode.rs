@@ -77,6 +77,7 @@ impl Reader {
             tag::ANNOUNCE => self.announcement(None)?,
             tag::ANNOUNCE_WITH_RECEIPT => self.receipt().and_then(|receipt| self.announcement(Some(receipt)))?,
             tag::REQUEST => Message::Request { announcement: self.half_word()?, selection: self.selection()? },
+            tag::REANNOUNCE => Message::Reannounce { announcement: self.half_word()? },
             tag::ACK => Message::Ack { credit: self.count()?, receipts: self.until_end(SHORT_IDS_MAX, Self::receipt)? },
             tag::REQUESTED => self.bodies(Reason::Requested { is_last: false })?,
             tag::REQUESTED_LAST => self.bodies(Reason::Requested { is_last: true })?,

@@ -92,6 +92,10 @@ trait Writer {
                 self.bytes(&announcement.to_le_bytes());
                 self.bytes(&selection.0);
             }
+            Message::Reannounce { announcement } => {
+                self.byte(tag::REANNOUNCE);
+                self.bytes(&announcement.to_le_bytes());
+            }
             Message::Ack { credit, receipts } => {
                 self.byte(tag::ACK);
                 self.number(*credit);

@@ -57,6 +57,8 @@ pub enum Message {
     Announce(Announcement),
     /// Send me these members of an announcement, of whose number this is the low 16 bits.
     Request { announcement: u16, selection: Selection },
+    /// I cannot make that announcement's checksum come out. Announce what I have not requested again, by wide tags.
+    Reannounce { announcement: u16 },
     /// I hold what came with these receipts. And you may push to me, until you have pushed `credit` in all.
     Ack { credit: u64, receipts: Vec<Receipt> },
     /// Transactions, parents first.
@@ -213,6 +215,7 @@ mod tag {
     pub const PULL_END: u8 = 20;
     pub const STRAIN: u8 = 21;
     pub const DIAL_BACK: u8 = 22;
+    pub const REANNOUNCE: u8 = 23;
 }
 
 /// The first byte of an address. Any other is the length of a name.
@@ -234,7 +237,7 @@ impl Message {
             Self::Subscribe { .. } | Self::Unsubscribe | Self::KeepAlive | Self::Ack { .. } => Traffic::Control,
             Self::Addresses(_) | Self::DialBack(_) => Traffic::Addresses,
             Self::Announce(_) => Traffic::Announcements,
-            Self::Request { .. } => Traffic::Requests,
+            Self::Request { .. } | Self::Reannounce { .. } => Traffic::Requests,
             Self::Bodies { .. } => Traffic::Framing,
             Self::Probe(_) | Self::Echo(_) => Traffic::Probes,
             Self::Split(_) | Self::Parts(_) | Self::Offer(_) => Traffic::Fingerprints,

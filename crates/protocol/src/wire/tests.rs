@@ -53,6 +53,7 @@ fn flood_examples() -> Vec<(Message, String)> {
         (announce(None), format!("05 {announced}")),
         (announce(Some(receipt)), format!("06 0201 {announced}")),
         (Message::Request { announcement: 0x0304, selection: Selection(vec![5]) }, "07 0403 05".into()),
+        (Message::Reannounce { announcement: 0x0304 }, "17 0403".into()),
         (Message::Ack { credit: 300, receipts: vec![receipt, Receipt(3)] }, "08 ac02 0201 0300".into()),
         (bodies(Reason::Requested { is_last: false }), format!("09 {sent}")),
         (bodies(Reason::Requested { is_last: true }), format!("0a {sent}")),

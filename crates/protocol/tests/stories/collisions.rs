@@ -119,6 +119,19 @@ fn a_checksum_finds_the_one_false_match_in_a_long_announcement() {
 }
 
 #[test]
+fn several_false_matches_in_one_announcement_need_no_repair() {
+    let mut network = Network::new(&[&[], &[ALICE], &[BOB]], |_, config| config.discovers = false);
+    let naming = network.learn_naming(CAROL);
+    network.meddle(CAROL, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
+    let pairs = [0, 1, 2].map(|age_ms| grind(network.now_ms() - age_ms, |id| naming.short_id(id).tag));
+    pairs.iter().for_each(|[hers, _]| network.accept(CAROL, hers));
+    pairs.iter().for_each(|[_, twin]| network.accept(ALICE, twin));
+    network.run_for(seconds(1));
+    assert!(pairs.iter().all(|[_, twin]| network.holds(CAROL, twin)));
+    assert_eq!((network.events(CAROL, Event::CollisionUnsolved), network.duplicates()), (1, 0));
+}
+
+#[test]
 fn false_checksums_hide_nothing_and_have_nothing_fetched_twice() {
     let mut network = Network::line(3);
     network.meddle(BOB, |_, mut message| {

@@ -54,3 +54,14 @@ fn numbers_go_on_across_what_is_forgotten_and_wrap() {
     send(&mut outbox, &batch, None);
     assert_eq!([u16::MAX, 1, 0].map(|number| outbox.requested(ALICE, number, &ALL).len()), [0, 0, 1]);
 }
+
+#[test]
+fn the_rest_of_an_announcement_is_repeated_by_wide_tags_but_only_once() {
+    let (mut bench, mut outbox, batch) = (Bench::new(1), Outbox::default(), items(10).into());
+    send(&mut outbox, &batch, None);
+    outbox.requested(ALICE, 0, &Selection::of_places(&[2, 7], 10));
+    [0, 0, 1].into_iter().for_each(|number| outbox.reannounce(&mut bench.context, ALICE, NAMING, number));
+    let [(_, Message::Announce(repeat))] = &bench.sent()[..] else { panic!("one announcement is due") };
+    assert!(repeat.short_ids.iter().all(|it| Naming::is_wide(it.tag)));
+    assert_eq!([0, 1].map(|number| outbox.requested(ALICE, number, &ALL).len()), [0, 8]);
+}

@@ -49,7 +49,8 @@ impl Trial {
                 let announcement = self.peer(link).announcements_heard;
                 self.peer(link).announcements_heard = announcement.wrapping_add(1);
                 let request = Message::Request { announcement, selection: self.selection() };
-                [request].into_iter().chain(self.ack(receipt)).collect()
+                let reannounce = self.lies().then_some(Message::Reannounce { announcement });
+                reannounce.into_iter().chain([request]).chain(self.ack(receipt)).collect()
             }
             Message::Bodies { reason: Reason::Pushed { receipt }, .. } => self.ack(receipt).into_iter().collect(),
             Message::Ack { credit, .. } => {

@@ -61,7 +61,7 @@ impl Network {
                 Message::Probe(probe) if self.nodes[node].is_contrary => {
                     probe.zones.iter_mut().for_each(|it| it.1 ^= 1)
                 }
-                Message::Request { announcement, .. } => {
+                Message::Request { announcement, .. } | Message::Reannounce { announcement } => {
                     let numbers = self.announced.get(&(*link, node)).map(|it| &it.passed);
                     *announcement =
                         numbers.and_then(|it| it.get(usize::from(*announcement))).map_or(u16::MAX, |it| *it);
