@@ -13,6 +13,8 @@ use crate::links::Links;
 use crate::wire::Receipt;
 use crate::{Event, Instant, LinkId, Message};
 
+/// The credit of a peer that has earned none. A batch beyond it is announced, which only takes longer.
+pub(super) const CREDIT_FLOOR: usize = 128;
 /// One push in so many may be wasted, which costs about as much as announcing them all would.
 const WASTE_RATIO: f64 = 256.0;
 /// And so many at once.

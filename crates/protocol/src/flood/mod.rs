@@ -32,13 +32,13 @@ use crate::pace::{Lag, Pace};
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
 use crate::{Event, Instant, LinkId, Message};
-use credit::Credit;
+use credit::{CREDIT_FLOOR, Credit};
 use downstream::Downstream;
 use first_hop::{Dispatch, FirstHop};
 pub(crate) use outbox::Item;
 use outbox::{Batch, Offering, Outbox};
 pub(crate) use requests::ANNOUNCEMENT_LIFE;
-use requests::{Requests, WINDOW_FLOOR};
+use requests::Requests;
 use seen::Seen;
 pub(crate) use seen::{SEEN_FOR, Sighting};
 use stream::Stream;
@@ -275,7 +275,7 @@ impl Flood {
         self.credit.flush(sender.context, sole, |link| {
             let peer = links.get(link).filter(|peer| peer.features.has(Features::PUSH) && may_push(link));
             let is_welcome = listens || sole == Some(link) && pace == Pace::Prompt;
-            peer.filter(|_| is_welcome).map_or(0, |peer| peer.flood.room(now, WINDOW_FLOOR))
+            peer.filter(|_| is_welcome).map_or(0, |peer| peer.flood.room(now, CREDIT_FLOOR))
         });
     }
 

@@ -29,8 +29,9 @@ use crate::pace::Lag;
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Event, Instant, LinkId, Message, ShortId};
 
-/// What any peer may owe. It lets the flood start from rest in a few round trips.
-pub(super) const WINDOW_FLOOR: usize = 128;
+/// What any peer may owe. TCP delivers as much from rest in two round trips. More would wait in a far peer's socket, where
+/// a near one that announces it a moment later cannot be asked.
+const WINDOW_FLOOR: usize = 64;
 pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
 /// An answer that takes this much longer than the path is waiting in some queue.
 const QUEUED_FROM: Duration = Duration::from_millis(200);
