@@ -15,6 +15,8 @@ use crate::{Event, Instant, LinkId, Message};
 
 /// The credit of a peer that has earned none. A batch beyond it is announced, which only takes longer.
 pub(super) const CREDIT_FLOOR: usize = 128;
+/// What a listener grants to whoever dials it. Most origins submit too seldom to have earned any.
+const FIRST_CREDIT: u64 = 4;
 /// One push in so many may be wasted, which costs about as much as announcing them all would.
 const WASTE_RATIO: f64 = 256.0;
 /// And so many at once.
@@ -45,6 +47,12 @@ struct Account {
 }
 
 impl Credit {
+    /// Lets a new peer push its first submissions. That is too little to be worth taking back.
+    pub fn open(&mut self, context: &mut Context, link: LinkId) {
+        self.links.entry(link).or_default().most_granted = FIRST_CREDIT;
+        context.send(link, Message::Ack { credit: FIRST_CREDIT, receipts: Vec::new() });
+    }
+
     /// A peer has pushed so many.
     pub fn pushed(&mut self, now: Instant, link: LinkId, count: usize) -> Result<(), Violation> {
         let account = self.links.entry(link).or_default();

@@ -279,6 +279,12 @@ impl Flood {
         });
     }
 
+    pub fn link_up(&mut self, context: &mut Context, links: &Links, link: LinkId) {
+        if links.get(link).is_some_and(|peer| !peer.is_outbound() && peer.features.has(Features::PUSH)) {
+            self.credit.open(context, link);
+        }
+    }
+
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
         self.unsubscribed(now, link);
         self.outbox.link_down(link);

@@ -110,6 +110,7 @@ impl<P: Pool> Relay<P> {
             let parties =
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
             self.repair.link_up(parties, link);
+            self.flood.link_up(&mut self.context, &self.links, link);
             if self.admission.strain != Strain::default() {
                 self.context.send(link, Message::Strain(self.admission.strain));
             }

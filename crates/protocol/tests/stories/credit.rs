@@ -34,23 +34,30 @@ fn a_burst_beyond_the_credit_is_announced_and_needs_no_repair() {
     assert!(network.received(CAROL, Traffic::Announcements) > 0 && network.close_reasons(CAROL).is_empty());
 }
 
+/// Whether so many that are submitted to Carol reach Bob without a round trip.
+fn is_pushed_at_once(network: &mut Network, count: usize) -> bool {
+    let transactions: Vec<_> = (0..count).map(|_| network.transaction()).collect();
+    transactions.iter().for_each(|transaction| network.accept(CAROL, transaction));
+    network.run_for(2 * ONE_WAY);
+    let is_pushed = network.holds_all(BOB, &transactions);
+    network.run_for(seconds(1));
+    is_pushed
+}
+
 #[test]
-fn an_origin_that_has_had_a_receipt_pushes_and_saves_a_round_trip() {
+fn an_origin_pushes_a_few_from_the_start_and_more_once_it_has_had_a_receipt() {
     let mut network = network_with_follower();
-    for is_pushed in [false, true] {
-        let transaction = network.transaction();
-        network.accept(CAROL, &transaction);
-        network.run_for(2 * ONE_WAY);
-        assert_eq!(network.holds(BOB, &transaction), is_pushed);
-        network.run_for(seconds(1));
-    }
+    assert!(is_pushed_at_once(&mut network, 1));
+    let mut network = network_with_follower();
+    assert_eq!([50, 50].map(|count| is_pushed_at_once(&mut network, count)), [false, true]);
 }
 
 #[test]
 fn a_peer_that_pushes_without_credit_loses_its_link() {
     let mut network = Network::line(2);
-    let transaction = network.transaction();
-    let (reason, transactions) = (Reason::Pushed { receipt: None }, vec![transaction.clone()]);
+    // One more than a listener grants to any newcomer.
+    let transactions: Vec<_> = (0..5).map(|_| network.transaction()).collect();
+    let (reason, transaction) = (Reason::Pushed { receipt: None }, transactions[0].clone());
     network.forge(BOB, ALICE, Message::Bodies { reason, transactions });
     network.run_for(ONE_WAY);
     assert_eq!(network.close_reasons(ALICE), [CloseReason::Violation("a push without credit")]);
