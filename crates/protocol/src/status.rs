@@ -193,7 +193,9 @@ impl Event {
             }
             Self::PushSuspended => ("push_suspensions", "Times a peer lost its credit for pushing duplicates"),
             Self::Rebroadcast => ("rebroadcast_transactions", "Submissions announced again, as no peer had them"),
-            Self::UpstreamReplaced => ("upstream_replacements", "Upstream peers dropped as silent or after a trial"),
+            Self::UpstreamReplaced => {
+                ("upstream_replacements", "Upstream peers dropped as silent or congested, or after a trial")
+            }
             Self::Trial => ("upstream_trials", "Peers subscribed to on trial"),
             Self::FellBehind => ("times_behind", "Times the node could not keep up with the flood"),
             Self::Split => ("range_splits", "Rounds of narrowing down where a peer differs"),

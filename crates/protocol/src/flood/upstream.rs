@@ -1,8 +1,9 @@
 //! Whom the node subscribes to.
 //!
 //! A node that only dials has one near upstream peer. A listener has two and, half of the time, a random one, without
-//! which the continents would be islands. All are outbound peers that have just answered: the dead are the ones that
-//! seem to have room.
+//! which the continents would be islands. That is not drawn from the farthest quarter, since what has been asked of it
+//! cannot be had sooner from a near one. All are outbound peers that have just answered: the dead are the ones that
+//! seem to have room. A peer that is full counts as farther away, by how full it is.
 //!
 //! 1. **One that falls silent is replaced at once.** Nobody asks whose fault it was, since a change loses nothing.
 //! 2. **Any other doubt is settled by a trial.** If the flood lags, or the repair has to bring what it should have, one
@@ -10,9 +11,10 @@
 //!    [worth](crate::measure::Window) least goes. That is how the sides of a partition mix again, and how a node under
 //!    siege finds its honest peer. Anybody can get a trial by making up a gap, but can stay only by delivering more.
 //! 3. **A peer that is much nearer takes a near one's place,** unless that one has lately won it.
+//! 4. **One whose answers stand in a queue is left** for one that answers much sooner. So a thin uplink sheds downstream
+//!    peers until it carries the rest. A report of being full drives nobody away, since attackers can fill any listener.
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -31,6 +33,13 @@ const TRIAL: Duration = Duration::from_secs(2);
 const GAP_SHARE: f64 = 0.02;
 /// How long a peer that was dropped is not chosen for being near, and the winner of a trial is safe from those that are.
 const VERDICT_LIFE: Duration = Duration::from_secs(60);
+/// Less than this is not worth a change, however it compares.
+const NEARER_BY: Duration = Duration::from_millis(20);
+/// How much farther away a peer counts for each place that it is short of. So a node crosses an ocean rather than
+/// crowd a listener, but crowds one rather than go by satellite.
+const DISTANCE_PER_PLACE: Duration = Duration::from_millis(100);
+/// A batch or two on the wire, and a wait for the processor.
+const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
 
 pub(super) struct Upstream {
     /// The places to fill. A trial comes on top.
@@ -127,6 +136,7 @@ impl Upstream {
         self.passed_over.retain(|_, until| now < *until);
         self.gaps.retain(|&link, _| outlook.links.get(link).is_some());
         let dropped = self.silent(now, outlook.links).or_else(|| self.judge_trial(now, outlook.links));
+        let dropped = dropped.or_else(|| self.congested(context, outlook));
         let dropped = dropped.inspect(|&link| {
             context.count(Event::UpstreamReplaced, 1);
             self.passed_over.insert(link, now + VERDICT_LIFE);
@@ -138,7 +148,8 @@ impl Upstream {
         while let Some((role, link)) = self.next_choice(context, outlook) {
             let drawn_among = outlook.links.outbound_count();
             self.chosen.push(Choice { link, role, since: now, has_won: false, drawn_among });
-            let insists = outlook.links.get(link).is_some_and(|peer| !has_place(peer, context.config.listens));
+            let insists =
+                outlook.links.get(link).is_some_and(|peer| crowding(peer, context.config.listens) > Duration::ZERO);
             changes.push(Change::Subscribe { link, insists });
             context.count(Event::Trial, usize::from(role == Role::Trial));
             if self.tried_ms.is_none() || Some(link) == supplier {
@@ -176,22 +187,35 @@ impl Upstream {
         loser
     }
 
+    fn congested(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
+        self.find_worse(context, outlook, |_, peer, best| {
+            is_much_longer(peer.round_trip().smoothed().saturating_sub(QUEUE_TOLERATED), distance(peer).max(best))
+        })
+    }
+
     /// A choice that would now be made much better.
     fn outgrown(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
-        let with_place =
-            self.candidates(context.now, outlook).filter(|(_, peer)| has_place(peer, context.config.listens));
-        let nearest = with_place
-            .filter(|(link, _)| !self.passed_over.contains_key(link))
-            .map(|it| it.1.round_trip().smoothed())
-            .min()?;
-        let is_outgrown = |choice: &&Choice| match choice.role {
-            _ if choice.has_won && context.now - choice.since < VERDICT_LIFE => false,
-            Role::Near => outlook.links.get(choice.link).is_some_and(|it| distance(it) > nearest * 3 / 2 + NEARER_BY),
+        self.find_worse(context, outlook, |choice, peer, best| match choice.role {
+            Role::Near => is_much_longer(distance(peer), best),
             Role::Random => outlook.links.outbound_count() >= 2 * choice.drawn_among,
             Role::Trial => false,
-        };
-        let is_calm = self.chosen.len() == self.wanted.len() && !outlook.is_lagging;
-        self.chosen.iter().filter(|_| is_calm).find(is_outgrown).map(|choice| choice.link)
+        })
+    }
+
+    /// Compares each choice with the round trip that the best other peer offers, unless a trial or a vacancy comes first.
+    fn find_worse(
+        &self,
+        context: &Context,
+        outlook: &Outlook,
+        is_worse: impl Fn(&Choice, &Peer, Duration) -> bool,
+    ) -> Option<LinkId> {
+        if self.chosen.len() != self.wanted.len() || outlook.is_lagging {
+            return None;
+        }
+        let others = self.candidates(context.now, outlook).filter(|(link, _)| !self.passed_over.contains_key(link));
+        let best = others.map(|(_, it)| it.round_trip().smoothed() + crowding(it, context.config.listens)).min()?;
+        let mut exposed = self.chosen.iter().filter(|it| !it.has_won || context.now - it.since >= VERDICT_LIFE);
+        exposed.find(|it| outlook.links.get(it.link).is_some_and(|peer| is_worse(it, peer, best))).map(|it| it.link)
     }
 
     /// Of some peers, the one that has mended most of the gap, if that is large enough to doubt the flood for.
@@ -207,18 +231,21 @@ impl Upstream {
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
         let is_in_doubt = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
         let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;
-        // Of peers that are full, the least full, and a peer that was passed over only if there is no other.
-        let fullness = |peer: &Peer| peer.report.filter(|_| !has_place(peer, listens)).map(|it| it.places_taken);
-        let rank = |&(link, peer): &(LinkId, &Peer)| (self.passed_over.get(&link).copied(), fullness(peer));
-        let best = self.candidates(now, outlook).map(|it| rank(&it)).min();
-        let best =
-            best.filter(|best| best.0.is_none() || self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN);
-        let equals = self.candidates(now, outlook).filter(|it| Some(rank(it)) == best);
+        // A peer that was passed over only if there is no other.
+        let is_desperate = self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN;
+        let candidates = self.candidates(now, outlook).map(|(link, peer)| (self.passed_over.get(&link), link, peer));
+        let candidates = candidates.filter(|(passed_over, ..)| passed_over.is_none() || is_desperate);
         let choice = match role {
-            Role::Random => equals.choose(&mut context.random),
-            Role::Near | Role::Trial => equals.min_by_key(|(_, peer)| distance(peer)),
+            Role::Near | Role::Trial => {
+                candidates.min_by_key(|&(at, _, it)| (at, distance(it) + crowding(it, listens)))
+            }
+            Role::Random => {
+                let far = farthest_quarter(outlook.links);
+                let mut lot = || context.random.random::<u32>();
+                candidates.min_by_key(|&(at, _, it)| (at, distance(it) > far, crowding(it, listens), lot()))
+            }
         };
-        Some((role, supplier.or(choice.map(|(link, _)| link))?))
+        Some((role, supplier.or(choice.map(|(_, link, _)| link))?))
     }
 
     fn vacancy(&self) -> Option<Role> {
@@ -243,15 +270,25 @@ impl Upstream {
     }
 }
 
-/// Less than this is not worth a change, however it compares.
-const NEARER_BY: Duration = Duration::from_millis(20);
-
 fn distance(peer: &Peer) -> Duration {
     peer.round_trip().least()
 }
 
-fn has_place(peer: &Peer, listens: bool) -> bool {
-    peer.report.is_some_and(|report| report.places_taken <= PLACES - places_for(listens))
+/// The distance that a peer's lack of places counts as.
+fn crowding(peer: &Peer, listens: bool) -> Duration {
+    let places_taken = peer.report.map_or(0, |report| report.places_taken);
+    DISTANCE_PER_PLACE * places_taken.saturating_sub(PLACES - places_for(listens)).into()
+}
+
+fn is_much_longer(this: Duration, other: Duration) -> bool {
+    this > other * 3 / 2 + NEARER_BY
+}
+
+/// The distance beyond which it lies, among the outbound peers.
+fn farthest_quarter(links: &Links) -> Duration {
+    let mut distances: Vec<_> = links.outbound().map(|(_, peer)| distance(peer)).collect();
+    distances.sort_unstable();
+    distances.get(distances.len() * 3 / 4).copied().unwrap_or_default()
 }
 
 #[cfg(test)]

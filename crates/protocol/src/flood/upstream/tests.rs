@@ -1,4 +1,7 @@
+use std::collections::BTreeSet;
+
 use super::*;
+use crate::measure::RoundTrip;
 use crate::testing::*;
 
 /// A node that only dials, and so wants one upstream peer. Alice is the nearest of its peers, and Carol the farthest.
@@ -58,6 +61,37 @@ fn if_all_are_full_the_node_insists_on_the_least_full() {
     node.report(BOB, PLACES + 2);
     node.report(CAROL, PLACES);
     assert_eq!(node.review(), [Change::Subscribe { link: CAROL, insists: true }]);
+}
+
+#[test]
+fn a_near_peer_is_crowded_rather_than_a_very_distant_one_chosen() {
+    let mut node = Node::new();
+    [ALICE, BOB].into_iter().for_each(|link| node.report(link, PLACES));
+    node.bench.peer(CAROL).link.round_trip = RoundTrip::new(node.bench.now(), ms(700));
+    assert_eq!(node.review(), [Change::Subscribe { link: ALICE, insists: true }]);
+}
+
+#[test]
+fn one_whose_answers_queue_is_left_but_not_if_all_queue_or_it_is_merely_full() {
+    for (slow, is_left) in [(&[ALICE][..], true), (&[ALICE, BOB, CAROL], false), (&[], false)] {
+        let mut node = Node::subscribed_to_alice();
+        node.report(ALICE, 100);
+        let now = node.bench.now();
+        slow.iter().cycle().take(30).for_each(|&link| node.bench.peer(link).link.round_trip.sample(now, ms(600)));
+        assert_eq!(node.review().contains(&Change::Unsubscribe(ALICE)), is_left);
+    }
+}
+
+#[test]
+fn the_random_choice_is_any_but_the_farthest() {
+    let mut bench = Bench::new(8);
+    let draw = |_| {
+        let mut upstream = Upstream { wanted: vec![Role::Random], ..Upstream::new(&mut bench.context) };
+        let outlook = Outlook { links: &bench.links, downstream: &[], is_lagging: false, rate: 0.0, unix_ms: 0 };
+        upstream.review(&mut bench.context, &outlook);
+        upstream.first().unwrap().0
+    };
+    assert_eq!((0..200).map(draw).collect::<BTreeSet<_>>(), (1..=7).collect());
 }
 
 #[test]
