@@ -29,6 +29,7 @@ use tidewire_transaction::{Slice, Transaction, TransactionId};
 use crate::context::{Context, Violation};
 use crate::links::{Links, Peer};
 use crate::pace::{Lag, Pace};
+use crate::repair::Conditions;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Features, Naming, Receipt, Report, Selection};
 use crate::{Event, Instant, LinkId, Message};
@@ -38,7 +39,7 @@ use first_hop::{Dispatch, FirstHop};
 pub(crate) use outbox::Item;
 use outbox::{Batch, Offering, Outbox};
 pub(crate) use requests::ANNOUNCEMENT_LIFE;
-use requests::Requests;
+use requests::{Requests, Standing};
 use seen::Seen;
 pub(crate) use seen::{SEEN_FOR, Sighting};
 use stream::Stream;
@@ -76,12 +77,22 @@ impl Flood {
 
     // What comes in.
 
-    pub fn announced(&mut self, context: &mut Context, links: &Links, link: LinkId, what: Announcement, pace: Pace) {
+    pub fn announced(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+        what: Announcement,
+        Conditions { pace, rate }: Conditions,
+    ) {
         // A node that is behind catches up in order, by the repair. But it still takes what only its sender has.
         let is_wanted = pace != Pace::Behind || what.receipt.is_some();
-        let earned = links.get(link).map(|peer| peer.flood.earned(context.now));
-        let earned = earned.map(|earned| if self.upstream.contains(link) { usize::MAX } else { earned });
-        self.requests.announced(context, link, what, earned.filter(|_| is_wanted));
+        let standing = links.get(link).filter(|_| is_wanted).map(|peer| match peer.flood.earned(context.now) {
+            _ if self.upstream.contains(link) => Standing::Upstream,
+            earned if peer.listens && self.downstream.contains(link) => Standing::Downstream { earned, rate },
+            earned => Standing::Stranger { earned },
+        });
+        self.requests.announced(context, link, what, standing);
     }
 
     /// Asks a peer for what it has announced, as far as that `is_wanted` just now.

@@ -35,7 +35,7 @@ const WINDOW_FLOOR: usize = 64;
 pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
 /// An answer that takes this much longer than the path is waiting in some queue.
 const QUEUED_FROM: Duration = Duration::from_millis(200);
-/// The short IDs that may wait from a peer that this node chose, in 7 MB. Any other has to earn its room.
+/// The short IDs that may wait from a peer that this node chose, in 7 MB.
 const WAITING_MAX: usize = 1 << 18;
 /// Any message from a peer has its announcements gone through again. Between two ticks that may cost so many lookups,
 /// and so many more for each transaction that it has earned.
@@ -45,6 +45,32 @@ const LOOKUPS_EARNED: usize = 16;
 pub(super) struct Requests {
     links: BTreeMap<LinkId, Source>,
     owed: Owed,
+}
+
+/// What a peer is to the node, which decides how many of its short IDs may wait. `earned` is its window.
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Upstream,
+    /// A listener, which announces back. However seldom it is first, its announcements wait for what others owe. But
+    /// anybody can subscribe, so it has room only for a second of the node's traffic.
+    Downstream {
+        earned: usize,
+        rate: f64,
+    },
+    Stranger {
+        earned: usize,
+    },
+}
+
+impl Standing {
+    fn waiting_max(self) -> usize {
+        let room = match self {
+            Self::Upstream => WAITING_MAX,
+            Self::Downstream { earned, rate } => (8 * earned).max(rate as usize),
+            Self::Stranger { earned } => 8 * earned,
+        };
+        room.clamp(SHORT_IDS_MAX, WAITING_MAX)
+    }
 }
 
 /// The short IDs that some peer has been asked for.
@@ -95,19 +121,19 @@ impl Requests {
         Self { links: BTreeMap::new(), owed }
     }
 
-    /// Numbers an announcement, and keeps it if it is `wanted` and there is room. `earned` is that peer's window.
+    /// Numbers an announcement, and keeps it if there is room. Without a `standing` it is not wanted.
     pub fn announced(
         &mut self,
         context: &mut Context,
         link: LinkId,
         announcement: Announcement,
-        earned: Option<usize>,
+        standing: Option<Standing>,
     ) {
         let (source, count) = (self.links.entry(link).or_default(), announcement.short_ids.len());
         let number = source.announcements;
         source.announcements = number.wrapping_add(1);
         source.offered.add(context.now, count);
-        if earned.is_none_or(|it| source.waiting_count >= it.saturating_mul(8).clamp(SHORT_IDS_MAX, WAITING_MAX)) {
+        if standing.is_none_or(|it| source.waiting_count >= it.waiting_max()) {
             return context.count(Event::AnnouncementSkipped, 1);
         }
         let unmatched = (0..count as u16).map(|at| (at, false)).collect();

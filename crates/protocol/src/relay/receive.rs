@@ -33,7 +33,8 @@ impl<P: Pool> Relay<P> {
             Message::Strain(strain) => self.links.get_mut(link).into_iter().for_each(|peer| peer.strain = strain),
             Message::Unsubscribe => self.flood.unsubscribed(now, link),
             Message::Announce(announcement) => {
-                self.flood.announced(&mut self.context, &self.links, link, announcement, self.pace.pace);
+                let conditions = self.conditions();
+                self.flood.announced(&mut self.context, &self.links, link, announcement, conditions);
                 self.request(link);
             }
             Message::Request { announcement, selection } => {

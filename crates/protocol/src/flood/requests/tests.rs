@@ -28,7 +28,7 @@ impl Node {
         let short_ids = members.iter().map(|member| naming.short_id(member.id())).collect();
         let checksum = members.iter().fold(0, |sum, member| sum ^ naming.long_id(member.id()));
         let announcement = Announcement { short_ids, checksum, receipt };
-        self.requests.announced(&mut self.bench.context, link, announcement, Some(usize::MAX));
+        self.requests.announced(&mut self.bench.context, link, announcement, Some(Standing::Upstream));
         self.announced.entry(link).or_default().push(members);
     }
 
@@ -78,6 +78,18 @@ fn waiting_for_what_a_withholder_owed_is_not_the_next_announcers_lag() {
     node.answer(ALICE, &[]).unwrap();
     assert_eq!(node.ask(BOB), [members]);
     assert_eq!(node.requests.lag((BOB, node.bench.links.get(BOB).unwrap()), node.bench.now()), Lag::default());
+}
+
+#[test]
+fn a_downstream_listener_that_is_never_first_may_have_a_second_of_the_flood_waiting_and_a_stranger_may_not() {
+    let kept = |standing| {
+        let (mut node, short_id) = (Node::new(NAMING), ShortId { slice: slice_before(0), tag: 0 });
+        let announcement = Announcement { short_ids: vec![short_id; 100], checksum: 0, receipt: None };
+        (0..100).for_each(|_| node.requests.announced(&mut node.bench.context, ALICE, announcement.clone(), standing));
+        node.requests.links[&ALICE].waiting_count
+    };
+    assert_eq!(kept(Some(Standing::Downstream { earned: 0, rate: 7000.0 })), 7000);
+    assert_eq!(kept(Some(Standing::Stranger { earned: 0 })), 1100);
 }
 
 #[test]
