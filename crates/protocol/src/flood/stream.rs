@@ -13,12 +13,15 @@ use std::time::Duration;
 use super::outbox::{Batch, Item};
 use super::seen::SEEN_FOR;
 use crate::Instant;
+use crate::measure::Rate;
 use crate::wire::SHORT_IDS_MAX;
 
 /// A downstream peer hears something at least this often, and no batch waits longer.
 pub(super) const QUIET_INTERVAL: Duration = Duration::from_millis(200);
 /// A batch costs some 60 bytes, whatever is in it. So one with fewer than this waits for more.
 const BATCH_WORTH_SENDING: usize = 24;
+/// Until so many would have come at the recent rate. Otherwise the last of a burst would crawl over every hop.
+const BATCH_OVERDUE: f64 = 1.5 * BATCH_WORTH_SENDING as f64;
 /// Longer than it takes to notice that an upstream peer has fallen silent, and to subscribe to another.
 const REWIND: Duration = Duration::from_secs(2);
 /// Neighbours that pulled it at the same time must still know it by its short ID.
@@ -30,6 +33,7 @@ pub(super) struct Stream {
     held_back: VecDeque<(Instant, Item)>,
     pending: Vec<Item>,
     flushed_at: Instant,
+    rate: Rate,
     recent: VecDeque<(Instant, Batch)>,
 }
 
@@ -55,16 +59,24 @@ impl Stream {
     }
 
     pub fn deadline(&self, batch_interval: Duration) -> Instant {
-        let is_worth_sending = self.pending.len() >= BATCH_WORTH_SENDING;
+        let longest = QUIET_INTERVAL.max(batch_interval);
+        if self.pending.is_empty() {
+            return self.flushed_at + longest;
+        }
         // After a lull there is no reason to expect more, so nothing is gained by waiting.
         let sent_at = self.recent.back().map_or(Instant::default(), |(at, _)| *at);
-        let since = if self.pending.is_empty() { self.flushed_at } else { sent_at };
-        since + if is_worth_sending { batch_interval } else { QUIET_INTERVAL.max(batch_interval) }
+        let wait = match self.pending.len() {
+            BATCH_WORTH_SENDING.. => Duration::ZERO,
+            // Nor is there once the usual traffic should have filled the batch.
+            _ => Duration::from_secs_f64(BATCH_OVERDUE / (1.0 + self.rate.per_second(sent_at))),
+        };
+        sent_at + wait.clamp(batch_interval, longest)
     }
 
     /// Closes the batches that have been collected.
     pub fn flush(&mut self, now: Instant) -> Vec<Batch> {
         let batches: Vec<_> = self.pending.chunks(SHORT_IDS_MAX).map(Batch::from).collect();
+        self.rate.add(now, self.pending.len());
         self.pending.clear();
         self.recent.extend(batches.iter().map(|batch| (now, batch.clone())));
         while self.recent.pop_front_if(|(at, _)| now - *at > REWIND).is_some() {}

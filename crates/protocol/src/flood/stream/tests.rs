@@ -25,6 +25,15 @@ fn the_first_transaction_after_a_lull_leaves_at_once_and_a_few_more_wait_for_oth
 }
 
 #[test]
+fn the_last_of_a_burst_waits_no_longer_than_the_rest() {
+    let mut stream = Stream::default();
+    add(&mut stream, 5000);
+    stream.flush(at(0));
+    add(&mut stream, 1);
+    assert_eq!(stream.deadline(BATCH_INTERVAL), at(0) + BATCH_INTERVAL);
+}
+
+#[test]
 fn each_batch_fits_an_announcement_and_only_the_recent_ones_are_rewound() {
     let mut stream = Stream::default();
     add(&mut stream, SHORT_IDS_MAX + 1);
