@@ -1,7 +1,8 @@
 //! Getting what clients submitted here off this node.
 //!
-//! 1. Each batch goes to a few *carriers*: an upstream peer and some others. It is *unbroadcast* until a peer sends its
-//!    receipt. One that stays so is announced again to another, for a few seconds, and then left to the repair.
+//! 1. Each batch goes to a few *carriers*: an upstream peer, and others at unlike distances, so that it floods on
+//!    several continents at once. It is *unbroadcast* until a peer sends its receipt. One that stays so is announced
+//!    again to another, for a few seconds, and then left to the repair.
 //! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
@@ -23,6 +24,8 @@ use crate::{Instant, LinkId};
 const REBROADCAST_AFTER: Duration = Duration::from_secs(3);
 /// Peers must still know a batch by its short IDs.
 const REBROADCAST_FOR: Duration = Duration::from_secs(9);
+/// In so long, the probes reach a few peers at each distance.
+const ANSWERED_LATELY: Duration = Duration::from_secs(1);
 /// How many peers each batch is divided among while none is prompt.
 const SEARCH_WIDTH: usize = 4;
 /// Over a thin uplink, a batch counts against the clients' window for so long, unless its receipt comes.
@@ -234,6 +237,14 @@ impl FirstHop {
         self.unanswered_since.is_some_and(|since| is_long(now - since, links))
     }
 
+    /// Whether a peer has answered lately, and lies in a third of the distances in which no carrier does. Going for the
+    /// very farthest would let anybody become a carrier by answering late.
+    fn would_spread(&self, now: Instant, links: &Links, peer: &Peer) -> bool {
+        let third = |peer| (3.0 * links.remoteness(peer)) as u8;
+        let mut carriers = self.carriers.iter().filter_map(|carrier| links.get(carrier.link));
+        now - peer.answered_at < ANSWERED_LATELY && carriers.all(|carrier| third(carrier) != third(peer))
+    }
+
     fn choose_carriers(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
         let is_late = self.is_late(now, links);
         let is_prompt = |it: &Carrier| {
@@ -245,8 +256,8 @@ impl FirstHop {
         while self.carriers.len() < fanout {
             let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);
             // The probes go round, so the peer that last echoed is alive, and as good as random.
-            let latest =
-                links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, it)| (it.is_outbound(), it.answered_at));
+            let rank = |peer: &Peer| (peer.is_outbound(), self.would_spread(now, links, peer), peer.answered_at);
+            let latest = links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, peer)| rank(peer));
             // A search goes round by itself, faster than they do.
             let outbound = links.outbound().map(|(link, _)| link).filter(|link| is_late && is_new(link));
             self.tried = outbound.min_by_key(|&link| (Some(link) <= self.tried, link)).or(self.tried);

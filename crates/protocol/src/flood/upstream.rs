@@ -33,6 +33,8 @@ const TRIAL: Duration = Duration::from_secs(2);
 const GAP_SHARE: f64 = 0.02;
 /// How long a peer that was dropped is not chosen for being near, and the winner of a trial is safe from those that are.
 const VERDICT_LIFE: Duration = Duration::from_secs(60);
+/// Of the random choice.
+const REMOTENESS_MAX: f64 = 0.75;
 /// Less than this is not worth a change, however it compares.
 const NEARER_BY: Duration = Duration::from_millis(20);
 /// How much farther away a peer counts for each place that it is short of. So a node crosses an ocean rather than
@@ -240,9 +242,9 @@ impl Upstream {
                 candidates.min_by_key(|&(at, _, it)| (at, distance(it) + crowding(it, listens)))
             }
             Role::Random => {
-                let far = farthest_quarter(outlook.links);
+                let is_far = |peer| outlook.links.remoteness(peer) > REMOTENESS_MAX;
                 let mut lot = || context.random.random::<u32>();
-                candidates.min_by_key(|&(at, _, it)| (at, distance(it) > far, crowding(it, listens), lot()))
+                candidates.min_by_key(|&(at, _, it)| (at, is_far(it), crowding(it, listens), lot()))
             }
         };
         Some((role, supplier.or(choice.map(|(_, link, _)| link))?))
@@ -282,13 +284,6 @@ fn crowding(peer: &Peer, listens: bool) -> Duration {
 
 fn is_much_longer(this: Duration, other: Duration) -> bool {
     this > other * 3 / 2 + NEARER_BY
-}
-
-/// The distance beyond which it lies, among the outbound peers.
-fn farthest_quarter(links: &Links) -> Duration {
-    let mut distances: Vec<_> = links.outbound().map(|(_, peer)| distance(peer)).collect();
-    distances.sort_unstable();
-    distances.get(distances.len() * 3 / 4).copied().unwrap_or_default()
 }
 
 #[cfg(test)]

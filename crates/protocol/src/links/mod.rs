@@ -184,6 +184,12 @@ impl Links {
         self.outbound().count()
     }
 
+    /// The share of the outbound peers that are nearer than this one.
+    pub fn remoteness(&self, peer: &Peer) -> f64 {
+        let nearer = self.outbound().filter(|(_, other)| other.round_trip().least() < peer.round_trip().least());
+        nearer.count() as f64 / self.outbound_count().max(1) as f64
+    }
+
     /// Notes a sign of life. Returns whether it came from a peer that has greeted.
     pub fn heard(&mut self, link: LinkId, now: Instant) -> bool {
         self.peers.get_mut(&link).map(|peer| peer.link.heard_at = now).is_some()

@@ -1,16 +1,25 @@
 //! Getting submissions off the node that accepted them.
 
+use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Config, Event, Room, Traffic};
 
 use crate::meddlers::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
+/// A node with these announces even its first submissions, as any does that has used up its credit.
+const NO_PUSH: Features = Features(0);
+
 /// Four listeners that never pull, and a node that dials them all.
 fn network_with_submitter() -> (Network, usize) {
-    let mut network = Network::mesh(4, |_, _| {});
+    network_with(Features::ALL)
+}
+
+/// The same, where all have only these features.
+fn network_with(features: Features) -> (Network, usize) {
+    let mut network = Network::mesh(4, |_, config| config.features = features);
     (0..4).for_each(|node| network.meddle(node, never_pull));
-    let submitter = network.join(Config::default(), &[0, 1, 2, 3]);
+    let submitter = network.join(Config { features, ..Config::default() }, &[0, 1, 2, 3]);
     network.run_for(seconds(5));
     (network, submitter)
 }
@@ -49,7 +58,8 @@ fn a_node_that_reads_every_request_too_late_still_gets_its_submissions_out() {
 
 #[test]
 fn a_submission_whose_links_die_after_the_requests_still_gets_out() {
-    let (mut network, submitter) = network_with_repair();
+    let (mut network, submitter) = network_with(NO_PUSH);
+    (0..4).for_each(|node| network.meddle(node, behave));
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
     network.run_for(milliseconds(75));
@@ -123,7 +133,7 @@ fn a_backlog_that_no_announcement_told_of_is_pulled_with_no_body_sent_twice() {
 
 #[test]
 fn a_submission_that_was_no_news_is_neither_sent_nor_announced_again() {
-    let (mut network, submitter) = network_with_submitter();
+    let (mut network, submitter) = network_with(NO_PUSH);
     let transaction = network.transaction();
     [ALICE, BOB, CAROL, MALLORY, submitter].into_iter().for_each(|node| network.accept(node, &transaction));
     network.run_for(seconds(30));
@@ -170,8 +180,8 @@ fn a_receipt_ends_that_within_half_a_second() {
     let (mut network, submitter) = network_with_submitter();
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
-    network.run_for(milliseconds(100));
+    network.run_for(milliseconds(40));
     assert_eq!(network.status(submitter).unbroadcast, 1);
-    network.run_for(milliseconds(400));
+    network.run_for(milliseconds(460));
     assert_eq!(network.status(submitter).unbroadcast, 0);
 }

@@ -1,3 +1,4 @@
+use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Busy, Room, Traffic, Verdict};
 use tidewire_transaction::{Invalid, Transaction};
 
@@ -143,7 +144,10 @@ fn what_comes_after_the_pool_has_filled_is_not_admitted() {
 
 #[test]
 fn what_expires_on_its_way_is_not_admitted() {
-    let mut network = Network::mesh(2, |_, it| (it.lifetime.ttl_ms, it.lifetime.max_clock_error_ms) = (500, 500));
+    let mut network = Network::mesh(2, |_, config| {
+        (config.lifetime.ttl_ms, config.lifetime.max_clock_error_ms) = (500, 500);
+        config.features = Features(0);
+    });
     let transaction = request_one(&mut network);
     network.hold_up(milliseconds(1500));
     network.run_for(seconds(3));

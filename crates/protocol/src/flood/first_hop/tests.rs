@@ -40,6 +40,13 @@ fn a_batch_is_unbroadcast_until_a_peer_that_was_sent_it_gives_its_receipt() {
 }
 
 #[test]
+fn the_carriers_are_at_unlike_distances() {
+    let (bench, mut first_hop) = (Bench::new(9), FirstHop::default());
+    let told = links_of(&submit(&bench, &mut first_hop, 400));
+    assert_eq!(told.iter().map(|link| (link.0 - 1) / 3).collect::<Vec<_>>(), [0, 1, 2]);
+}
+
+#[test]
 fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repair() {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     let (told, end, mut repeats) = (links_of(&submit(&bench, &mut first_hop, 400)), bench.now() + SEEN_FOR, Vec::new());
