@@ -190,8 +190,12 @@ impl Upstream {
     }
 
     fn congested(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
-        self.find_worse(context, outlook, |_, peer, best| {
-            is_much_longer(peer.round_trip().smoothed().saturating_sub(QUEUE_TOLERATED), distance(peer).max(best))
+        let queue = |peer: &Peer| peer.round_trip().smoothed().saturating_sub(distance(peer));
+        self.find_worse(context, outlook, |choice, peer, best| {
+            // A queue that the other upstream peers have too is in this node's own line, which idle links slip through.
+            let others = self.links().filter(|&link| link != choice.link).filter_map(|link| outlook.links.get(link));
+            let excused = QUEUE_TOLERATED + others.map(queue).min().unwrap_or_default();
+            is_much_longer(peer.round_trip().smoothed().saturating_sub(excused), distance(peer).max(best))
         })
     }
 
