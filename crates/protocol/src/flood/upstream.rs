@@ -219,7 +219,9 @@ impl Upstream {
             return None;
         }
         let others = self.candidates(context.now, outlook).filter(|(link, _)| !self.passed_over.contains_key(link));
-        let best = others.map(|(_, it)| it.round_trip().smoothed() + crowding(it, context.config.listens)).min()?;
+        // Idle links are sampled seldom. If all paths have just grown longer, only their last answers show it.
+        let offer = |peer: &Peer| peer.round_trip().smoothed().max(distance(peer) + peer.round_trip().queue());
+        let best = others.map(|(_, peer)| offer(peer) + crowding(peer, context.config.listens)).min()?;
         let mut exposed = self.chosen.iter().filter(|it| !it.has_won || context.now - it.since >= VERDICT_LIFE);
         exposed.find(|it| outlook.links.get(it.link).is_some_and(|peer| is_worse(it, peer, best))).map(|it| it.link)
     }

@@ -83,6 +83,16 @@ fn one_whose_answers_queue_is_left_but_not_if_all_queue_or_it_is_merely_full() {
 }
 
 #[test]
+fn when_all_paths_grow_longer_the_one_that_is_sampled_most_is_not_blamed() {
+    let mut node = Node::subscribed_to_alice();
+    let now = node.bench.now();
+    for link in [ALICE; 10].into_iter().chain([BOB, CAROL]) {
+        node.bench.peer(link).link.round_trip.sample(now, ms(800));
+    }
+    assert_eq!(node.review(), []);
+}
+
+#[test]
 fn the_random_choice_is_any_but_the_farthest() {
     let mut bench = Bench::new(8);
     let draw = |_| {
