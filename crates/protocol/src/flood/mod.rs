@@ -83,7 +83,7 @@ impl Flood {
         links: &Links,
         link: LinkId,
         what: Announcement,
-        Conditions { pace, rate }: Conditions,
+        Conditions { pace, rate, .. }: Conditions,
     ) {
         // A node that is behind catches up in order, by the repair. But it still takes what only its sender has.
         let is_wanted = pace != Pace::Behind || what.receipt.is_some();
