@@ -3,7 +3,8 @@
 //! 1. Each batch goes to a few *carriers*: an upstream peer, and others at unlike distances, so that it floods on
 //!    several continents at once. It is *unbroadcast* until a peer sends its receipt. One that stays so is announced
 //!    again to another, for a few seconds, and then left to the repair.
-//! 2. A carrier whose receipt is late is replaced. While no peer's is prompt, each batch is divided among a few, and each
+//! 2. A carrier whose receipt is late is replaced, and so is one that says that it is behind.
+//!    While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
@@ -247,8 +248,13 @@ impl FirstHop {
 
     fn choose_carriers(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
         let is_late = self.is_late(now, links);
+        // One that is behind passes nothing on. If all are, a change gains nothing.
+        let is_fit = |peer: &Peer| !peer.strain.is_behind || links.outbound().all(|(_, it)| it.strain.is_behind);
         let is_prompt = |it: &Carrier| {
-            links.get(it.link).is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
+            links
+                .get(it.link)
+                .filter(|peer| is_fit(peer))
+                .is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
         };
         let failed: Vec<_> = self.carriers.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
         let fanout = if is_late || self.uplink.is_limited(now) { fanout.min(1) } else { fanout };
@@ -256,13 +262,16 @@ impl FirstHop {
         while self.carriers.len() < fanout {
             let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);
             // The probes go round, so the peer that last echoed is alive, and as good as random.
-            let rank = |peer: &Peer| (peer.is_outbound(), self.would_spread(now, links, peer), peer.answered_at);
+            let rank = |it: &Peer| (it.is_outbound(), is_fit(it), self.would_spread(now, links, it), it.answered_at);
             let latest = links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, peer)| rank(peer));
             // A search goes round by itself, faster than they do.
             let outbound = links.outbound().map(|(link, _)| link).filter(|link| is_late && is_new(link));
             self.tried = outbound.min_by_key(|&link| (Some(link) <= self.tried, link)).or(self.tried);
             let next = self.tried.filter(|link| is_late && is_new(link) && links.get(*link).is_some());
-            let choice = upstream.filter(|link| !is_late && is_new(link)).or(next).or(latest.map(|(link, _)| link));
+            let choice = upstream
+                .filter(|&link| !is_late && is_new(&link) && links.get(link).is_none_or(is_fit))
+                .or(next)
+                .or(latest.map(|(link, _)| link));
             let Some(link) =
                 choice.or(failed.first().copied().filter(|&it| self.carriers.is_empty() && links.get(it).is_some()))
             else {

@@ -190,6 +190,10 @@ impl Upstream {
     }
 
     fn congested(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
+        // A peer that has just been chosen has no queue yet, wherever the bottleneck is.
+        if context.now - self.changed_at < TRIAL {
+            return None;
+        }
         let queue = |peer: &Peer| peer.round_trip().smoothed().saturating_sub(distance(peer));
         self.find_worse(context, outlook, |choice, peer, best| {
             // A queue that the other upstream peers have too is in this node's own line, which idle links slip through.

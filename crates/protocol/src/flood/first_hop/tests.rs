@@ -47,6 +47,15 @@ fn the_carriers_are_at_unlike_distances() {
 }
 
 #[test]
+fn a_carrier_that_falls_behind_is_replaced() {
+    let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    assert!(links_of(&submit(&bench, &mut first_hop, 400)).contains(&ALICE));
+    bench.peer(ALICE).strain.is_behind = true;
+    let told = links_of(&submit(&bench, &mut first_hop, 400));
+    assert!(told.len() == FANOUT && !told.contains(&ALICE));
+}
+
+#[test]
 fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repair() {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     let (told, end, mut repeats) = (links_of(&submit(&bench, &mut first_hop, 400)), bench.now() + SEEN_FOR, Vec::new());

@@ -76,6 +76,7 @@ fn one_whose_answers_queue_is_left_but_not_if_all_queue_or_it_is_merely_full() {
     for (slow, is_left) in [(&[ALICE][..], true), (&[ALICE, BOB, CAROL], false), (&[], false)] {
         let mut node = Node::subscribed_to_alice();
         node.report(ALICE, 100);
+        node.bench.pass(TRIAL);
         let now = node.bench.now();
         slow.iter().cycle().take(30).for_each(|&link| node.bench.peer(link).link.round_trip.sample(now, ms(600)));
         assert_eq!(node.review().contains(&Change::Unsubscribe(ALICE)), is_left);
@@ -85,6 +86,7 @@ fn one_whose_answers_queue_is_left_but_not_if_all_queue_or_it_is_merely_full() {
 #[test]
 fn when_all_paths_grow_longer_the_one_that_is_sampled_most_is_not_blamed() {
     let mut node = Node::subscribed_to_alice();
+    node.bench.pass(TRIAL);
     let now = node.bench.now();
     for link in [ALICE; 10].into_iter().chain([BOB, CAROL]) {
         node.bench.peer(link).link.round_trip.sample(now, ms(800));
