@@ -1,45 +1,55 @@
 # Journal
 
-One entry for each decision that shaped Tidewire: the problem, what was tried, the numbers, and the wrong guesses.
-
-**The first commit that did the job from start to finish is `ac8c8c6`.** Later work is measured against it. It delivered
-7,000 tx/s to 120 processes at 13.0 B of overhead, and had most of the bugs told of below.
+One entry for each decision that shaped Tidewire. Each opens with the problem, the choice and the number that settled it, and goes on to
+the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our few terms.
 
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
-[docs/results.md](../docs/results.md).
+[docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
+7,000 tx/s to 120 processes at 13.0 B of overhead. The protocol's control layer was later replaced, and the first design ends at `d40050c`.
 
-| The protocol as it is | |
+## Ten to read first
+
+1. [time-in-the-id](time-in-the-id.md): the idea that the rest follows from.
+2. [baselines](baselines.md): what flooding and Erlay cost at their best.
+3. [flood](flood.md): why a node hears of a transaction from a few peers, however many it has.
+4. [short-ids](short-ids.md): how 20 bits are enough.
+5. [reconcilers](reconcilers.md): PinSketch against rateless IBLTs and ranges, and where it loses.
+6. [salts](salts.md): what can be forged without them.
+7. [slow-nodes](slow-nodes.md): why timeouts could not be mended.
+8. [second-design](second-design.md): what replaced them, and what that did and did not gain.
+9. [windows](windows.md): the one rule at its centre.
+10. [audit-of-promises](audit-of-promises.md): what an outsider found, and which tests had been eased.
+
+## All entries
+
+| The protocol | |
 |---|---|
-| [second-design](second-design.md) | Why the first design was replaced, by what, and what that has and has not gained |
-| [windows](windows.md) | How much a peer may owe, and a queue that fed itself |
-| [saying-busy](saying-busy.md) | One definition of lateness, and whose word shuts the door |
-| [thin-uplinks](thin-uplinks.md) | Telling a thin line from a cut and from a siege |
-| [siege](siege.md) | The attackers against the second design: a hidden gap, a starved budget, and forged receipts |
-
-The entries below were written of the first design. Their findings led to the second, but many of their rules are gone.
-
-| The first design | |
-|---|---|
-| [flood](flood.md) | Two feeds, how they are chosen, batches, and the settling delay |
-| [gaps-in-the-flood](gaps-in-the-flood.md) | A network that grew node by node flooded only one way; and feeds that fall silent |
-| [custody](custody.md) | A node that sat on what it had accepted |
-| [stragglers](stragglers.md) | Children that set out late had a large network racing its own flood |
-| [slow-nodes](slow-nodes.md) | A node that is itself the slow one, and two remedies that attackers could use |
-| [push](push.md) | Bodies sent unannounced, in five ways: faster, and not adopted |
-| [short-ids](short-ids.md) | From 32 bits to about 18 |
-| [repair](repair.md) | Who decodes, who lists, and in what order leads are followed |
-| [wrong-clocks](wrong-clocks.md) | Finding a miss when every probe differs |
-| [trusting-the-clock](trusting-the-clock.md) | Letting peers and the folder refute a node's clock, without letting them set it |
-| [healing](healing.md) | Noticing a partition, and meeting again after it |
-| [discovery](discovery.md) | Passing addresses on, and what an attacker gains by it |
-| [hostile-peers](hostile-peers.md) | Seventeen attackers, what they broke, one rule against most of them, and making the limits hold |
-| [readiness](readiness.md) | When a node may say that it has caught up: whose probes count, how they are dated, and the last look |
-| [wiped-nodes](wiped-nodes.md) | Nodes that had lost everything vouched for each other |
-| [censorship](censorship.md) | A ground twin, and a claim that could be renewed for ever |
-| [stuffed-slices](stuffed-slices.md) | A digest that can be added to, and the costs in the flood and the repair that hid behind it |
+| [time-in-the-id](time-in-the-id.md) | Why an ID begins with its time |
+| [short-ids](short-ids.md), [salts](salts.md) | From 32 bits to about 18, and who chooses each salt |
+| [reconcilers](reconcilers.md), [pinsketch](pinsketch.md) | Which scheme reconciles a slice, and making it cheap |
+| [estimating](estimating.md), [failed-decodes](failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
+| [second-design](second-design.md) | Why the first control layer was replaced |
+| [windows](windows.md) | How much a peer may owe |
+| [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [siege](siege.md) | A node with one honest peer among 32 |
+| [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |
-| [overload](overload.md) | When to say `busy`: a vote, a door that reopens by degrees, and telling a thin uplink from a cut |
-| [pinsketch](pinsketch.md) | Sketches twenty times as fast to build |
+| [readiness](readiness.md), [wiped-nodes](wiped-nodes.md) | When a node may say that it has caught up |
+| [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
+| [discovery](discovery.md), [partitions](partitions.md) | Finding peers, and finding them again |
+
+| Code that is gone | Its lesson |
+|---|---|
+| [slow-nodes](slow-nodes.md) | What a node learns of its own slowness from peers, they can fake |
+| [hostile-peers](hostile-peers.md) | Write the attackers first. A score needs a rule for each way of gaming it |
+| [censorship](censorship.md) | No wait may be one that an attacker can renew |
+| [overload](overload.md) | A cut, a thin uplink and an attacker all look like lateness |
+| [custody](custody.md) | Do not infer delivery. Acknowledge it |
+| [flood](flood.md), [push](push.md) | Two upstream peers are enough; and a tree that pushes bodies is fast, but fragile |
+| [gaps-in-the-flood](gaps-in-the-flood.md) | One-way subscriptions fail in a network that grew node by node |
+| [wrong-clocks](wrong-clocks.md), [stragglers](stragglers.md) | No waiting time makes a slice final |
+| [healing](healing.md) | Work that grows with a backlog feeds on itself |
+| [repair](repair.md) | Which end decodes, and which lists |
 
 | The node | |
 |---|---|
@@ -47,7 +57,7 @@ The entries below were written of the first design. Their findings led to the se
 | [store-failed-reads](store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
 | [parents-after-damage](parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
 | [store-time-bomb](store-time-bomb.md) | A minute that an attacker has spread over every segment |
-| [audit-of-durability](audit-of-durability.md) | The ways to lose data that an outsider found |
+| [audit-of-durability](audit-of-durability.md) | Destroy nothing on evidence that may pass |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](clean-stop.md) | What a stopping node waits for, and what that proves against liars |
@@ -73,7 +83,7 @@ The entries below were written of the first design. Their findings led to the se
 |---|---|
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](audit-of-promises.md) | An outsider's recorder, what it found, and which tests had been eased |
-| [fleet](fleet.md) | One verdict from many machines that never compare notes |
+| [fleet](fleet.md), [fleet-runs](fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [fleet-real-network](fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](html-report.md) | A page that may be forwarded without its author |

@@ -1,12 +1,14 @@
-# An audit of durability: what it found, and why our tests had not
+# Destroy nothing on evidence that may pass
 
-Someone who had written none of the code listed the promises, ran real nodes with a library that gave them wrong clocks
-and failing reads, and judged what clients saw. Kills, pauses, partitions and losses of power were what we had built for.
-These were not (at `a265040`):
+**The problem.** Our tests covered kills, pauses, partitions and losses of power. Someone who had written none of the code gave real nodes wrong clocks and failing reads, and found seven faults, three of which lost accepted data.
+**The choice.** Never destroy data on evidence that may pass. A clock only hides, a failed read proves nothing, and the record of what is synced is itself synced.
+**The number.** Reads that failed for 1.5 s had lost 200 of 200 transactions. The one remedy with a price, a second sync, adds up to 0.6 ms to the median OK.
+
+At `a265040`:
 
 | Fault | What happened | Why no test of ours saw it |
 |---|---|---|
-| Reads fail for 1.5 s | 200 of 200 lost: the janitor rewrote the segment from zeros | Our simulated disk had bad sectors, but none that got better |
+| Reads fail for 1.5 s | 200 of 200 lost: the compactor (`janitor.rs`) rewrote the segment from zeros | Our simulated disk had bad sectors, but none that got better |
 | A restart with the clock 3 h ahead | 200 of 200 deleted on opening | The protocol's tests moved the clock of a running node; the store's believed any time that they were given |
 | That clock is put right | `clock` for every submission, until a restart | "The floor never moves back" was a stated rule, so the tests enforced it |
 | A loss of power and one flipped bit | 190 of 200 cut off, and nothing logged | We knew, and had listed it as a limit. Power and damage were tested apart |

@@ -1,6 +1,11 @@
-# What the search for bugs has found
+# Searching for bugs by seed
 
-`tidewire-lab sim search --seeds A..B` is described in [the simulator's page](../docs/simulator.md). A seed replays a failure
+**The problem.** Scenarios test the faults that we thought of.
+**The choice.** `tidewire-lab sim search` lets each seed draw a network, a load and faults, and demands every promise afterwards. A failing seed replays exactly.
+**The number.** The first 3,400 seeds failed 12 times, and the next 10,000 failed 20. After the fixes, two runs of 10,000 or more had no failure.
+
+The bugs below were in the first design (`d40050c` and before), and most of their fixes went with it. **The lesson:** nearly all were a timer or a threshold that mistook one fault for another.
+[The simulator's page](../docs/simulator.md) describes the search. A seed replays a failure
 only at the commit where it was seen, so each is given with its commit. That a seed passes after a change is weak
 evidence, since any change throws the dice again; what counts is that its kind stops turning up.
 
@@ -21,12 +26,12 @@ The last fixes were made with the second run's failures in hand, so only the las
 | 543, 895, 1282 | `f643915` | A few transactions took 40 s or more, or never came, once the repair's one budget was in debt | Pass since `eff48cd` split the budget and capped its debt |
 | 1042, 1595, 1828, 2147, 2355 | `f643915` | With short IDs of 9 to 16 bits and thousands of transactions a second, the heal took up to 72 s or never ended. The cause was not traced | Pass since `355f8f3` changed how collisions are handled |
 | 373, 705, 2546 | `742ddfb` | **Locked out.** While some nodes are down, the rest fill each other's inbound slots. A full listener makes room only for a peer that it lost to silence, not one that was killed, so those that come back stay alone, or form a network of their own, for good | Fixed in `24abe54`: a stranger may displace a junior peer every 10 s |
-| 1591, 2219, 2688, 2763 | `742ddfb` | **A miss hides among wrong clocks.** The last of a backlog took 32 to 42 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one doubtful lead among many. Seed 2157 at `f643915` was alike | `ad7edc4` searched harder. That made it rarer, but missed the cause: see *starved* below |
-| 1286, 2591 | `742ddfb` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes feed only each other, and do not blame their feeds because at that rate the repair brings transactions too late to count as fresh | Not traced. Not seen in 31,000 runs since, after several changes to how feeds are judged |
+| 1591, 2219, 2688, 2763 | `742ddfb` | **A miss hides among wrong clocks.** The last of a backlog took 32 to 42 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one differing range among many. Seed 2157 at `f643915` was alike | `ad7edc4` searched harder. That made it rarer, but missed the cause: see *starved* below |
+| 1286, 2591 | `742ddfb` | **Slow for good after most nodes restart.** With default settings and about 30 tx/s, delivery still takes 10 to 11 s at p99 half a minute later, and 4% to 12% of arrivals come by the repair. Probably some nodes subscribe only to each other, and at that rate never notice | Not traced. Not seen in 31,000 runs since, after several changes to how upstream peers are judged |
 | 90, 1747, 3070 | `742ddfb` | **Busy when cut off.** A node whose peers stop hearing it answers `busy` until it judges them silent, though a node that is cut off is not busy. In one-way partitions that was up to 41% of the run's answers | Fixed in `7e7191d`: a queue that is stuck is no evidence, only one that moves slowly |
 | Not kept | Before `83ae715` | **Busy after a short cut.** The queue behind it looked like overload while it emptied | Fixed in `83ae715`: a sign must last 0.8 s |
-| 1132, 2697, 3540, 3573, 3775, 3897, 4555, 5434, 7578, 8256, 9818 | `19e2c12` | **Busy after two short cuts.** In the five that were read, cuts or pauses ended within a second or two of each other. Each let out a burst of late parcels, and two bursts passed for a sign that had lasted. 0.11% to 21% of answers were `busy` | Fixed in `9ec5783`: some one link must be late on four occasions running |
-| 3429, 4230, 5455, 5930, 7963, 8415, 9177 | `19e2c12` | **Starved.** Among wrong clocks, the last few of a backlog took 33 to 43 s. Narrow doubtful trades always went before wide ones, and never ran out. Stretches with few transactions are traded wide, so they were hardly searched | Fixed in `22d9f6d` |
+| 1132, 2697, 3540, 3573, 3775, 3897, 4555, 5434, 7578, 8256, 9818 | `19e2c12` | **Busy after two short cuts.** In the five that were read, cuts or pauses ended within a second or two of each other. Each let out a burst of late bodies, and two bursts passed for a sign that had lasted. 0.11% to 21% of answers were `busy` | Fixed in `9ec5783`: some one link must be late on four occasions running |
+| 3429, 4230, 5455, 5930, 7963, 8415, 9177 | `19e2c12` | **Starved.** Among wrong clocks, the last few of a backlog took 33 to 43 s. Narrow ranges were always sketched before wide ones, and never ran out. Quiet ranges are wide, so they were hardly searched | Fixed in `22d9f6d` |
 
 ### What the last two fixes cost, and a wrong guess
 
@@ -34,15 +39,15 @@ Asking for steadier lateness also notices real overload a little later. In `tide
 --outbound 6 --seed 1 --rate 140 --set network.dial_only_mbit=0.94 --set network.listener_mbit=2.4`, p99 went from 20.1 s to
 23.7 s, against a limit of 30 s.
 
-For the slow heals I blamed chance: stretches were drawn at random, so the last one should take long to come up. I made the
-search a sweep, and nothing changed. A trace of one node's exchanges then showed 60 trades a second, nearly all in the same 50
-busy stretches. Ten seeds of a 12 s partition of three nodes, at 3,800 tx/s with 30% of clocks wrong by up to 58 s, healed in:
+For the slow heals I blamed chance: ranges were drawn at random, so the last one should take long to come up. I made the
+search a sweep, and nothing changed. A trace of one node's exchanges then showed 60 sketches a second, nearly all in the same 50
+busy ranges. Ten seeds of a 12 s partition of three nodes, at 3,800 tx/s with 30% of clocks wrong by up to 58 s, healed in:
 
 | | Fastest | Median | Slowest |
 |---|---|---|---|
 | Before | 9.5 s | 39 s | 54 s |
 | The sweep alone | 27 s | 44 s | 54 s |
-| No preference for narrow trades | 5.9 s | 7.8 s | 11.5 s |
+| No preference for narrow ranges | 5.9 s | 7.8 s | 11.5 s |
 | **Both** | 5.4 s | 7.9 s | 9.2 s |
 
 The sweep stays for the tail, on thin evidence: without it, seed 5455 took 31.5 s, and with it 19.7 s.
@@ -80,8 +85,8 @@ The first two were in the first 300 seeds, and the test network would have met t
   a node still has whatever is within 2 s of expiry, since it may rightly have dropped it. But a node that had really lost one
   fetched it again. Now exactly those that the node did not list on restarting may be admitted once more.
 - **A transaction was owed though its parent had been wiped out** (seed 100, at `f643915`). The only copies of a parent and its
-  child were wiped while the child lay parked at a third node, which admitted it when the parent expired. The checker took
+  child were wiped while the child lay as an orphan at a third node, which admitted it when the parent expired. The checker took
   that for a late delivery. Now a transaction whose accepting node was wiped is owed only if some node holds it with its ancestors.
 - **Such an orphan was owed though it had no time left** (seeds 2057 and 2768, at `19e2c12`). In 2057 every node was wiped within two
-  seconds. Children parked at the survivors of the first wave were admitted when their parents expired, and expired themselves 0.2 to
+  seconds. Orphans at the survivors of the first wave were admitted when their parents expired, and expired themselves 0.2 to
   2 s later. Now an orphan that expires before it would be due is not owed (`16d483e`).

@@ -1,7 +1,9 @@
 # A client that sees a payment through
 
-The first client made one request a call. That suits the test network, which must see every `busy`, but it left each
-wallet's author to get retries right. `Network` is a second layer over it, and `Client` is unchanged but for a token.
+**The problem.** A wallet must retry, change nodes, and sometimes stamp a payment anew. Each new stamp is a second transaction, and the first may still spread.
+**The choice.** The client stamps anew only after a whole round in which every node that answered found the stamp too old.
+**The number.** With one of two nodes killed under load, 30,000 of 30,000 payments arrived, and none twice.
+
 The alternatives below were reasoned about, not built.
 
 ## When to wrap a payment anew
@@ -38,7 +40,7 @@ first member, since an ID begins with its stamp.
 
 The pass is the weak point. `tidewire watch --no-follow --json` read 30,000 small transactions in 0.37 s, so a full
 pool of 50 million would take on the order of ten minutes. Comparing `/v1/digest` with what was delivered could skip the
-stretches that agree, but the stream cannot yet be asked for a stretch of time.
+ranges that agree, but the stream cannot yet be asked for a range of time.
 
 A frozen node, a node cut off from its peers and a quiet network all look alike: no lines. Heartbeats would add a kind of
 line that existing readers do not expect, and reopening a quiet stream would restart a sparse sample's scan for ever. So

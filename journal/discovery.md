@@ -1,8 +1,10 @@
-# Discovery: passing addresses on, and what an attacker gains by it
+# Passing addresses on
 
-Until now a node dialled only its seeds. The aims: 10,000 nodes that know three seeds must all find 32 links, an attacker
-must get no more links than his share of the address ranges, and it must cost next to nothing.
-[docs/discovery.md](../docs/discovery.md) has the rules that came of it, and the final figures.
+**The problem.** 10,000 nodes that know three seeds must all find 32 links, when there are only 9 slots for every 8. An attacker must get little more than its share of them, and it must cost next to nothing.
+**The choice.** Addresses travel only in the greeting. A node asks only its outbound peers, counts netgroups and not addresses, and follows a full listener's referral.
+**The number.** 4,000 nodes have all their links in 18.5 s. An attacker with 30% of the listeners gets 47% of a node's links, where the first version gave it 68%.
+
+[docs/discovery.md](../docs/discovery.md) has the rules and the final figures.
 
 ## Addresses only in the greeting
 
@@ -21,11 +23,11 @@ address gains nothing.
 
 ## The attacker's share snowballed
 
-At first each visit did two jobs: it tested an entry, and asked it for more. It seemed safer to ask many strangers than a
-few peers. It is the reverse. A hostile entry names hostile entries, which are visited and asked in turn.
+At first each feeler connection did two jobs: it tested an entry, and asked it for more. It seemed safer to ask many strangers than a
+few peers. It is the reverse. A hostile entry names hostile entries, which are dialled and asked in turn.
 
 `cargo run --release -p tidewire-protocol --example eclipse`: his share of 32 links drawn from a day-old book, and the
-eclipses in 1,000 draws, when each of his addresses has its own range.
+eclipses in 1,000 draws, when each of his addresses has its own netgroup.
 
 | His share of the listeners | 10% | 30% | 50% | 70% |
 |---|---|---|---|---|
@@ -35,11 +37,11 @@ eclipses in 1,000 draws, when each of his addresses has its own range.
 That is still more than his share *f*. Hostile peers name only their own and honest ones name a fair sample, which tends
 to 2*f* - *f*². I expect it to fall back towards *f* as the book comes to hold every listener, but have not run that long.
 
-The same program found that I had counted addresses in two places where I should have counted ranges: in choosing what to
-test, and in deciding that the book had enough. With 90% of the addresses in 16 ranges, he got 71% of a new node's 8 links
-and 21% of an old one's. Counting ranges made that 53% and 0.9%.
+The same program found that I had counted addresses in two places where I should have counted netgroups: in choosing what to
+test, and in deciding that the book had enough. With 90% of the addresses in 16 netgroups, he got 71% of a new node's 8 links
+and 21% of an old one's. Counting netgroups made that 53% and 0.9%.
 
-With a hostile seed as well, one trial never filled its links at all. The node stuck at 17, the seed and one in each hostile range. It asked only
+With a hostile seed as well, one trial never filled its links at all. The node stuck at 17, the seed and one in each hostile netgroup. It asked only
 them, and no longer asked the honest seeds, which were full. Now one dial in eight to a listener that keeps refusing asks again.
 
 ## A lost peer may only take its own slot back
@@ -92,7 +94,7 @@ The same command as above, single runs. The warm-up is 14 s again; the rate is s
 | | 4,000 | 1 | 5.5 s, 10.3 s, 16.3 s, 25.5 s |
 | And its inbound peers are no longer named first (`af43d2d`) | 2,000 | 0 | 4.3 s, 7.5 s, 11.5 s, 15.8 s |
 | | 4,000 | 0 | 4.5 s, 7.8 s, 11.8 s, 17.3 s |
-| And a referral counts only if unasked, and into a range not heard of (kept) | 2,000 | 0 | 4 s, 7.5 s, 12.3 s, 17.3 s |
+| And a referral counts only if unasked, and into a netgroup not heard of (kept) | 2,000 | 0 | 4 s, 7.5 s, 12.3 s, 17.3 s |
 | | 4,000 | 0 | 4.3 s, 8 s, 12.5 s, 18.5 s |
 
 Naming the inbound peers, the last step of the table before, did harm: those of a full listener came early, and are full too.
@@ -100,12 +102,12 @@ The load is as uneven as ever. Addresses cost 0.00 B a transaction in the last 5
 
 Nobody says how much room he has, so there is nothing to lie about, and a hostile listener can only pass on a slot that he
 could have taken. I thought that this made referrals harmless, and `eclipse` showed otherwise. An honest listener's answer is
-a sample of *addresses*, so it gave a few crowded ranges a second chance beside the draw. Hence the last row.
+a sample of *addresses*, so it gave a few crowded netgroups a second chance beside the draw. Hence the last row.
 
 | His share of a new node's 8 links (`eclipse` arguments) | Before | `f0eb0c3` | Kept |
 |---|---|---|---|
-| 90% of the addresses in 16 ranges (none) | 52% | 72% | 52% |
-| 10% in many ranges, half the honest listeners full (`300 0.5 0`) | 28% | 18% | 18% |
+| 90% of the addresses in 16 netgroups (none) | 52% | 72% | 52% |
+| 10% in many netgroups, half the honest listeners full (`300 0.5 0`) | 28% | 18% | 18% |
 | The same, and one hostile seed in three (`300 0.5 1`) | 75% | 47% | 55% |
 
 The last two improve because a slot that an honest listener refused used to go back to the book, where the attacker never

@@ -1,9 +1,12 @@
 # Fuzzing past the checksums
 
-The decoders already had property tests, which mangle a few bytes of valid examples, and the relay had a trial among
-random peers. Neither learns from what it reaches. [docs/fuzzing.md](../docs/fuzzing.md) has the targets that do.
+**The problem.** Random bytes fail the first checksum, tag or handshake, so a fuzzer never reaches the code behind them.
+**The choice.** The targets hold the keys and mend the checksums. Nothing is switched off, so what is fuzzed is what ships.
+**The number.** That reached 92% of the lines, and within three minutes found a file that made the store ask for 150 GB.
 
-## Three doors that noise does not open
+[docs/fuzzing.md](../docs/fuzzing.md) describes the targets.
+
+## Three checks that noise does not pass
 
 The alternatives here were only reasoned about.
 

@@ -1,13 +1,15 @@
 # What the API does when it runs short
 
+**The problem.** Any client can send 4 MiB less a byte and stop, or open a stream and never read it. A few of those could take all of the API's memory.
+**The choice.** Memory is lent as bytes really move. When it runs out, the node hangs up on whoever has sat on theirs for over a second.
+**The number.** Beside 300 stalled streams, an honest read takes 0.11 s, where waiting for memory had made it 11.2 s.
+
 ## Memory and connections
 
-Any client can send 4 MiB less a byte and stop, or open a stream and never read it. With a plain limit, a few such
-clients hold all of it and everyone else is refused; a timeout only sets how often they must reconnect; and quotas by
+With a plain limit, a few such clients hold all the memory and everyone else is refused; a timeout only sets how often they must reconnect; and quotas by
 address mean nothing behind a proxy. Those three were only reasoned about.
 
-So memory is lent as bytes really come or go, and when it runs out, the node hangs up on whoever has sat on theirs for
-more than a second. A new connection always gets in, and the quietest one goes, [unless it waits for the node](retry-storms.md). The lobby of unfinished handshakes works alike.
+A new connection always gets in, and the quietest one goes, [unless it waits for the node](retry-storms.md). Unfinished handshakes with peers are treated alike.
 
 The check, on a node with 150,000 transactions: open each crowd in turn, wait 1.2 s, then submit a batch and read
 `/v1/admissions?follow=false&sample=1000`. One run each; memory is the peak so far.
@@ -48,20 +50,22 @@ The store notices a backlog of bytes, but at a low rate a hung sync would take m
 900 ms for its sync and is then told `busy`, and while any sync is 700 ms late, newcomers are told at once. A repeat of what is
 already on the disk is still `accepted`. Both were 2 s at first; [testnet-faults.md](testnet-faults.md) says why they fell.
 
-## Readiness without peers
+## Three smaller rules
+
+### Readiness without peers
 
 A node is ready when it has a peer, has caught up and has room. There is one exception: a node with no seed and no
 `--listen` can never have a peer, so it is ready whenever it has room, and warns at the start that it stands alone. The first version
 had no exception, and failed the acceptance check in which a lone node fills up, empties by expiry, and must be ready again.
 
-## Denying nothing after a start
+### Denying nothing after a start
 
 A wiped node answered 404 for what it had once accepted, gave a part of the pool as the whole, and told a wallet that repeated a
 payment to stamp it anew. Now it refuses those answers until it has first caught up. It does not go back to refusing when it
 falls behind later, or whoever could keep a node from being ready could also take its reads away. The price: a node that
 restarts cut off from its peers says `busy` to every old stamp until it is linked again.
 
-## Web pages
+### Web pages
 
 Loopback does not keep out a page in a browser on the same machine. Asking for `application/octet-stream` would stop a plain
 cross-origin post, but would break `curl --data-binary`, and does nothing against DNS rebinding. So a node without a token refuses any

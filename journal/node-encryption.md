@@ -1,9 +1,8 @@
 # How links are encrypted
 
-## The problem
-
-Links must be encrypted and authenticated, between strangers, with no certificates. The whole overhead is about 11 B per
-transaction, and every byte of framing counts towards it.
+**The problem.** Links must be encrypted between strangers, with no certificates, and every byte of framing counts as overhead.
+**The choice.** Noise XX over TCP, with all that is ready in one frame.
+**The number.** It costs 0.62 B for each transaction, and 2% of the CPU.
 
 ## The options
 
@@ -15,7 +14,7 @@ Only the first was built. The others were reasoned about.
   which is about three transactions, and its acknowledgements run in our process, on our CPU.
 
 We took Noise. What QUIC's streams would have given comes instead from `TCP_NOTSENT_LOWAT`, and from telling the
-protocol of a parcel only once the socket has taken it. XX rather than a pattern with fewer messages, because a
+protocol of a batch only once the socket has taken it. XX rather than a pattern with fewer messages, because a
 seed's key is not known beforehand; its three messages also let both ends time a round trip for nothing.
 
 ## What it costs
@@ -33,5 +32,5 @@ to run on processors without them, ChaCha would be the better choice, and costs 
 
 ## What it does not do
 
-Nothing ties an address to a key, so whoever controls the path can answer in a listener's place. To the protocol that
+Unless the operator [pins a key](pins-and-bans.md), nothing ties it to an address, so whoever controls the path can answer in a listener's place. To the protocol that
 is one more hostile peer.

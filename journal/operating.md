@@ -1,29 +1,8 @@
-# Operating: what the node says, and what trying the runbook showed
+# Trying the runbook and the alerts
 
-## Decisions
-
-**One limit on the log, in its formatter.** The driver had a throttle for each of three warnings; the store and the
-sockets had none, and every new warning would have had to remember one. Now each place in the code has five lines and then
-one a minute. One allowance for the whole log was the other option, only reasoned about: a noisy peer would use it up, and
-hide the line about the disk.
-
-**Rates are worked out by the node**, from a sample each second. `tidewire status` could have asked twice and subtracted,
-but would then take seconds, and could not know how far catching up had come before it was run.
-
-**Metrics are written by hand**, in 80 lines. The library that we used writes only OpenMetrics, where a counter's help is
-filed under its name without `_total`, and `promtool check metrics` in Debian reads only the older format. We were
-already copying plain integers into the library for each scrape, so dropping it lost nothing.
-
-**Alerts are tried on ailing nodes.** A rule's unit test feeds it series that the same person made up, so it passes with a
-misspelled name. `deploy/tests/check.py` starts a node for each ailment, and takes 28 s on two cores. Nine of the twelve
-alerts are raised that way. The other three need many minutes or heavy traffic, and have unit tests, with their series
-looked up in the real Prometheus.
-
-**`verify` changes nothing.** A `--repair` would be a second way to rewrite segments, and a running node already mends
-whatever it reads. So the runbook has it read everything.
-
-**Licences** are checked by cargo-deny, which took 201 s of CPU to build without optimising. Its first run found an MPL
-crate, brought in to find the user's data folder. Two lines do that now.
+**The problem.** A runbook that has never been tried is a guess, and so is an alert that has never fired.
+**The choice.** Carry out each procedure on real nodes, and raise each alert from a node that really has the fault.
+**The number.** Eight drills found three faults, of which one lost payments. Nine of the twelve alerts of that time were raised for real, in 28 s.
 
 ## The drills
 
@@ -52,6 +31,31 @@ ready, and its peers would not take the payment. Three hours behind, the payment
 was put right. A client that stamps by the node's clock does not notice. The status, the log and an alert now tell of it.
 Refusing clients is the cure, but at first seemed to let lying peers switch a node off. It does not if it takes *all* the
 outbound peers to say so, and that is now the rule.
+
+## Smaller decisions
+
+**One limit on the log, in its formatter.** The driver had a throttle for each of three warnings; the store and the
+sockets had none, and every new warning would have had to remember one. Now each place in the code has five lines and then
+one a minute. One limit for the whole log was the other option, only reasoned about: a noisy peer would use it up, and
+hide the line about the disk.
+
+**Rates are worked out by the node**, from a sample each second. `tidewire status` could have asked twice and subtracted,
+but would then take seconds, and could not know how far catching up had come before it was run.
+
+**Metrics are written by hand**, in 80 lines. The library that we used writes only OpenMetrics, where a counter's help is
+filed under its name without `_total`, and `promtool check metrics` in Debian reads only the older format. We were
+already copying plain integers into the library for each scrape, so dropping it lost nothing.
+
+**Alerts are tried on ailing nodes.** A rule's unit test feeds it series that the same person made up, so it passes with a
+misspelled name. `deploy/tests/check.py` starts a node for each ailment, and takes 28 s on two cores. Nine of the twelve
+alerts are raised that way. The other three need many minutes or heavy traffic, and have unit tests, with their series
+looked up in the real Prometheus.
+
+**`verify` changes nothing.** A `--repair` would be a second way to rewrite segments, and a running node already mends
+whatever it reads. So the runbook has it read everything.
+
+**Licences** are checked by cargo-deny, which took 201 s of CPU to build without optimising. Its first run found an MPL
+crate, brought in to find the user's data folder. Two lines do that now.
 
 ## Not tried
 

@@ -1,13 +1,10 @@
 # PinSketch: making sketches cheap
 
-## The problem
+**The problem.** Every reconciliation has [a fresh salt](salts.md), so its sketch is built from nothing. An earlier survey put libminisketch at 4 to 6 ns for each element and syndrome, and the one Rust crate needed libclang.
+**The choice.** Our own PinSketch, which multiplies whole vectors without carry.
+**The number.** 0.21 ns for each element and syndrome, and 9.3 µs to decode 16 differences. The aims were 1 ns and 60 µs.
 
-Every reconciliation uses a fresh salt, so a sketch cannot be kept up to date. It is built from nothing each time, over
-10 to 16,000 short IDs at a capacity of 4 to 48. Then it is decoded, with up to 32 differences, and often in vain.
-
-An earlier survey put libminisketch at 4 to 6 ns per element per unit of capacity, and found one Rust crate, which needs
-libclang and does not use carry-less multiplication. I did not repeat that survey. The targets were 1 ns for building,
-and 16 and 60 µs for decoding 8 and 16 differences.
+I did not repeat that survey. [Another entry](reconcilers.md) compares PinSketch with other schemes.
 
 All figures below are medians from one run for each step, on a shared AMD EPYC (Zen 5), of
 

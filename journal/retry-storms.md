@@ -51,5 +51,5 @@ withdraws its batch in the same way. Once the driver has it, the answer is alway
 `cargo mutants` made 164 changes to the node's submit path and 72 to the protocol's `intake.rs`. Of those that compiled, the
 tests missed 19 of 143 and 18 of 64. Among them: a body of unstated length had no limit, a child was refused after 900 ms, a full
 pool took a peer's transaction, and a client that hung up withdrew nothing. With tests for those, 5 and 11 of the 37 are left.
-Most move a limit by one, or change when a parked child's parent is asked for and how the child is announced. One admits
-a parked child to a pool that its parent has just filled.
+Most move a limit by one, or change when an orphan's parent is asked for and how the child is announced. One admits
+an orphan to a pool that its parent has just filled.

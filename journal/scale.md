@@ -1,12 +1,12 @@
 # Measuring at full size
 
-The store had only been measured without a node around it, and no network beyond the peak. The figures are in
-[results-scale](../docs/results-scale.md). This is how they were got, and what they changed.
+**The problem.** A full pool takes two hours to fill through the API, which refuses old stamps. So the store had been measured only without a node around it, and no network beyond the peak.
+**The choice.** `tidewire-lab scale` writes the history through the store, on a clock that runs fast, and starts real nodes on the result.
+**The number.** Two hours take five minutes. The first runs found a late node's disk at 1.6 times its bodies, which is now 1.35.
 
 ## Two hours in five minutes
 
-Filling a node through its API would take two hours, since it refuses old stamps. So `tidewire-lab scale` writes the history through
-the store, on a clock that starts a lifetime ago and runs until it catches up, and starts real nodes on the result. Sealed segments
+The figures are in [results-scale](../docs/results-scale.md). Sealed segments
 are never written again, so three nodes share one copy by hard links. The price is that they share a page cache too, and that only
 the last to delete a segment frees it. The tool keeps its own digests of what it made, so a fast but wrong node fails.
 
@@ -21,7 +21,7 @@ third of that pool, and rewriting one needs a second copy for a moment. That is 
 The other options were only reasoned about. A longer lifetime would hide it, and small networks would still have it. Limiting every
 segment to a 16th of the pool would make every young node seal every second or so. What I chose (`b813371`) ends a segment when it
 reaches into a 16th of a lifetime's slices. It must also be a 16th of the pool, so scattered stamps cannot make many files, and
-a large pool is not affected. The same commit lets the dead take a tenth of the living, not an eighth; I did not measure the two
+a large pool is not affected. The same commit lets expired records take a tenth of the live ones' space, not an eighth; I did not measure the two
 apart. Four runs then gave 1.32 to 1.35.
 
 ## Ten times the peak: a wrong guess
@@ -42,42 +42,21 @@ not separated: they were on fresh memory too, and came before fat LTO and the ch
 
 ## The collapse
 
-The first 60 s run at 70,000 after that collapsed. It needed 64 GB, over twice what had been touched before it, and the host made the
-machine wait for 110 s of CPU in all, against 3 s in the passes at 50,000 and 60,000. That may be what set it off, but I have not shown so.
+This was the first design (`d40050c`). **The lesson:** see which limit is being hit before building a remedy.
 
-What followed is the node's own doing. It skipped 8.9 million announcements and dropped 330,000 parked children, while only 4.9% of
-answers were `busy`. My reading, from the counters and the code: a feed whose parked children pass 8 MB is ignored, which at this
-rate takes under a second; what is skipped orphans more children; and [overload](overload.md) does not take that for a sign, so the
-load goes on. The things to try are a run on memory that has been touched, and counting a crowded feed as being behind.
+The first 60 s run at 70,000 tx/s collapsed: nodes skipped 8.9 million announcements and dropped 330,000 orphans, while only 4.9% of answers were `busy`. The host may have set it off, by stalling the machine
+for 110 s of CPU over fresh memory, since six of six later runs passed. But a pause brought it back in the simulator.
 
-### That reading was mostly wrong
-
-On touched memory six runs of six passed. A pause brings the trouble back in the simulator, with ten nodes. I built both remedies
-before looking at which limit was being hit: parking and the catch-up window that grow with the flood (`55fdb63`), and a vote of
-"behind" after five seconds of ignoring feeds (`65926cc`). With three nodes paused for 3 s, two seeds gave **the very same figures** with and
-without them. With six paused for 5 s the backlog stayed just as high. Most skipped announcements are harmless, too: by reckoning they
-are what piled up during the pause, beyond what may be requested at once.
-
-The counter that I had passed over was `refused_work`. A request for a parent is charged for its whole slice. At ten times the rate there
-are more requests and each costs ten times as much, so honest peers empty the commons of `effort.rs`. Their trades are then refused, and their
-requests answered with nothing, for which they drop the parked children. `4f3e93f` lets that allowance grow with the flood as well.
+I blamed the limit on orphans, and built two remedies: limits that grow with the load (`55fdb63`), and saying `busy` when they are hit (`65926cc`). Two seeds gave **the very same figures** with and without them.
+The counter that I had passed over was `refused_work`. A request for a parent was charged for its whole slice, so at ten times the rate honest peers emptied the shared token bucket for CPU. `4f3e93f` let that grow with the load too.
 
     tidewire-lab sim scenarios/tenfold-stall.toml --seed N --set 'drain="3s"'
 
-| Before (`1d0bd6f`) / with all three | Work refused | Children dropped | Heal, s | Backlog afterwards |
+| Before (`1d0bd6f`) / with all three | Work refused | Orphans dropped | Heal, s | Backlog afterwards |
 |---|---|---|---|---|
 | Seed 2, three paused for 3 s | 2,413 / 0 | 13,029 / 1 | 17.8 / 13.2 | Falls slowly / falls |
 | Seed 3, as the file is | 3,641 / 0 | 5,839 / 6 | 14.0 / 10.3 | Grows to 318,000 until the load ends / back to normal in about 12 s |
 | Seed 4, three for 3 s, `load.chains=0.3` | 8,410 / 1,089 | 211,215 / 0 | 19.1 / 7.0 | Stays near 300,000, with 18% `busy` / falls to a third of its peak, with none |
 
-All six fail by that short drain, which was there to save time; seed 3 passes with the usual one. The vote changed nothing in any run, and
-`13824f2` took it out. The larger parking changed only the run with chains, and was not measured apart from the allowance after that.
-Doubting a peer for 10 ms instead of 3 s shortened two heals by 0.5 and 2.6 s, and was not kept, since attackers would gain by it.
-
-The limits follow what the flood has got *admitted*, so orphans cannot raise them. Under 10,000 tx/s they are as they were.
-
-### Still wrong
-
-- On real processes a stall of half the nodes at 70,000 [still fails](../docs/results-scale.md#with-a-stall), with the machine full.
-- A network that lives on the repair for some other reason still takes that for a heal, and does not say `busy` for up to a minute.
-- Finding a parent in the index, instead of going through its slice, would remove the cost rather than allow it. That was not built.
+All six fail by that short drain, and seed 3 passes with the usual one. The second remedy changed nothing, and `13824f2` took it out. Shorter penalties for peers saved 0.5 and 2.6 s in two heals, and were not kept, since attackers would gain.
+On real processes, a stall of half the nodes at that rate still failed.

@@ -1,9 +1,12 @@
 # Settings: one declaration for each
 
-**The problem.** A node had 18 flags, listed by hand a second time in the documents. Operators wanted a file and variables
-too, and more settings were on their way. Four spellings kept by hand would drift apart.
+**The problem.** A node had 18 flags, and operators wanted a file and variables too. With the documents, that is four spellings to keep in step.
+**The choice.** Declare each setting once, as a flag, and derive the rest from clap's description of it.
+**The number.** It is under 300 lines, and the next three settings needed no work beyond their flags.
 
-**The options**, of which only the last was built. The others were reasoned about.
+## The options
+
+Only the last was built.
 
 | | For | Against |
 |---|---|---|
@@ -12,10 +15,7 @@ too, and more settings were on their way. Four spellings kept by hand would drif
 | Turn the file into arguments, put before the real ones | Tiny | The file would beat the environment, lists would add up, and errors would name flags that nobody typed |
 | **Walk clap's description of the flags**, and give it the file's values as defaults | One declaration, one parser, and clap's own order of precedence | The file is flat; clap's `requires` does not see it; the command line is parsed twice |
 
-It is under 300 lines. `--network`, `--no-discovery` and `--validator-threads` were added afterwards as flags alone, and got
-their variables, keys and documentation with no further work.
-
-**What went wrong.**
+## What went wrong
 
 - Giving *every* flag of a command a variable was fine for `node`, and would have given `submit` a `TIDEWIRE_PARENT`. Now
   only the node's settings have one.

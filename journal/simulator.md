@@ -1,8 +1,10 @@
 # A simulator that holds 60,000 real relays
 
-Kestrel has more nodes than we can run, and a model of the protocol would only confirm our own beliefs. So the simulator
-drives the real `Relay`. The problem is size: 60,000 nodes have 1.9 million links, and 7,000 transactions are 420 million
-admissions. It also has to be deterministic, or a bug that one seed in a thousand shows could never be replayed.
+**The problem.** Kestrel has more nodes than we can run, and a model of the protocol would only confirm our own beliefs. 60,000 nodes have 1.9 million links, and a rare bug must replay from its seed.
+**The choice.** Drive the real protocol code in virtual time, in parallel windows as long as the least latency, over one shared catalog of transactions.
+**The number.** 60,000 nodes take 507 s and 47 GB. On 40 nodes, overhead is within 1% of real processes', and delivery time within 7%.
+
+The figures are of the first design. [Slow processors and TCP](sweep.md) came later.
 
 ## Time
 
@@ -24,7 +26,7 @@ immutable catalog, sorted by ID, which threads read without locks, and a node's 
 transaction. A node that has a whole slice uses the catalog's digest for it, which is exact.
 
 I guessed that incomplete slices would be too rare to matter, and hashed them anew each time. At 60,000 nodes SHA-256 was
-then 27% of the profile during the repair, because probes and surveys ask about the same unfinished slices again and
+then 27% of the profile during the repair, because comparisons ask about the same unfinished slices again and
 again. With each node remembering its last summary of them it was 3%.
 
 ## The network
@@ -37,7 +39,7 @@ more than TCP does, so before measuring anything I replaced it with one that clo
 ## What it costs
 
 `tidewire-lab sim scenarios/sim-kestrel.toml --seed 1` took 507 s, 6,200 s of CPU and 47 GB, on 32 cores of which other work
-had more than half. More than half of the time went after the flood was over, in the protocol's own surveys and trades.
+had more than half. More than half of the time went after the flood was over, in the protocol's own comparisons and sketches.
 
 Another allocator (`mimalloc`) saved 22% of the CPU at 2,000 nodes, and used 21% more memory. That would have brought
 60,000 nodes near the 64 GB that we allow, and would have changed the node too, which is the same program. Not taken.

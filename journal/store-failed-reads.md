@@ -21,7 +21,7 @@ index was built anew from more failed reads, and the empty result was cached.
   The hash tree caches nothing on an error, so it needs no telling afterwards.
 
 The store also has no room until the read works again. The protocol already knew how to wait for room and then catch up, so
-it needed no new state. The janitor repeats the very read that failed before it rewrites anything: otherwise each
+it needed no new state. The compactor (`janitor.rs`) repeats the very read that failed before it rewrites anything: otherwise each
 hiccup would copy every segment that it had touched, and raise the alert for damage.
 
 Looking for siblings found two. A failed read of the watermark made damage look like a torn write, and cut the log there. And

@@ -1,10 +1,8 @@
 # The store's index: on disk, inside each segment
 
-## The problem
-
-Two hours at peak are 50 million transactions. Their IDs alone are 2 GB, and the node may have 256 MB. Yet every
-transaction is looked for before it is admitted, stamps may be two minutes wrong, so that 3,750 slices change at once,
-and after a restart the protocol wants the summary of every slice within seconds.
+**The problem.** Two hours at the peak are 50 million transactions. Their IDs alone are 2 GB, the node may have 256 MB, and every arrival must be looked up.
+**The choice.** Each segment of the log ends with its own sorted index. Memory keeps one fence for each 64 rows, and the open segment.
+**The number.** 51 million transactions take 65 MB of memory and 1.18 times their bodies on disk, and reopen in 0.16 s after a kill.
 
 All figures are from a shared 32-core machine, on `/dev/shm`, one run each unless a range is given, with
 
@@ -13,6 +11,8 @@ All figures are from a shared 32-core machine, on `/dev/shm`, one run each unles
 Times are µs per transaction. They moved by a factor of two with the machine's other load, so compare only within a table.
 
 ## The shape
+
+Stamps may be two minutes wrong, so 3,750 slices can change at once, and after a restart the protocol wants every slice's summary within seconds.
 
 **Chosen:** the open segment is indexed in memory, and a full one gets its sorted index appended to its own file. Memory
 keeps a fence for each 64 rows, and for each slice the segments that it reaches into. The system's cache is the only

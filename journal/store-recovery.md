@@ -1,10 +1,12 @@
 # The store's recovery: telling a torn write from damage
 
-## The problem
+**The problem.** A scan that meets a bad record has two right answers. After a loss of power, what follows may be the child of what was lost, and must go. After damage, it may have been acknowledged, and must stay.
+**The choice.** A file of its own records how far the log has been synced. A gap before that watermark is damage, and one after it is a torn write.
+**The evidence.** The tests cut the power after every write. They caught 14 of 16 planted defects at first, and all now.
 
-A scan that meets a bad record has two right answers. After a loss of power, unsynced pages reach the disk in any order,
-so what follows the gap may be the child of what fell into it, and must go. After damage, what follows may have been
-acknowledged, and must stay. The options below were reasoned about, not measured.
+## The options
+
+These were reasoned about, not measured.
 
 - *Always stop at the gap.* One flipped bit loses up to 64 MiB of acknowledged transactions.
 - *Keep what follows if its parents are held.* That drops acknowledged children of a damaged parent.
@@ -21,7 +23,7 @@ no special case. After a failed sync Linux may call the lost pages clean, so rec
 watermark again before it syncs. Without that, a restart could acknowledge a repeat that is only in the cache.
 
 **Positions are never reused.** A follower can see a record that a crash then takes. Cursors with an epoch would handle
-that, but would need a list of epochs. Each run starts a new segment with a much higher number instead.
+that, but would need a list of epochs. Each run starts a new segment with a much higher number instead. That was not enough, and [cursors now name their run](audit-of-durability.md#cursors-name-their-run).
 
 **Survivors are rewritten in place**, and each record carries the offset that it first had. Appending them to the log
 again would put parents after their children. Punching holes keeps offsets, but at 4 kB for each survivor and only on
@@ -41,7 +43,7 @@ planted 16 defects, one at a time: each sync left out, the gap rule turned eithe
 secret in the checksum, positions reused, a stale summary trusted, a failure forgotten.
 
 The tests caught 14, one of them only by the random test. They missed the folder's sync after a rewrite, and a successful
-write clearing a failure that the janitor had met. I added tests for those three (`b74737b`), and all 16 are caught now.
+write clearing a failure that the compactor (`janitor.rs`) had met. I added tests for those three (`b74737b`), and all 16 are caught now.
 
 Two bugs were found by reading, before the tests existed. A summary counted as current whenever its count matched, so
 losing one transaction and gaining another revived an old one. And a rewritten segment that had lost its index forgot

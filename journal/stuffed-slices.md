@@ -24,7 +24,7 @@ restart the first addition reads the slice once. In `store/tests/store/stuffed.r
 
 ## I had thought that the digest was all of it
 
-This section is about version 2 of the protocol, whose repair *traded* a slice.
+This section is about the first design, whose code is at `d40050c`.
 `tidewire-lab testnet scenarios/rehashing.toml --seed 1`, one run each of a development build, on a machine that was overloaded in every run. CPU is that of the 30 s after the stuffing, and memory is the peak of the worst node.
 The attacker and the pace of its stuffing changed along the way, so only the rows in one group can be compared.
 
@@ -32,21 +32,21 @@ The attacker and the pace of its stuffing changed along the way, so only the row
 |---|---|---|---|
 | *Four nodes, stuffed in 100 s.* No attack | 12.3 | 43 | 0 |
 | The new digest, and entries read a segment at a time | 25.4 | 120 | 31% |
-| And full IDs in the flood, and rests between trades | 17.4 | 103 | 14% |
+| And full IDs in the flood, and pauses between reconciliations | 17.4 | 103 | 14% |
 | *Six nodes, stuffed in 75 s.* No attack | 12.8 | 42 | 0 |
 | Before | 43.8 | 258 | 8.5% |
 | All the above, and a locator | 14.4 | 98 | 0 |
 | And a sixteenth of a segment at a time | 17.0 | 91 | 0 |
-| And the old trade and locator let go first. Only 650,000 got in | 14.3 | 91 | 0.02% |
+| And the old sets and locator freed first. Only 650,000 got in | 14.3 | 91 | 0.02% |
 | *Three million, in 200 s*, without that last step | 22.8 | 165 | 0.44% |
 
-- **The new digest alone gained nothing**: 39% and 209 MB in its first run, against 33% and 126. Trades took its place. Among a million transactions most 20-bit IDs are taken, so the flood missed many of
-  the additions, and each miss had both ends read the slice into memory several times. Now what joins a slice of over 65,536 floods by full ID, the pool hands entries over one by one, and a trade
-  of such a slice is followed by a rest.
+- **The new digest alone gained nothing**: 39% and 209 MB in its first run, against 33% and 126. Reconciliation took its place. Among a million transactions most 20-bit IDs are taken, so the flood missed many of
+  the additions, and each miss had both ends read the slice into memory several times. Now what joins a slice of over 65,536 floods by full ID, the pool hands entries over one by one, and each
+  reconciliation of such a slice is followed by a pause.
 - **The `busy` came from the stuffing itself.** The store gave [no locator](store-time-bomb.md) to so large a slice, so each new transaction was looked for in every segment: 220,000 reads for 20,000 in the test.
   Now one such slice at a time has one.
 
-## Version 3 had to learn it again
+## The second design had to learn it again
 
 The same command and seed, one run each of a development build, again on an overloaded machine. For no attack add `--set hostile.share=0`, and for three million
 `--set hostile.stuffed=3000000 --set 'warm_up="400s"'`.

@@ -1,14 +1,18 @@
 # Checking every transaction on every node, as it happens
 
-**The problem.** A sample cannot show that nothing was lost, and a full record does not fit: a minute at the peak on 120
-nodes is 50 million admissions, and a simulation of 60,000 nodes has 300 million. Reasoned about, and not built: keeping
-each arrival's time and judging afterwards (4 bytes a pair at best), and comparing digests at the end (no order, no times).
+**The problem.** A sample cannot show that nothing was lost, and a full record does not fit: a minute at the peak on 120 nodes is 50 million admissions.
+**The choice.** Judge each admission as it happens, and keep one bit for each transaction and node.
+**The number.** The checker takes 10 million admissions a second, and the whole harness 3.6 cores for 120 nodes at the peak.
 
-**Chosen.** The clients register each transaction before they send it, so the checker knows its parents and size from a
+## How it works
+
+The clients register each transaction before they send it, so the checker knows its parents and size from a
 source that is not a node. Each admission then sets a bit, tests its parents' bits, and raises the transaction's latest
 arrival. The faults are drawn before the run, so an arrival can be classed at once as ordinary or as held back by one.
 With 120 nodes at 7,000 tx/s the whole harness used 3.6 cores, about half of that for the wires
 (`tidewire-lab testnet scenarios/peak.toml --duration 20s --data-dir /dev/shm`, on a machine that was busy with other work).
+
+Not built: keeping each arrival's time and judging afterwards (4 bytes a pair at best), and comparing digests at the end (no order, no times).
 
 **Keeping up with a heal.** In the first heal at full size (`scenarios/partition-even-capped.toml --outbound 8 --seed
 2411961675`, on a machine shared with other work) the harness's timers ran 16 s late at p99, and it said so. I blamed the

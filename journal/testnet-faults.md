@@ -1,6 +1,8 @@
 # Bad disks, lost power and wrong clocks, without root
 
-A kill leaves the page cache, so the test network could not see a missing sync. Nor could it fill a disk or move a clock.
+**The problem.** A kill leaves the page cache, so the test network could not see a missing sync. Nor could it fill a disk or move a clock.
+**The choice.** A hidden command runs the real node on a wrapped disk and clock.
+**The number.** With the sync taken out, 15 kills lost nothing, and 15 such losses of power were caught 73 times.
 
 ## Where the faults live
 
@@ -27,7 +29,7 @@ tidewire-lab testnet --nodes 5 --rate 1000 --duration 15s --warm-up 1s --seed 1 
 
 ## What the first runs found
 
-All had `--nodes 20 --outbound 6 --seed 1`, on a machine that was busy with other work.
+These were faults of the first design. All had `--nodes 20 --outbound 6 --seed 1`, on a machine that was busy with other work.
 
 - **A woken node was ready at once**, lacking 1,785 transactions (`coming-back.toml --rate 700`, one node for each fault).
   It went by probes from before its pause. It now forgets them, and ignores new ones until the end of the pause has settled.

@@ -1,9 +1,12 @@
 # Putting a wide-area network between processes, without root
 
-**The problem.** Overhead and delivery time are the product's two numbers, and a node must not be the witness of either.
-The test network has to delay, cap, cut and count every link from outside, on a laptop, with no privileges.
+**The problem.** A node must not be the witness of its own overhead. The test network has to delay, cap, cut and count every link from outside, on a laptop, with no privileges.
+**The choice.** A SOCKS5 proxy for each node, which models TCP's back-off and its window.
+**The number.** With a window steered towards 25 ms of queue, eight links fill a cap with 52 to 60 ms of delay. A fixed window gave over a second.
 
-**Options, reasoned about but not built.**
+## The options
+
+Only the last was built.
 
 - *Network namespaces with `tc`, or TUN devices.* Real TCP, headers included, but it needs root and Linux.
 - *Delays inside the node.* Cheap, but then the thing measured is not the thing shipped, and it counts its own bytes.

@@ -1,16 +1,19 @@
 # Where a validity rule goes
 
-Kestrel must refuse what is not a signed payment, before it is held or passed on. A signature costs several times what
-relaying does, and a catch-up brings tens of thousands a second. [docs/validator.md](../docs/validator.md) has the result.
+**The problem.** Kestrel must refuse what is not a signed payment, before it is held or passed on. A signature costs several times what relaying does, and a catch-up brings tens of thousands a second.
+**The choice.** The rule runs on its own threads, between the link and the protocol, to which a slow rule is just a slow network.
+**The number.** A check takes 25 to 53 µs, so one batch would have stopped the relay's thread for 5 ms. With three threads, a node catches up at 21,000 to 30,000 tx/s.
+
+[docs/validator.md](../docs/validator.md) has the result.
 
 ## Three places
 
 Only the last was built. The others were reasoned about, from the costs below.
 
-- **In the protocol, at admission.** It is the simplest, and would run in the simulator. But one parcel of 150 payments
+- **In the protocol, at admission.** It is the simplest, and would run in the simulator. But one batch of 150 payments
   would stop the relay's only thread for 5 ms, and a catch-up would take all of it.
 - **As a state of the protocol**: an output that asks for a check, and an input with the verdict. Then a transaction can
-  be neither on its way nor held, which downloads, parking and the repair would all have to know, with a queue to bound.
+  be neither on its way nor held, which downloads, orphans and the repair would all have to know, with a queue to bound.
 - **Before the protocol**, in the task that read it. The link waits for the verdict, so messages keep their order, TCP is
   the queue, and to the protocol a slow rule is a slow network, which it already knows how to bear. It learns one new
   input, `Refused`. The price: a link's probes wait behind its bodies, and a duplicate is checked before it is known to be
@@ -46,7 +49,7 @@ All on an AMD EPYC with a load of 50 or more on 32 cores, at idle priority, so r
 | Fastest | 50 | 42 | 33 | 25 | 30 | 32 | 26 | 23 | 21 |
 | Median | 53 | 45 | 36 | 30 | 32 | 36 | 27 | 28 | 25 |
 
-We had planned on 15 µs, and did not see it. Most of the gain is there by 16, so chunks are 64: a parcel is then work for
+We had planned on 15 µs, and did not see it. Most of the gain is there by 16, so chunks are 64: a message is then work for
 three threads, and no link waits long for its turn.
 
 Real `payments-node` processes, built for release. One was given 60,000 of `payments-wallet sample` at 1,500 tx/s, in

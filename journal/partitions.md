@@ -1,0 +1,39 @@
+# Meeting again after a partition
+
+**The problem.** Perfect reconciliation heals nothing if the two sides never link again. TCP backs off for minutes, each side refills its slots from among itself,
+and by the end of the partition the listeners are full.
+**The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces its stand-in. Listeners remember whom they lost, and make room.
+**The number.** Those rules healed from the first version. The hard part was the partition's *start*, where giving dead links up after 3 s took the worst p99 from 10.3 s to 4.1.
+
+The rules are in `crates/protocol/src/links`. The figures are from the first design, at `d40050c` and before.
+
+## Two cases that were missed
+
+- **A node that starts during a partition** has lost nobody, so it never dialled across. Two addresses that did not answer now count as lost (`22465e1`). Found by reading.
+- **A node that restarts where slots are scarce** found its own taken for good. Every 10 s a full listener now lets a stranger displace a junior peer (`24abe54`). Found by [the search for bugs](bugs-found-by-search.md).
+
+## The start of a partition
+
+A quarter of the nodes lose both upstream peers at once, and each replacement is as likely as not to be across the cut too.
+This is p99 to the last node of the same side, in seconds, by `tidewire-lab sim scenarios/default.toml --seed N`:
+
+| | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Judge an upstream peer against the other, and by 7 s of silence (`451735f`) | 3.8 | 9.1 | **10.2** | 5.3 |
+| And ping one that pauses, prefer a successor that has answered since, and probe sooner | 3.5 | 5.2 | **10.3** | 4.4 |
+| And close a link 3 s after an unanswered ping (`5d39c90`) | 3.5 | 4.6 | 4.1 | 3.8 |
+
+I had guessed that seed 3 was a closed ring of subscriptions. Only the last step moved it, which points to a side that was in pieces until its dead links were replaced.
+
+## The small side
+
+When a tenth of the network is cut off, nine in ten of its links and dials are dead. On real machines at 8 links it needed 10.6 s at p99 to reach itself.
+This is the slowest transaction of `partition-uneven.toml`, simulated with 20 s of it at 700 tx/s, over seeds 1 to 12:
+
+| Give silent links up after 3 s, and make 32 dials at once | Mean, s | Worst |
+|---|---|---|
+| Never | 8.9 | 13.1 |
+| When no peer at all answers | 8.6 | 12.5 |
+| **When three in four are silent** | 7.8 | 10.5 |
+
+I had guessed at nodes with no link at all. The trouble was islands: two listeners and a few nodes, each content with its one live link.
