@@ -68,8 +68,12 @@ impl PaceMeter {
         self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * rate;
         self.lag = lag;
         self.pace = match self.pace {
-            Pace::Behind if self.has_arrears && !(has_shown && rate > SPARE_ROOM * offered) => Pace::Behind,
-            _ if lag.waited > BEHIND_FROM => {
+            Pace::Behind
+                if self.has_arrears && !(crate::on("spare-room") && has_shown && rate > SPARE_ROOM * offered) =>
+            {
+                Pace::Behind
+            }
+            _ if crate::on("behind") && lag.waited > BEHIND_FROM => {
                 context.count(Event::FellBehind, 1);
                 (self.behind_since, self.has_arrears) = (now, true);
                 Pace::Behind
@@ -83,7 +87,8 @@ impl PaceMeter {
     /// Whether it is behind, or well on its way there. A lag that a catch-up may be causing passes by itself.
     pub fn is_strained(&self, load: Load) -> bool {
         let Lag { waited, to_clear } = self.lag;
-        let is_falling_behind = waited > STRAINED_FROM.waited || to_clear > STRAINED_FROM.to_clear;
+        let is_falling_behind =
+            waited > STRAINED_FROM.waited || crate::on("to-clear") && to_clear > STRAINED_FROM.to_clear;
         self.has_arrears || is_falling_behind && !load.is_catching_up()
     }
 

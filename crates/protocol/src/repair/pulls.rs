@@ -84,7 +84,8 @@ impl Pulls {
         {
             let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
             // On long paths the flood takes longer, and is best not raced.
-            let grace = if slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
+            let grace =
+                if crate::on("grace") && slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
             let ripe_at = now + grace + if theirs.is_in_flight { FLIGHT_TIME } else { Duration::ZERO };
             match claims.get_mut(&slice) {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
@@ -110,7 +111,7 @@ impl Pulls {
         terms: &Terms<impl Fn(Slice) -> bool>,
     ) {
         let (Some(source), now) = (self.sources.get_mut(&link), context.now) else { return };
-        let room = match terms.pace == Pace::Lagging {
+        let room = match crate::on("throttle") && terms.pace == Pace::Lagging {
             false => peer.repair.room(now, terms.floor),
             true if peer.repair.owed == 0 && now - source.asked_at >= THROTTLED_INTERVAL => terms.floor,
             true => 0,
@@ -123,7 +124,7 @@ impl Pulls {
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let mut candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
-        if terms.pace != Pace::Behind {
+        if crate::on("newest-first") && terms.pace != Pace::Behind {
             candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };

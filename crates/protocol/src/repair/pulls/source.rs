@@ -65,7 +65,7 @@ impl Source {
         for (&slice, claim) in self.claims.range(..=last) {
             match claim.ripe_at <= context.now && !live.contains(slice) {
                 true if !is_busy(slice) => free.push(slice),
-                true if claim.waited >= patience && !is_own(slice) => overdue.push(slice),
+                true if crate::on("patience") && claim.waited >= patience && !is_own(slice) => overdue.push(slice),
                 _ => {}
             }
         }
@@ -98,7 +98,7 @@ impl Source {
             let is_premature = claim.is_newest && claim.theirs.is_in_flight;
             let mut is_worth_it = || {
                 !is_premature
-                    && self.doubt.level(context.now) > 0.0
+                    && (!crate::on("doubt-ration") || self.doubt.level(context.now) > 0.0)
                     && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
             };
             if prospect == Prospect::Nothing || is_doubtful && !is_worth_it() {
