@@ -85,11 +85,10 @@ impl Admission {
 
     /// Returns what to tell the peers, if that has changed.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_behind: bool, load: Load) -> Option<Strain> {
-        let (now, has_queue) = (context.now, crate::on("queue") && links.has_standing_queue());
+        let (now, has_queue) = (context.now, links.has_standing_queue());
         let has_surged = load.admitted > SURGE * self.admitted.per_second(now);
         let is_borne_out = has_surged || has_queue || load.served > SERVED_SHARE * load.admitted;
-        let one_in =
-            if crate::on("sticky") && self.strain.sees_overload { ALARM_UNTIL_ONE_IN } else { ALARM_FROM_ONE_IN };
+        let one_in = if self.strain.sees_overload { ALARM_UNTIL_ONE_IN } else { ALARM_FROM_ONE_IN };
         let strain =
             Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links, one_in) };
         if strain.sees_overload || has_queue || load.is_lagging || load.is_catching_up() {
@@ -121,7 +120,7 @@ impl Door {
             self.share = (self.share * elapsed.div_duration_f64(DOUBLES_IN).exp2()).min(1.0);
             self.owed += elapsed.as_secs_f64() * (self.share - f64::from(self.is_open));
         }
-        self.is_open = !is_overloaded && (!crate::on("slow-start") || self.share == 1.0 || self.owed > 0.0);
+        self.is_open = !is_overloaded && (self.share == 1.0 || self.owed > 0.0);
     }
 }
 

@@ -69,11 +69,3 @@ pub use relay::Relay;
 pub use status::{Counters, Event, HandoverProgress, PeerStatus, Status, Traffic};
 pub use time::{Instant, Now};
 pub use wire::{MESSAGE_SIZE_MAX, Message, WireError};
-
-/// For one experiment: whether `TIDEWIRE_WITHOUT` leaves this mechanism on.
-#[allow(clippy::disallowed_methods)]
-pub(crate) fn on(mechanism: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEWIRE_WITHOUT").unwrap_or_default());
-    *OFF != mechanism
-}

@@ -16,7 +16,6 @@ const STRAINED_FROM: Lag = Lag { waited: Duration::from_millis(600), to_clear: D
 const BEHIND_FROM: Duration = Duration::from_millis(1500);
 /// What the flood has missed takes this long to show as a backlog.
 const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
-const PROBATION: Duration = Duration::from_secs(20);
 /// A node has caught up when its backlog is less than this much traffic.
 const BACKLOG_SECONDS_MAX: f64 = 1.0;
 /// A node that pulls so many times what the flood offers has room for both. It was a catch-up that put it behind.
@@ -28,7 +27,7 @@ const _: () = assert!(BEHIND_FROM.as_millis() < ANNOUNCEMENT_LIFE.as_millis(), "
 pub(crate) enum Pace {
     #[default]
     Prompt,
-    /// Catching up may be in the flood's way, so that is all but stopped.
+    /// Its upstream peer may be the cause, so another is tried, and none may push.
     Lagging,
     /// The flood alone is too much. Taking part of it would leave holes in every slice and make orphans, so the node
     /// takes none, and pulls everything, oldest first, until it has caught up or shown that it has room to spare.
@@ -57,7 +56,6 @@ pub(crate) struct PaceMeter {
     pub has_arrears: bool,
     lag: Lag,
     behind_since: Instant,
-    behind_at: Option<Instant>,
 }
 
 impl PaceMeter {
@@ -68,12 +66,8 @@ impl PaceMeter {
         self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * rate;
         self.lag = lag;
         self.pace = match self.pace {
-            Pace::Behind
-                if self.has_arrears && !(crate::on("spare-room") && has_shown && rate > SPARE_ROOM * offered) =>
-            {
-                Pace::Behind
-            }
-            _ if crate::on("behind") && lag.waited > BEHIND_FROM => {
+            Pace::Behind if self.has_arrears && !(has_shown && rate > SPARE_ROOM * offered) => Pace::Behind,
+            _ if lag.waited > BEHIND_FROM => {
                 context.count(Event::FellBehind, 1);
                 (self.behind_since, self.has_arrears) = (now, true);
                 Pace::Behind
@@ -81,20 +75,13 @@ impl PaceMeter {
             _ if lag.waited > LAGGING_FROM => Pace::Lagging,
             _ => Pace::Prompt,
         };
-        self.behind_at = if self.has_arrears { Some(now) } else { self.behind_at };
     }
 
     /// Whether it is behind, or well on its way there. A lag that a catch-up may be causing passes by itself.
     pub fn is_strained(&self, load: Load) -> bool {
         let Lag { waited, to_clear } = self.lag;
-        let is_falling_behind =
-            waited > STRAINED_FROM.waited || crate::on("to-clear") && to_clear > STRAINED_FROM.to_clear;
+        let is_falling_behind = waited > STRAINED_FROM.waited || to_clear > STRAINED_FROM.to_clear;
         self.has_arrears || is_falling_behind && !load.is_catching_up()
-    }
-
-    /// Whether it is likely to fall behind again, and so should be nobody's first choice.
-    pub fn was_behind_lately(&self, now: Instant) -> bool {
-        self.behind_at.is_some_and(|at| now - at < PROBATION)
     }
 }
 
@@ -125,7 +112,6 @@ mod tests {
         bench.pass(BEHIND_FOR_MIN);
         assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 1 << 30), Pace::Behind);
         assert_eq!(update(&mut bench, &mut meter, Duration::ZERO, 0), Pace::Prompt);
-        assert!(meter.was_behind_lately(bench.now()) && !meter.was_behind_lately(bench.now() + PROBATION));
     }
 
     #[test]

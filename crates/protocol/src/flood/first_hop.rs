@@ -99,11 +99,7 @@ impl FirstHop {
     ) -> (Vec<Item>, Vec<Dispatch>) {
         let (items, mut dispatches) = (std::mem::take(&mut self.pending), Vec::new());
         // Trying several peers at once finds a prompt one sooner, and in pieces that costs no second copy.
-        let pieces = if crate::on("pieces") && self.is_late(now, links) && !self.uplink.is_limited(now) {
-            SEARCH_WIDTH
-        } else {
-            1
-        };
+        let pieces = if self.is_late(now, links) && !self.uplink.is_limited(now) { SEARCH_WIDTH } else { 1 };
         for batch in items.chunks(items.len().div_ceil(pieces).clamp(1, SHORT_IDS_MAX)).map(Batch::from) {
             self.choose_carriers(now, links, upstream, fanout);
             let receipt = Receipt(self.next_receipt);
@@ -155,11 +151,7 @@ impl FirstHop {
 
     /// Makes a peer a carrier, if it is none yet. Returns what to announce to it.
     pub(super) fn adopt(&mut self, now: Instant, link: LinkId, fanout: usize) -> Vec<Dispatch> {
-        if !crate::on("adoption")
-            || fanout == 0
-            || self.uplink.is_limited(now)
-            || self.carriers.iter().any(|carrier| carrier.link == link)
-        {
+        if fanout == 0 || self.uplink.is_limited(now) || self.carriers.iter().any(|carrier| carrier.link == link) {
             return Vec::new();
         }
         self.carriers.insert(0, Carrier { link, owes_since: None });
@@ -205,7 +197,7 @@ impl FirstHop {
             };
             !sent.is_confirmed && sent.told.iter().all(is_lost)
         };
-        if !crate::on("rebroadcast") || !self.batches.iter().any(is_due) {
+        if !self.batches.iter().any(is_due) {
             return Vec::new();
         }
         self.choose_carriers(now, links, upstream, fanout);

@@ -104,7 +104,7 @@ impl Flood {
         is_wanted: impl Fn(Slice) -> bool,
     ) {
         // The last pushes of the old upstream peer would be duplicates of what a new one is asked for.
-        if crate::on("draining") && !context.config.listens && self.credit.is_draining(context.now, links, link) {
+        if !context.config.listens && self.credit.is_draining(context.now, links, link) {
             return;
         }
         let Some(peer) = links.get_mut(link) else { return };
@@ -234,7 +234,7 @@ impl Flood {
     /// Forgets what is old. Returns the peers that may now be [asked](Self::request) for more.
     pub fn expire(&mut self, context: &mut Context, links: &Links, pace: Pace) -> Vec<LinkId> {
         self.seen.tick(context.now);
-        self.stream.release(context.now, |item| crate::on("hold-back") && self.seen.is_flooded(item.sighting));
+        self.stream.release(context.now, |item| self.seen.is_flooded(item.sighting));
         self.outbox.tick(context.now);
         if pace == Pace::Behind {
             self.requests.shed();
@@ -285,7 +285,7 @@ impl Flood {
         let sole = self.upstream.first().filter(|_| !listens && self.upstream.links().count() == 1);
         self.credit.flush(sender.context, sole, |link| {
             let peer = links.get(link).filter(|peer| peer.features.has(Features::PUSH) && may_push(link));
-            let is_welcome = crate::on("push") && (listens || sole == Some(link) && pace == Pace::Prompt);
+            let is_welcome = listens || sole == Some(link) && pace == Pace::Prompt;
             peer.filter(|_| is_welcome).map_or(0, |peer| peer.flood.room(now, CREDIT_FLOOR))
         });
     }
@@ -336,7 +336,7 @@ impl Flood {
     }
 
     pub fn is_owed_in(&self, slice: Slice) -> bool {
-        crate::on("exclusion") && self.requests.is_owed_in(slice)
+        self.requests.is_owed_in(slice)
     }
 
     pub fn first_hop(&self) -> &FirstHop {
@@ -365,7 +365,7 @@ impl Flood {
     fn welcome(&mut self, sender: &mut Sender, link: LinkId) {
         self.seen.track(link);
         // Every peer is new to such a node, and each would take a copy of what one could pass on to the rest.
-        if !crate::on("rewind") || self.first_hop.is_sole_holder(sender.context.now) {
+        if self.first_hop.is_sole_holder(sender.context.now) {
             return;
         }
         self.stream.rewind().iter().for_each(|batch| self.stream_to(sender, link, batch, false));

@@ -365,7 +365,7 @@ impl Waiting {
     fn check(&self, seen: &Seen) -> Check {
         let Announcement { short_ids, checksum, .. } = &self.announcement;
         let difference = self.long_ids.iter().fold(*checksum, |sum, long_id| sum ^ long_id);
-        if difference == 0 || !crate::on("checksum") {
+        if difference == 0 {
             return Check::Sound;
         }
         // Wide tags are not taken for each other, and one that is named twice has been announced again.

@@ -38,7 +38,7 @@ impl Uplink {
 
     /// So many bytes have been sent since it last flowed, and the first of them are overdue after waiting so long.
     pub(super) fn stalled(&mut self, now: Instant, waited: Duration, bytes: usize) {
-        if crate::on("uplink") && waited > BOTTLENECK_AFTER && bytes >= BOTTLENECK_BYTES {
+        if waited > BOTTLENECK_AFTER && bytes >= BOTTLENECK_BYTES {
             self.window_until = now + WINDOW_LIFE;
         }
     }

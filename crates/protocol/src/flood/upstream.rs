@@ -240,7 +240,7 @@ impl Upstream {
     fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
         let (now, listens) = (context.now, context.config.listens);
         let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
-        let may_try = crate::on("trials") && self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
+        let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
         let is_in_doubt = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
         let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;
         // A peer that was passed over only if there is no other.

@@ -60,8 +60,7 @@ impl<P: Pool> Relay<P> {
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         for body in bodies {
             let age_ms = unix_ms.checked_sub(body.id().created_ms);
-            let is_flooded =
-                !is_pulled || crate::on("reflood") && age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
+            let is_flooded = !is_pulled || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
             let is_sighted = !is_history || age_ms.is_none_or(|age_ms| age_ms < 2 * FLOODED_AGE_MAX_MS);
             let sighting =
                 (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link), is_pulled));

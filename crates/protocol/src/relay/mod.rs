@@ -258,7 +258,7 @@ impl<P: Pool> Relay<P> {
         if let Some(strain) = self.admission.tick(&mut self.context, &self.links, self.pace.is_strained(load), load) {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
         }
-        if crate::on("take-back") && self.flood.first_hop().uplink.is_limited(now) {
+        if self.flood.first_hop().uplink.is_limited(now) {
             self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
         }
         if !self.is_available() {
@@ -269,8 +269,7 @@ impl<P: Pool> Relay<P> {
         self.flood.review(sender, pace, rate, unix_ms);
 
         // One slow link is its own affair. Peers can stage several, but that only sends others elsewhere for a moment.
-        let is_backed_up =
-            crate::on("backed-up") && self.uploads.backed_up(now) >= (self.links.outbound_count() / 2).max(3);
+        let is_backed_up = self.uploads.backed_up(now) >= (self.links.outbound_count() / 2).max(3);
         let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
@@ -336,11 +335,7 @@ impl<P: Pool> Relay<P> {
 
     fn report(&self) -> Report {
         let now = self.context.now;
-        let places_taken = match self.flood.places_taken(&self.context) {
-            _ if !self.is_available() => Report::NO_PLACES,
-            taken if crate::on("probation") && self.pace.was_behind_lately(now) => taken.max(Report::NO_PLACES - 1),
-            taken => taken,
-        };
+        let places_taken = if self.is_available() { self.flood.places_taken(&self.context) } else { Report::NO_PLACES };
         Report { places_taken, pulled: self.repair.rate(now) as u64 }
     }
 }

@@ -23,7 +23,7 @@ impl Repair {
         self.prober.is_uplink_thin = is_uplink_thin;
         self.phase = match self.zones.is_noisy() {
             _ if self.backlog.is_being_pulled(now, conditions.rate) => Phase::CatchingUp,
-            true if crate::on("finishing") && self.backlog.is_real(now) => Phase::Finishing,
+            true if self.backlog.is_real(now) => Phase::Finishing,
             true => Phase::Noisy,
             false => Phase::Calm,
         };
@@ -43,9 +43,7 @@ impl Repair {
         if let Some(link) = heirs.chain(witnesses).find(|&link| is_idle(link)) {
             return Some((link, Depth::Hashes));
         }
-        let is_dry = |link| {
-            crate::on("refill") && is_catching_up && is_idle(link) && self.pulls.is_running_dry(now, links, link)
-        };
+        let is_dry = |link| is_catching_up && is_idle(link) && self.pulls.is_running_dry(now, links, link);
         let usual_depth = match self.phase {
             Phase::Calm => Depth::Hashes,
             // Its backlog may be growing, so what it saw a rotation ago would not do.
@@ -62,11 +60,7 @@ impl Repair {
     /// The outbound peers that a partition seems to have taken, if that is nearly all.
     pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
         let probed_at = |link| self.comparisons.get(&link).map(|it| it.began_at);
-        if crate::on("absentees") {
-            self.prober.absentees(now, links, self.readiness.is_caught_up(), probed_at)
-        } else {
-            Vec::new()
-        }
+        self.prober.absentees(now, links, self.readiness.is_caught_up(), probed_at)
     }
 
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.

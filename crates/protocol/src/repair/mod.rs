@@ -151,7 +151,7 @@ impl Repair {
         };
         // With all its peers at their floor, a node still owes itself only a fraction of a second.
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
-        let is_competing = crate::on("floors") && conditions.has_arrears && peer.is_outbound();
+        let is_competing = conditions.has_arrears && peer.is_outbound();
         let floor = if is_competing { floor.max(FLOORS_WHILE_BEHIND / outbound_count) } else { floor };
         let terms = Terms { floor, pace: conditions.pace, live: self.zones.live(), is_owed_in };
         holdings.limit_work(self.work.budget(link, context.now));
@@ -265,10 +265,7 @@ impl Repair {
     /// Whether the flood must keep out of a slice. It never has to out of its own, which a false claim could block.
     /// Nor of an old one that it is filling: what it left out would be pulled next, and so on for as long as more comes.
     pub fn is_pulling(&self, slice: Slice) -> bool {
-        crate::on("exclusion")
-            && self.pulls.is_pulling(slice)
-            && !self.zones.live().contains(slice)
-            && !self.zones.is_being_filled(slice)
+        self.pulls.is_pulling(slice) && !self.zones.live().contains(slice) && !self.zones.is_being_filled(slice)
     }
 
     pub fn is_caught_up(&self) -> bool {

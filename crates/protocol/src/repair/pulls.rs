@@ -6,8 +6,7 @@
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
 //!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
 //!    could deliver each just before, and keep the honest peer's window shut.
-//! 4. **The flood comes first.** While it lags, each peer is asked for its window's floor once a second.
-//! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
+//! 4. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
 //!    something new may cost a kilobyte a second.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
@@ -15,7 +14,7 @@
 //! hold that claim up for the patience (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a window
 //! that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other peers do,
 //! short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust to spend.
-//! It does not hold while rule 4 throttles the pulls, nor for an overdue claim whose peer never runs out of others.
+//! It does not hold for an overdue claim whose peer never runs out of others.
 //!
 //! [window]: crate::measure::Window
 
@@ -47,7 +46,6 @@ const CLAIMS_MAX: usize = 4096;
 const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
 /// No longer than a rotation of the probes, so it adds nothing to the bound.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
-const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Pulls {
@@ -84,8 +82,7 @@ impl Pulls {
         {
             let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
             // On long paths the flood takes longer, and is best not raced.
-            let grace =
-                if crate::on("grace") && slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
+            let grace = if slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
             let ripe_at = now + grace + if theirs.is_in_flight { FLIGHT_TIME } else { Duration::ZERO };
             match claims.get_mut(&slice) {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
@@ -111,11 +108,7 @@ impl Pulls {
         terms: &Terms<impl Fn(Slice) -> bool>,
     ) {
         let (Some(source), now) = (self.sources.get_mut(&link), context.now) else { return };
-        let room = match crate::on("throttle") && terms.pace == Pace::Lagging {
-            false => peer.repair.room(now, terms.floor),
-            true if peer.repair.owed == 0 && now - source.asked_at >= THROTTLED_INTERVAL => terms.floor,
-            true => 0,
-        };
+        let room = peer.repair.room(now, terms.floor);
         if room == 0 {
             return;
         }
@@ -124,12 +117,12 @@ impl Pulls {
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let mut candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
-        if crate::on("newest-first") && terms.pace != Pace::Behind {
+        if terms.pace != Pace::Behind {
             candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
-        (peer.repair.owed, source.asked_at) = (peer.repair.owed + open.unanswered, now);
+        peer.repair.owed += open.unanswered;
         source.open.push_back(open);
         context.count(Event::Pull, 1);
         context.send(link, Message::Pull(pull));

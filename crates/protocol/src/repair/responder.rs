@@ -65,7 +65,7 @@ impl Responder {
         (entries, limit): (&mut Vec<Entry>, usize),
     ) -> Outcome {
         let is_repeat = self.sent.get(&held.slice).is_some_and(|&(_, to)| to != link);
-        if crate::on("send-once") && is_repeat && context.now < self.congested_until && !pull.insists {
+        if is_repeat && context.now < self.congested_until && !pull.insists {
             return Outcome::Refused;
         }
         if entries.len() >= limit {

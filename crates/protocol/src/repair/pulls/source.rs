@@ -21,7 +21,6 @@ const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
     pub open: VecDeque<Open>,
-    pub asked_at: Instant,
     doubt: TokenBucket,
     /// How many outbound peers the node has.
     pub outbound_count: usize,
@@ -42,14 +41,7 @@ pub(super) struct Open {
 impl Source {
     pub fn new(now: Instant) -> Self {
         let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self {
-            claims: BTreeMap::new(),
-            open: VecDeque::new(),
-            asked_at: Instant::default(),
-            doubt,
-            outbound_count: 32,
-            failed_at: None,
-        }
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), doubt, outbound_count: 32, failed_at: None }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
@@ -65,7 +57,7 @@ impl Source {
         for (&slice, claim) in self.claims.range(..=last) {
             match claim.ripe_at <= context.now && !live.contains(slice) {
                 true if !is_busy(slice) => free.push(slice),
-                true if crate::on("patience") && claim.waited >= patience && !is_own(slice) => overdue.push(slice),
+                true if claim.waited >= patience && !is_own(slice) => overdue.push(slice),
                 _ => {}
             }
         }
@@ -98,7 +90,7 @@ impl Source {
             let is_premature = claim.is_newest && claim.theirs.is_in_flight;
             let mut is_worth_it = || {
                 !is_premature
-                    && (!crate::on("doubt-ration") || self.doubt.level(context.now) > 0.0)
+                    && self.doubt.level(context.now) > 0.0
                     && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
             };
             if prospect == Prospect::Nothing || is_doubtful && !is_worth_it() {

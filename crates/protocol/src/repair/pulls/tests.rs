@@ -9,11 +9,13 @@ struct Node {
     bench: Bench,
     pulls: Pulls,
     pace: Pace,
+    newest: Slice,
 }
 
 impl Node {
     fn new() -> Self {
-        let mut node = Self { bench: Bench::new(3), pulls: Pulls::default(), pace: Pace::Prompt };
+        let mut node =
+            Self { bench: Bench::new(3), pulls: Pulls::default(), pace: Pace::Prompt, newest: SliceRange::END_MAX };
         node.pass(Duration::ZERO);
         node
     }
@@ -23,7 +25,7 @@ impl Node {
         let theirs = SliceFingerprint { whole: Fingerprint { count, hash: 1 }, sample: 1, is_in_flight: false };
         let slices: Vec<_> = ages.into_iter().map(|age| (slice_before(age), theirs)).collect();
         let Bench { context, links, holdings } = &mut self.bench;
-        self.pulls.claimed(context.now, holdings, (link, links.get(link).unwrap()), &slices, SliceRange::END_MAX);
+        self.pulls.claimed(context.now, holdings, (link, links.get(link).unwrap()), &slices, self.newest);
     }
 
     /// Returns the ages of the slices that a peer is now asked for.
@@ -124,14 +126,13 @@ fn a_lost_link_frees_its_slices_at_once() {
 }
 
 #[test]
-fn while_the_flood_lags_pulls_are_few_but_do_not_stop() {
-    let mut node = Node { pace: Pace::Lagging, ..Node::new() };
-    node.claim(ALICE, 1..=2, 40);
-    assert_eq!(node.pull(ALICE), [2]);
-    node.end(ALICE, 40, &[Outcome::Done]).unwrap();
-    assert_eq!(node.pull(ALICE), []);
-    node.pass(THROTTLED_INTERVAL);
-    assert_eq!(node.pull(ALICE), [1]);
+fn what_the_flood_has_just_missed_goes_before_a_backlog_unless_the_node_is_behind() {
+    for (pace, first) in [(Pace::Prompt, 10), (Pace::Behind, 1000)] {
+        let mut node = Node { pace, newest: slice_before(20), ..Node::new() };
+        node.claim(ALICE, [1000, 10], 40);
+        node.pass(FLIGHT_TIME);
+        assert_eq!(node.pull(ALICE), [first]);
+    }
 }
 
 #[test]
