@@ -77,6 +77,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [spam](spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
 | [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
 | [cpu](cpu.md) | Where the time goes |
+| [cold-caches](cold-caches.md) | A parcel enters the store at once: 15% less CPU, and why not more |
 | [scale](scale.md) | A full pool and ten times the peak, on real nodes |
 
 | Testing | |
