@@ -31,6 +31,9 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [second-design](second-design.md) | Why the first control layer was replaced |
 | [windows](windows.md) | How much a peer may owe |
 | [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |
+| [overtaking](overtaking.md) | When a pull gets a transaction before the flood does |
+| [ablations](ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](siege.md) | A node with one honest peer among 32 |
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |

@@ -1,27 +1,51 @@
-# Who is late, and when to say `busy`
+# When to say `busy`, and how to stop saying it
 
-**Decision:** a node's lag is how long its *promptest* upstream peer's announcements wait, on the node's own clock. Nodes tell
-their peers whether they are strained, and whether they see others that are. A node turns clients away while most of its
-outbound peers see an overload. The code is `pace.rs` and `admission.rs`. This replaces [the first design's vote](overload.md).
+**The problem.** What is accepted must reach everyone, so the only place to shed load is the door. The first design shut it late: under a mild overload, p99 to the last node was 44 to 70 s.
+**The choice.** Nodes that fall behind tell their peers, listeners pass that on, and a node shuts its door while three in four of its outbound peers see an overload.
+It reopens for a share of the time, which doubles every 1.2 s.
+**The number.** Offered five times what the network carries, p99 is 11 to 14 s, and 85% of capacity is still used. With no slow start it is 18 to 21 s.
 
-## The problem
+The code is `pace.rs` and `admission.rs`. It replaces [the first design's vote](overload.md). All figures are simulated, on the sweep's shrunk networks, on one or two seeds.
 
-What is accepted must reach everyone, so the only place to shed load is the door. The first design shut it late: under a mild
-overload, p99 to the last node was 44 to 70 s. The signal must come early, must not be raised by one slow node, and must not be
-something that a few attackers can raise or hide.
+## The signal
 
-## What was tried
+It must come early, must not be raised by one slow node, and must not be something that a few attackers can raise. Stamps were never an option, since clients choose them.
+A node's *lag* is how long its promptest upstream peer's announcements wait, on its own clock.
 
 | Signal | Result |
 |---|---|
 | Most outbound peers say that they are behind | p99 of 32 s, and not one `busy`. Dial-only nodes have the thinner lines and fall behind first, and they are nobody's outbound peer |
-| The same, but a listener also reports what it sees among those that dial it, counted by address range (chosen) | 8 to 14 s |
+| The same, but a listener also reports what it sees among those that dial it, counted by address range (chosen) | 8 to 14 s under a mild overload |
 | Lag as the age of what arrives | It includes the length of the path. With long paths everywhere, nodes took themselves for late: 11 to 17 s, against 3.6 to 4.5 s |
 | Lag by any upstream peer, one on trial too | Each trial set the lag to nothing, so a node that was falling behind never noticed |
 
-Stamps were never an option, since clients choose them.
+**Waiting time is a late signal.** At five times capacity, each second before the door shuts adds five to the delivery time, and it shut after 3 s. Announcements queue behind a window
+of bodies, and their own wait grows by under a second in each second. The queue's length over the rate at which it drains, as in PIE, shows the same surge about a second sooner.
+That took p99 from 15 to 17 s down to 11 to 13.
 
-## What it costs
+**A listener that is saturated sees no surge.** It believes its diallers only if something bears them out, and we had two signs: its flood has surged, or they are pulling from it. When processors are the
+limit, the flood is flat and the pulls starve. The door stayed open for 12 s while half of the diallers were behind. The missing sign was the listener's own queue: every one of its outbound peers answers late at once.
 
-The door reopens by degrees, and after a mild surge it is sometimes still partly shut when the scenario expects it open. A
-fivefold overload still takes 16 to 28 s to deliver, and `overload.toml` is slower than it was: 18 to 34 s, against 14 s.
+## Reopening
+
+Clients that were turned away are waiting, so the load at the door is three times what it was. Only the last of these was kept, and the first is the only loser that was committed (`9624f89`).
+
+| How the door reopens | At five times capacity | Why not |
+|---|---|---|
+| A rate for each node: what it had averaged, rising as CUBIC's window does | 17 to 21 s | It needs a floor for nodes with few clients. Two a second is nothing among 100 nodes, and 120,000 a second among 60,000 |
+| A share of the time, steered to hold the flood at what the network had carried | 15 s, but `busy` for 17 s after the end | Each node integrates its own error. Listeners' shares rose while dial-only nodes' fell to the floor |
+| The same, but the share only ever rises | 13 s, and `busy` for 19 s or more after the end | The slow approach that avoids an overshoot is also slow to open when the overload is over |
+| **A share that halves for every 2.8 s shut, and doubles in 1.2 s** | **11 to 14 s, and `busy` for 8 to 13 s** | It overshoots in every cycle, by design |
+
+We expected feedback to win, and spent most of the time on it. But the loop takes 1.5 to 2 s from a door to a dialler's queue and back, and no gain was both stable and quick.
+
+**All doors must move together.** A client that is refused tries another node, so a few open doors let in the whole load. Twice we saw the network settle at exactly its capacity, with a third of the diallers
+falling ever further behind. One cause was votes that flickered around their threshold, so a listener's alarm now starts at one dialler in three and ends at one in six. The other was nodes that were just
+keeping up, and so had no sign of their own to agree with the vote. A sign now counts for 20 s.
+
+## What it does not do
+
+- **A node with room to spare never shuts.** To it, an overload elsewhere looks exactly like peers that all lie, and we chose to resist the lie. If most nodes are of that kind and clients move to them, the slow ones fall behind.
+- **`busy` can outlast the overload by 11 to 13 s**, where 10 was the aim. That is when the load ends just as a cycle shuts the door.
+- **At 32 links, a fivefold overload costs 30 to 60 B of duplicates.** Every peer has its own part of each slice, so claims wait long, and are then [pulled anyway](windows.md). Without that rule duplicates fell
+  from 52 to 10 B, and delivery was no faster. It is what defeats a siege, so it stays. Slowing the claims' patience while the node's own line has a queue did not help.

@@ -71,7 +71,9 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **A witness that answers a pull with nothing is a liar.** An outside audit had the only holder's disk fail for 10 s, and three
   wiped nodes became ready while they lacked 31,160 of 36,392. Such a witness is now compared with again.
 
-## Not yet shown
+## As it was first finished
+
+What follows is of `37263ed`. Later entries mend [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](overtaking.md), and say [what each rule buys](ablations.md).
 
 **Over the whole sweep it passes hardly more runs than the first design did**: 160 of the 240 that finished, against 155 of 244, on the same two seeds. The
 failures have moved. The first design's were mostly in time, and some never healed. The second's are mostly in bytes, and in `busy`
@@ -96,7 +98,7 @@ Most stories were carried over with their limits. These were not, because the se
 | An orphan whose parent never comes | Dropped after 3.4 s | After 3 min |
 | A peer that is first to announce and slow to send | Soon asked for little | Asked for its floor in every round, and delays that by up to 3 s |
 | A liar that reconnects | Keeps its penalties | Costs a pull in each round trip |
-| A submission whose first peers fail | Announced again until taken | For 6 s, and then left to the repair |
+| A submission whose first peers fail | Announced again until taken | For 9 s, and then left to the repair |
 | Scattered damage | 8,000 B | 8,635 B, probes included |
 | Duplicates in a healthy network | None | One for each collision at most, and where a client sends to several nodes |
 | A node that returns while what it missed is spreading | Waits at least 30 s | Waits until it agrees with its peer |

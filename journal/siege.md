@@ -3,7 +3,8 @@
 When 31 of a node's 32 peers relayed well and then withheld, the rewritten protocol took 29 s at p99, against a bound of
 7 s and 8 round trips on paper. The argument was sound, but it assumed three things that the code did not give: that the
 honest peer is allowed the work, that it is ever tried as an upstream peer, and that the victim's own submissions leave.
-With those mended, `siege-turn-withholding.toml` takes 6.4 s. The victim's own first submissions still take 13.5 s.
+With those mended, `siege-turn-withholding.toml` takes 6.4 s. The victim's own first submissions still took 13.5 s, until
+[what a pull had got first](overtaking.md) was passed on too. They now take 5.5 to 8.4 s.
 
 ## How we knew
 
@@ -30,7 +31,7 @@ can no longer overdraw its bucket with one wide question.
 
 **Receipts.** A carrier that gives prompt receipts is kept for good, and a receipt costs nothing to forge. Nothing that a
 carrier says can prove that it passed a batch on. But a peer that has to repair our gaps has shown that it is connected to
-something that the carriers are not, so it is told of the last 6 s.
+something that the carriers are not, so it is told of the last 9 s.
 
 A claim from a peer that has delivered nothing also no longer keeps the flood out of a slice. Otherwise attackers that
 had swallowed a batch could claim it everywhere, and block its second announcement.

@@ -25,9 +25,8 @@ BBR sizes its window by the least round trip for the same reason.
 
 **Pulls arrive in one piece.** A pull's answer comes all at once, so the count of recent deliveries jumps by the whole window,
 and the window doubles however long the answer took. In `overload.toml` at 32 links, that cost 117 B of duplicates for each
-transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 24 s. That is still the worst figure that we have:
-with 32 windows open over one full line, their floors alone make a queue. One window for the node's line, shared among its
-peers, is what we would try next.
+transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 24 s. That is still the worst figure that we have.
+We blamed the floors of 32 windows on one full line, but four fifths of it are [overdue claims](saying-busy.md#what-it-does-not-do).
 
 **Oldest first can chase the edge of expiry.** In the search over seeds, wiped nodes on long paths stood still for 40 s with a backlog of 72,000.
 Each pull was for the oldest slice, which had expired by the time that it was answered, so the window never opened. Claims within

@@ -27,6 +27,14 @@ All of these were only reasoned about, but for the last.
 
 A node that is already in service is a better target, so there the backlog must have doubled its pool. Otherwise one inbound link could take every listener out of its load balancer.
 
+## When the only holder cannot read
+
+An outside audit made the full node's disk fail for 45 s. The wiped nodes ran out of their 30 s, became ready, and answered 404 for 31,162 of 32,070 transactions.
+No signal can tell that peer from a liar, since a liar can send whatever it does. A longer wait only moves the limit, and an endless one lets any peer keep a node out of service.
+
+So the two things that readiness had meant were parted. After 30 s the node is fit for use. But while a witness still shows more, or will not say, the node does not call anything *absent* that was
+stamped before its return. The ID has the time in it, so newer payments get their 404 as usual. A liar can now withhold one word, about old stamps, until they expire.
+
 ## Under churn
 
 The rare wrong `ready` would not show: at `55ab14a`, `churn.toml` with 24 nodes, 8 links and 300 tx/s kept it in all of 1,131 simulated returns. So I made it harsher, with 32 nodes, 12 links,

@@ -1,0 +1,31 @@
+# Comparing while catching up
+
+**The problem.** A heal was short of processor time, and a quarter of that went into hashes that nobody needed. Sixty real nodes took 32.6 s to heal a 90 s partition, with the cores full.
+**The choice.** In a catch-up, compare counts and not hashes, and do even that seldom: four times a second to find suppliers, and four more with the suppliers that are running out of work.
+**The number.** Salting and adding keys fell from 24% of a healing node's processor time to 9%. The second step alone took a run's overhead from 11.8 to 8.6 B.
+
+## How we knew
+
+`perf`, on real nodes. What a catch-up passes on has old stamps, so it looks like traffic from wrong clocks, and those are compared by salted sums over two minutes of keys.
+A healing node did that 16 times a second, and answered as often again. Nearly every range differed in its count, which had been known for nothing all along.
+
+## The options
+
+| | Result |
+|---|---|
+| The hash tree in place of sums (`98124a0`) | 10% less processor time. Every slice that is being filled has to be hashed anew, and misses among wrong clocks healed too late |
+| Counts at every probe (`89a1b77`) | Sums fell to 13%. But each of 16 comparisons a second still described the same oldest slices, to peers that had claims enough already |
+| **Counts in two slow rotations, and hashes every 3 s** | Sums at 9%. Simulated at 32 links, an uneven heal took 16 s and 11 B, against 18 s and 20 B |
+
+The real runs were of 24 nodes with 8 links, cut in half for 40 s at 7,000 tx/s, one each, on a machine that was busy with other work. The last node healed in 10.0 s with the second option, and 7.2 s with the third.
+
+Counts prove nothing, and an attacker can even them out. So readiness and the handover at a clean stop still use hashes, and one probe in every 3 s does.
+
+## Wrong guesses
+
+- **Following less would be harmless.** We cut the oldest parts that are followed from eight to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.
+  What is followed is now measured by what is missing there, and not by what is held.
+- **Rare comparisons would still give the backlog.** They do while it shrinks. A node that is too slow for the flood has one that grows, so it took itself for caught up, went back to the flood, and fetched 200 kB twice.
+  Such a node compares counts at every probe.
+- **Oldest first is always right.** What the flood misses during a heal is at the young end, so it waited for the whole backlog: 12 s at p99, in a heal of three sides over thin lines. It now goes first, which gave 3 s.
+- **Pulls must be throttled while the flood lags.** They were, until [it was measured](ablations.md). The windows already keep the queue short.
