@@ -86,39 +86,39 @@ impl Zones {
 
     /// Whether late stamps are in flight beyond the newest zone.
     pub fn is_noisy(&self) -> bool {
-        self.is_noisy_but_for(|_| false)
+        self.noise().take(NOISY_FROM).map(|(_, count)| count).sum::<u64>() >= NOISY_FROM as u64
     }
 
-    fn is_noisy_but_for(&self, mut is_left_out: impl FnMut(Slice) -> bool) -> bool {
+    /// Those, by slice.
+    fn noise(&self) -> impl DoubleEndedIterator<Item = (Slice, u64)> {
         let newest = self.newest();
         let beyond = self.in_flight.range(..newest.start).chain(self.in_flight.range(newest.end..));
-        beyond
-            .filter(|(slice, _)| !is_left_out(**slice))
-            .take(NOISY_FROM)
-            .map(|(_, count)| *count as usize)
-            .sum::<usize>()
-            >= NOISY_FROM
+        beyond.map(|(&slice, &count)| (slice, count))
     }
 
     /// What a probe covers, within the `span` that both ends hold.
-    ///
-    /// A stuffed slice is cheap to hash anew, so it is no reason for sums, which keep minutes of keys in memory.
     pub(super) fn queries(
         &self,
         span: SliceRange,
         clock_error: Duration,
         depth: Depth,
-        is_stuffed: impl FnMut(Slice) -> bool,
+        mut is_stuffed: impl FnMut(Slice) -> bool,
     ) -> Vec<Query> {
         let (newest, live) = (self.newest(), self.live());
-        // For the stamps that clients can give now, and for all others.
-        let (near, far) = match depth {
-            Depth::Counts => (Method::Count, Method::Count),
-            _ => (if self.is_noisy_but_for(is_stuffed) { Method::Sum } else { Method::Tree }, Method::Tree),
-        };
+        // Clients can give the stamps that are near, and no others.
         let reach = (clock_error.as_millis() as u64 / Slice::MS + 8 * BUCKET).min(Query::SUM_WIDTH_MAX);
-        let reach = if near == Method::Tree { 0 } else { reach };
-        let (late, early) = (Slice(newest.start.0.saturating_sub(reach / BUCKET * BUCKET)), Slice(live.end.0 + reach));
+        let (mut late, mut early) =
+            (Slice(newest.start.0.saturating_sub(reach / BUCKET * BUCKET)), Slice(live.end.0 + reach));
+        let (mut near, mut far) = (Method::Count, Method::Count);
+        if depth != Depth::Counts {
+            // Sums keep their keys in memory, so they reach only as far as the noise. A stuffed slice is cheap to hash anew.
+            let mut is_summed = |&slice: &Slice| (late..early).contains(&slice) && !is_stuffed(slice);
+            let slices = || self.noise().map(|(slice, _)| slice).filter(|_| self.is_noisy());
+            let (first, last) = (slices().find(&mut is_summed), slices().rfind(&mut is_summed));
+            late = first.map_or(newest.start, |first| Slice(first.0 / BUCKET * BUCKET).min(newest.start));
+            early = last.map_or(live.end, |last| last.next().max(live.end));
+            (near, far) = (if first.is_some() { Method::Sum } else { Method::Tree }, Method::Tree);
+        }
         let zones = [
             (span.start, late, far),
             (late, newest.start, near),
