@@ -11,7 +11,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 1. [time-in-the-id](time-in-the-id.md): the idea that the rest follows from.
 2. [baselines](baselines.md): what flooding and Erlay cost at their best.
-3. [flood](flood.md): why a node hears of a transaction from a few peers, however many it has.
+3. [mesh](mesh.md): how a few neighbours each reach the last of 60,000 nodes, and where the time goes.
 4. [short-ids](short-ids.md): how 20 bits are enough.
 5. [reconcilers](reconcilers.md): PinSketch against rateless IBLTs and ranges, and where it loses.
 6. [salts](salts.md): what can be forged without them.
@@ -29,6 +29,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [reconcilers](reconcilers.md), [pinsketch](pinsketch.md) | Which scheme reconciles a slice, and making it cheap |
 | [estimating](estimating.md), [failed-decodes](failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
 | [second-design](second-design.md) | Why the first control layer was replaced |
+| [mesh](mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
+| [origins](origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](windows.md) | How much a peer may owe |
 | [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |

@@ -1,0 +1,32 @@
+# Origins: three carriers, and what spies learn from them
+
+An origin sends each batch to a few carriers and asks for a receipt, which tells them that it is the origin. Fewer carriers tell less, and take longer.
+We kept three. Spies that hold 5% of the listeners then name **23% of origins, against 24% under flooding**. With 30% they name **70%, against 66%**,
+which is slightly worse. `--first-hops 2` brings that to 57%, for 0.08 s.
+
+## The figures
+
+Spies relay honestly and pool what they hear. The share is of their best guess, by [all signs](../docs/simulator.md#spies), in one run each.
+
+    tidewire-lab sim scenarios/sim-spies.toml --seed 1 --set network.nodes=2000 --set warm_up=3s --set duration=5s --set network.spies=0.3
+
+| | 5% spies | For certain | 30% spies | For certain | p99 to the last node |
+|---|---|---|---|---|---|
+| **Three carriers** | 23% | 19% | 70% | 66% | 0.97 s |
+| Two (`--set node.first_hops=2`) | 17% | 13% | 57% | 51% | 1.05 s |
+| One | 10% | 6% | 39% | 28% | 1.28 s |
+| Flooding, in batches of about 4 s (`--baseline flood`) | 24% | | 66% | | 3.2 s |
+| Flooding, in batches of about 60 ms | | | 100% | | 0.76 s |
+| Erlay, every peer every second | 37% | | 81% | | 1.5 s |
+| Erlay, one peer a second | 16% | | 46% | | 10.5 s |
+
+## Why three
+
+Flooding hides an origin only by random delay. At our speed it hides nothing, and it needs three times our time to draw level. Two carriers would beat even that,
+but [60,000 nodes](mesh.md) have no 0.08 s to spare, and the choice is each origin's own: a node that cares sets the flag, and slows only its own clients.
+
+## What this does not show
+
+- **A receipt leaves no doubt,** where flooding's spies never know which of their guesses are right.
+- **These spies are lazy.** Ones that also claim to have room, or answer late to stand at an uncommon distance, become carriers more often. An origin keeps its
+  carriers while they are prompt, so a spy that is one sees all that the node submits.
