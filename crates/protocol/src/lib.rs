@@ -23,6 +23,7 @@
 
 #![warn(clippy::iter_over_hash_type)]
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::OnceLock<f64> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var("K").ok().and_then(|k| k.split(',').find_map(|p| p.strip_prefix(concat!($n, "=")).map(|v| v.parse().unwrap()))).unwrap_or($d as f64)) }} }
 mod address;
 mod admission;
 mod clock;

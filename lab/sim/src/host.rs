@@ -52,6 +52,7 @@ pub(crate) struct Host<'w, P: Protocol> {
     /// The host's own counts, and those of its dead processes.
     tally: Tally,
     pub spy: Option<Spy>,
+ pub hops: Vec<crate::trace::Hop>, cur: (u32, u8),
 }
 
 struct Process<P> {
@@ -105,6 +106,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             remembered: Vec::new(),
             answers: Vec::new(),
             tally: Tally::default(),
+hops: if crate::trace::on() > 0 { vec![Default::default(); world.catalog.transactions.len().div_ceil(crate::trace::on())] } else { vec![] }, cur: (0,0),
             spy: world.plan.topology.is_spy(node).then(|| Spy::new(node, &world.catalog)),
         };
         host.set_clock();
@@ -305,7 +307,7 @@ impl<'w, P: Protocol> Host<'w, P> {
                     if let Some((spy, peer)) = self.spy.as_mut().and_then(|spy| Some((spy, self.stack.peer(link)?))) {
                         messages.iter().for_each(|message| spy.hear(self.now, &self.world.catalog, peer, message));
                     }
-                    messages.into_iter().for_each(|it| self.step(|protocol, now| protocol.receive(now, link, it)));
+                    messages.into_iter().for_each(|it| { if crate::trace::on() > 0 { self.cur = (self.stack.peer(link).unwrap_or(0) as u32, crate::trace::how(&it)); } self.step(|protocol, now| protocol.receive(now, link, it)); self.cur = (0,0); });
                     self.processor.charge(self.now, Work::FrameRead { bytes: size });
                 }
             }
@@ -338,6 +340,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             process.written_back_at = self.now;
             pool.synced(end);
         }
+        if crate::trace::on() > 0 { for id in &pool.unreported { if let Some(p) = self.world.catalog.find(id).filter(|p| p.number % crate::trace::on() == 0) { self.hops[p.number / crate::trace::on()] = crate::trace::Hop { at: self.now.since_start().as_millis() as u32, from: self.cur.0, how: self.cur.1 }; } } }
         if !self.is_honest {
             pool.unreported.clear();
         } else if !pool.unreported.is_empty() {

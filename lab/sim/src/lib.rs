@@ -33,6 +33,7 @@ pub mod search;
 mod spies;
 pub mod sweep;
 mod world;
+mod trace;
 
 use std::time::Duration;
 use tidewire_protocol::Room;

@@ -13,7 +13,7 @@ use crate::spies::Telling;
 
 /// A relay protocol, shaped like [`Relay`] but with messages of its own.
 pub(crate) trait Protocol: Send {
-    type Message: Telling + Send;
+    type Message: Telling + Send + 'static;
     /// Its settings beside those of the scenario.
     type Settings: Sync;
     /// Whether it names transactions by their numbers in the catalog, so that clients must keep to their first stamps.

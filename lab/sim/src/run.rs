@@ -63,6 +63,7 @@ pub(crate) fn run<P: Protocol>(
         now = [scenario.warm_up, scenario.load_end()].into_iter().filter(|&it| it > now).fold(next_second, Ord::min);
     }
     run.list_pools();
+ run.engine.visit(|node, host| crate::trace::HOPS.lock().unwrap().push((node, std::mem::take(&mut host.hops)))); crate::trace::show(world);
     let tally = tally_after.unwrap_or_else(|| run.tally());
     let received_by_kind = tally.received.since(&tally_before.received);
     let counters = tally.events.since(&tally_before.events);

@@ -48,7 +48,7 @@ impl Credit {
         let account = self.links.entry(link).or_default();
         (account.received, account.pushed_at) = (account.received + count as u64, now);
         account.waste = (account.waste - count as f64 / WASTE_RATIO).max(0.0);
-        (account.received <= account.most_granted).then_some(()).ok_or(Violation("a push without credit"))
+        (account.received <= account.most_granted.max(knob!("init", 0) as u64)).then_some(()).ok_or(Violation("a push without credit"))
     }
 
     /// So many of them were of no use.

@@ -284,7 +284,9 @@ impl FirstHop {
             let outbound = links.outbound().map(|(link, _)| link).filter(|link| is_late && is_new(link));
             self.tried = outbound.min_by_key(|&link| (Some(link) <= self.tried, link)).or(self.tried);
             let next = self.tried.filter(|link| is_late && is_new(link) && links.get(*link).is_some());
-            let choice = upstream.filter(|link| !is_late && is_new(link)).or(next).or(latest.map(|(link, _)| link));
+            let gap = |peer: &Peer| self.carriers.iter().filter_map(|it| links.get(it.link)).map(|it| it.round_trip().least().abs_diff(peer.round_trip().least())).min();
+            let spread = links.outbound().filter(|(link, it)| knob!("spread", 0) > 0.0 && is_new(link) && (now - it.answered_at).as_secs_f64() < knob!("spread", 0)).max_by_key(|(_, it)| gap(it)).map(|it| it.0);
+            let choice = upstream.filter(|link| !is_late && is_new(link)).or(next).or(spread).or(latest.map(|(link, _)| link));
             let Some(link) =
                 choice.or(failed.first().copied().filter(|&it| self.carriers.is_empty() && links.get(it).is_some()))
             else {

@@ -121,6 +121,7 @@ impl Flood {
         is_last: bool,
     ) -> Result<(), Violation> {
         let Some(peer) = links.get_mut(link) else { return Ok(()) };
+        if knob!("slack", 0) > 0.0 && bodies.len() as f64 >= knob!("big", 1) { self.stream.added_at = now; }
         if let Some(asked_at) = self.requests.answered((link, peer), self.seen.naming, bodies, is_last)? {
             peer.link.round_trip.sample(now, now - asked_at);
         }
@@ -169,6 +170,12 @@ impl Flood {
         number: u16,
         selection: &Selection,
     ) -> Result<(), Violation> {
+        let now = sender.context.now;
+        if knob!("close", 0) > 0.0 && let Some((age, peer)) = self.outbox.age(now, link, number).zip(sender.links.get(link)) {
+            if age < peer.round_trip().least() + Duration::from_millis(knob!("close", 0) as u64) { self.stream.standing.remove(&link); }
+            else { let since = self.stream.standing.entry(link).or_insert(now); if now - *since > Duration::from_secs(1) { *since = now; self.stream.closed = (self.stream.closed + 2.0).min(20.0); } }
+        }
+        if selection.0 == [0] && let Some(peer) = sender.links.get(link) { self.outbox.widen(sender.context, link, peer.naming, number); }
         sender.uploads.add(sender.context, link, Purpose::Request, self.outbox.requested(link, number, selection))
     }
 

@@ -70,7 +70,7 @@ impl Outbox {
     pub fn send(&mut self, context: &mut Context, uploads: &mut Uploads, offering: Offering) -> Result<(), Violation> {
         let Offering { link, naming, batch, mut places, may_push, receipt } = offering;
         let outlet = self.links.entry(link).or_default();
-        let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
+        let credit = if may_push { outlet.credit.max(if receipt.is_some() { knob!("init", 0) as u64 } else { 0 }).saturating_sub(outlet.pushed) as usize } else { 0 };
         // A receipt is for a whole batch, so that goes one way or the other.
         if credit >= if receipt.is_some() { places.len() } else { 1 } {
             let pushed = places.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit);
@@ -81,7 +81,7 @@ impl Outbox {
             }
         }
         if !places.is_empty() {
-            let announcement = announce(batch, &mut places, naming, receipt);
+            let announcement = announce(batch, &mut places, naming, receipt, false);
             context.send(link, Message::Announce(announcement));
             outlet.announced.push_back(Announced { at: context.now, batch: batch.clone(), places });
         }
@@ -97,6 +97,22 @@ impl Outbox {
         };
         let taken = selection.apply(places.iter_mut()).map(|at| std::mem::replace(at, TAKEN));
         taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect()
+    }
+
+    pub fn widen(&mut self, context: &mut Context, link: LinkId, naming: Naming, number: u16) {
+        let Some(outlet) = self.links.get_mut(&link) else { return };
+        let Some(Announced { batch, places, .. }) = outlet.announced.get_mut(number.wrapping_sub(outlet.first).into()) else { return };
+        let (batch, mut places) = (batch.clone(), std::mem::take(places));
+        places.retain(|&at| at != TAKEN);
+        if !places.is_empty() {
+            context.send(link, Message::Announce(announce(&batch, &mut places, naming, None, true)));
+            outlet.announced.push_back(Announced { at: context.now, batch, places });
+        }
+    }
+
+    pub fn age(&self, now: Instant, link: LinkId, number: u16) -> Option<Duration> {
+        let outlet = self.links.get(&link)?;
+        Some(now - outlet.announced.get(number.wrapping_sub(outlet.first).into())?.at)
     }
 
     pub fn grant(&mut self, link: LinkId, credit: u64) {
@@ -119,14 +135,14 @@ impl Outbox {
 }
 
 /// Also puts the places in the order of the short IDs.
-fn announce(batch: &Batch, places: &mut [u16], naming: Naming, receipt: Option<Receipt>) -> Announcement {
+fn announce(batch: &Batch, places: &mut [u16], naming: Naming, receipt: Option<Receipt>, wide: bool) -> Announcement {
     let mut checksum = 0;
     // One number sorts faster than three fields.
     let pack = |&at: &u16| {
         let Item { entry: Entry { id, .. }, is_crowded, .. } = &batch[usize::from(at)];
         let long_id = naming.long_id(id);
         checksum ^= long_id;
-        let tag = if *is_crowded { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
+        let tag = if wide || *is_crowded { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
         u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
     };
     let mut packed: Vec<_> = places.iter().map(pack).collect();

@@ -124,7 +124,7 @@ impl Requests {
     ) {
         let lookups_max = LOOKUPS_MIN + LOOKUPS_EARNED * peer.flood.earned(context.now);
         let Some(source) = self.links.get_mut(&link).filter(|source| source.lookups < lookups_max) else { return };
-        let (naming, holder, mut room) = (seen.naming, seen.holder(link), peer.flood.room(context.now, WINDOW_FLOOR));
+        let (naming, holder, mut room) = (seen.naming, seen.holder(link), peer.flood.room(context.now, if peer.round_trip().least().as_millis() as f64 >= knob!("farms", 0) { knob!("floor", 128) as usize } else { WINDOW_FLOOR }));
         // The time for which an announcement waited for what another peer owed is not this one's lag.
         let starved_since = source.starved_since.take().unwrap_or(context.now);
         source.waiting.retain_mut(|waiting| {
@@ -169,7 +169,11 @@ impl Requests {
                         room -= places.len();
                         true
                     }
-                    Check::Unsolved => (context.count(Event::CollisionUnsolved, 1), true).1,
+                    Check::Unsolved => {
+                        context.count(Event::CollisionUnsolved, 1);
+                        source.open.push_back(waiting.request(context, (link, naming), &[], None));
+                        true
+                    }
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();

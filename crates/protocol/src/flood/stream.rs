@@ -28,6 +28,9 @@ const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Stream {
     pending: Vec<Item>,
     flushed_at: Instant,
+ pub closed: f64, pub standing: BTreeMap<LinkId, Instant>,
+    pub added_at: Instant,
+    rate: crate::measure::Rate,
     recent: VecDeque<(Instant, Batch)>,
     /// With the places that each takes.
     subscribers: BTreeMap<LinkId, u8>,
@@ -50,12 +53,19 @@ impl Stream {
         // After a lull there is no reason to expect more, so nothing is gained by waiting.
         let sent_at = self.recent.back().map_or(Instant::default(), |(at, _)| *at);
         let since = if self.pending.is_empty() { self.flushed_at } else { sent_at };
-        since + if is_worth_sending { batch_interval } else { QUIET_INTERVAL.max(batch_interval) }
+        let mut slow = QUIET_INTERVAL.max(batch_interval);
+        if knob!("rate", 0) > 0.0 && !self.pending.is_empty() {
+            slow = slow.min(Duration::from_secs_f64(knob!("rate", 0) * BATCH_WORTH_SENDING as f64 / (1.0 + self.rate.per_second(sent_at)))).max(batch_interval);
+        }
+        let interval = if is_worth_sending { batch_interval } else { slow };
+        let slack = interval.mul_f64(knob!("slack", 0));
+        if self.added_at >= since + (interval - slack) { self.added_at } else { since + interval + slack.mul_f64(knob!("late", 1)) }
     }
 
     /// Closes the batches that have been collected.
     pub fn flush(&mut self, now: Instant) -> Vec<Batch> {
         let batches: Vec<_> = self.pending.chunks(SHORT_IDS_MAX).map(Batch::from).collect();
+        self.rate.add(now, self.pending.len());
         self.pending.clear();
         self.recent.extend(batches.iter().map(|batch| (now, batch.clone())));
         while self.recent.pop_front_if(|(at, _)| now - *at > REWIND).is_some() {}
@@ -98,7 +108,7 @@ impl Stream {
     }
 
     pub fn places_taken(&self) -> u8 {
-        self.subscribers.values().fold(0, |sum: u8, &places| sum.saturating_add(places)).min(100)
+        self.subscribers.values().fold(self.closed as u8, |sum: u8, &places| sum.saturating_add(places)).min(100)
     }
 }
 

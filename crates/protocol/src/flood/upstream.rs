@@ -81,7 +81,7 @@ impl Upstream {
     pub fn new(context: &mut Context) -> Self {
         let (near, listens) = (context.config.upstream, context.config.listens);
         let mut wanted = vec![Role::Near; if listens { near } else { near.min(1) }];
-        wanted.extend((listens && near > 0 && context.random.random()).then_some(Role::Random));
+        wanted.extend((listens && near > 0 && context.random.random_bool(knob!("prob", 0.5))).then_some(Role::Random));
         let (chosen, passed_over, gaps) = Default::default();
         Self { wanted, chosen, changed_at: context.now, tried_ms: None, passed_over, gaps }
     }
@@ -130,7 +130,10 @@ impl Upstream {
             context.count(Event::UpstreamReplaced, 1);
             self.passed_over.insert(link, now + VERDICT_LIFE);
         });
-        let dropped = dropped.or_else(|| self.outgrown(context, outlook));
+        let dropped = dropped.or_else(|| self.outgrown(context, outlook).inspect(|&link| {
+            if outlook.links.get(link).is_some_and(|it| it.round_trip().smoothed() > distance(it) + Duration::from_millis(knob!("tol", 9999) as u64)) { self.passed_over.insert(link, now + VERDICT_LIFE); }
+            context.count(Event::PeerIncompatible, 1);
+        }));
         self.chosen.retain(|choice| Some(choice.link) != dropped);
         let mut changes: Vec<_> = dropped.map(Change::Unsubscribe).into_iter().collect();
         let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
@@ -177,14 +180,16 @@ impl Upstream {
     /// A choice that would now be made much better.
     fn outgrown(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
         let with_place =
-            self.candidates(context.now, outlook).filter(|(_, peer)| has_place(peer, context.config.listens));
+            self.candidates(context.now, outlook).filter(|(_, peer)| knob!("pen", 0) > 0.0 || has_place(peer, context.config.listens));
         let nearest = with_place
             .filter(|(link, _)| !self.passed_over.contains_key(link))
-            .map(|it| it.1.round_trip().smoothed())
+            .map(|it| it.1.round_trip().smoothed() + penalty(it.1, context.config.listens))
             .min()?;
+        let tol = Duration::from_millis(knob!("tol", 9999) as u64);
         let is_outgrown = |choice: &&Choice| match choice.role {
             _ if choice.has_won && context.now - choice.since < VERDICT_LIFE => false,
-            Role::Near => outlook.links.get(choice.link).is_some_and(|it| distance(it) > nearest * 3 / 2 + NEARER_BY),
+            Role::Near => outlook.links.get(choice.link).is_some_and(|it| distance(it).max(it.round_trip().smoothed().saturating_sub(tol)) > nearest * 3 / 2 + NEARER_BY),
+            Role::Random if outlook.links.get(choice.link).is_some_and(|it| it.round_trip().smoothed().saturating_sub(tol) > distance(it).max(nearest) * 3 / 2 + NEARER_BY) => true,
             Role::Random => outlook.links.outbound_count() >= 2 * choice.drawn_among,
             Role::Trial => false,
         };
@@ -207,14 +212,20 @@ impl Upstream {
         let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;
         // Of peers that are full, the least full, and a peer that was passed over only if there is no other.
         let fullness = |peer: &Peer| peer.report.filter(|_| !has_place(peer, listens)).map(|it| it.places_taken);
-        let rank = |&(link, peer): &(LinkId, &Peer)| (self.passed_over.get(&link).copied(), fullness(peer));
+        let rank = |&(link, peer): &(LinkId, &Peer)| (self.passed_over.get(&link).copied(), fullness(peer).filter(|_| knob!("pen", 0) == 0.0 || role == Role::Random));
         let best = self.candidates(now, outlook).map(|it| rank(&it)).min();
         let best =
             best.filter(|best| best.0.is_none() || self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN);
         let equals = self.candidates(now, outlook).filter(|it| Some(rank(it)) == best);
         let choice = match role {
-            Role::Random => equals.choose(&mut context.random),
-            Role::Near | Role::Trial => equals.min_by_key(|(_, peer)| distance(peer)),
+            Role::Random => {
+                let mut all: Vec<_> = outlook.links.outbound().map(|it| distance(it.1)).collect();
+                all.sort_unstable();
+                let at = |q: f64| all.get(((all.len() as f64 * q) as usize).min(all.len().saturating_sub(1))).copied().unwrap_or_default();
+                let (lo, hi) = (at(knob!("lo", 0)), at(knob!("hi", 1)));
+                equals.filter(|it| (lo..=hi).contains(&distance(it.1))).choose(&mut context.random)
+            }
+            Role::Near | Role::Trial => equals.min_by_key(|(_, peer)| distance(peer) + penalty(peer, listens)),
         };
         Some((role, supplier.or(choice.map(|(link, _)| link))?))
     }
@@ -246,6 +257,11 @@ const NEARER_BY: Duration = Duration::from_millis(20);
 
 fn distance(peer: &Peer) -> Duration {
     peer.round_trip().least()
+}
+
+fn penalty(peer: &Peer, listens: bool) -> Duration {
+    let excess = peer.report.map_or(0, |it| (u32::from(it.places_taken) + u32::from(places_for(listens))).saturating_sub(PLACES.into()));
+    Duration::from_millis(knob!("pen", 0) as u64) * excess
 }
 
 fn has_place(peer: &Peer, listens: bool) -> bool {
