@@ -31,6 +31,11 @@ impl Ages {
         Duration::from_millis(self.sum_ms)
     }
 
+    /// How many were older than this, which should be one of the bounds.
+    pub fn older_than(&self, bound_ms: u64) -> u64 {
+        self.counts[BOUNDS_MS.partition_point(|&bound| bound <= bound_ms)..].iter().sum()
+    }
+
     pub fn since(&self, then: &Self) -> Vec<AgeBucket> {
         let bucket =
             |at| AgeBucket { up_to_ms: BOUNDS_MS.get(at).copied(), transactions: self.counts[at] - then.counts[at] };

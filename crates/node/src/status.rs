@@ -175,7 +175,7 @@ pub struct AgeBucket {
 pub struct CatchUp {
     /// How long it has been at it.
     pub duration_ms: u64,
-    /// The transactions that it has fetched in that time.
+    /// How much of its backlog has come in that time, by the repair or by the flood.
     pub fetched: u64,
     /// About how many are left.
     pub lacking: u64,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{Address, Busy, LinkId};
 
 /// The state of a node at one moment.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Status {
     /// Every link whose greetings are done.
     pub peers: Vec<PeerStatus>,

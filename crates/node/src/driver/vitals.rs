@@ -18,6 +18,8 @@ const SAMPLES_MAX: usize = 30;
 /// A node takes a few seconds to find its peers, and may be busy for a moment. Neither needs an operator.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+/// By this age the flood has normally brought a transaction.
+const LATE_MS: u64 = 3000;
 /// Clients that wait for receipts are answered so long before a clean stop ends, while the API is still there.
 const ANSWER_BEFORE_STOP: Duration = Duration::from_millis(1500);
 
@@ -197,7 +199,9 @@ impl Vitals {
 
     pub fn catch_up(&self, status: &Status, totals: Totals) -> Option<CatchUp> {
         let (since, then) = self.before_catch_up;
-        let (duration_ms, fetched) = (since.elapsed().as_millis() as u64, totals.repaired - then.repaired);
+        // A peer may flood part of the backlog. Only their age tells those from the usual traffic, which is no progress.
+        let late = totals.ages.older_than(LATE_MS) - then.ages.older_than(LATE_MS);
+        let (duration_ms, fetched) = (since.elapsed().as_millis() as u64, late.max(totals.repaired - then.repaired));
         let lacking = status.backlog.filter(|&lacking| !status.caught_up && (lacking, fetched) != (0, 0))?;
         Some(CatchUp { duration_ms, fetched, lacking })
     }
@@ -233,6 +237,14 @@ impl Complaint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_that_comes_by_the_flood_is_progress_and_the_usual_traffic_is_not() {
+        let status = Status { backlog: Some(5), ..Status::default() };
+        let mut totals = Totals::default();
+        [200, LATE_MS, LATE_MS + 1, 600_000].into_iter().for_each(|age_ms| totals.ages.observe(0, age_ms));
+        assert_eq!(Vitals::new(false, false, 0).catch_up(&status, totals).unwrap().fetched, 2);
+    }
 
     #[test]
     fn only_a_trouble_that_lasts_is_spoken_of() {
