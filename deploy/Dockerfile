@@ -1,4 +1,5 @@
-# The static program and nothing else. From the repository's root:
+# The static program, and the certificate authorities that its commands need for https://.
+# From the repository's root:
 #
 #   deploy/build-static
 #   docker build --file deploy/Dockerfile --tag tidewire:0.1.0 target/dist
@@ -12,6 +13,7 @@ LABEL org.opencontainers.image.title="Tidewire" \
       org.opencontainers.image.description="The transaction relay for Kestrel Pay" \
       org.opencontainers.image.licenses="MIT"
 COPY tidewire /usr/local/bin/tidewire
+COPY ca-certificates.crt /etc/ssl/certs/
 COPY --from=folder --chown=65532:65532 /empty /var/lib/tidewire
 USER 65532:65532
 # Loopback would hide the API even from a published port. Give it a token before you publish one.
