@@ -33,9 +33,9 @@ learnt whenever the name is dialled, so there is no timer. A name with six addre
 
 ## Who may do it
 
-With a token, it takes the token, even from loopback: behind a proxy everybody is on loopback. Without one it takes loopback and no sign of
-a proxy. No web page may, whatever its origin. There is still only one token, so a wallet that has it could eclipse the node. The paths share the prefix
-`/v1/admin/` so that a proxy can refuse them, and a second token is the obvious next step.
+At first the API's token was enough, but every wallet has that, and any of them could have eclipsed the node. So there is a second one. Where it is set,
+even loopback needs it: behind a proxy everybody is on loopback. Otherwise it takes loopback and no sign of a proxy. No web page may, whatever its
+origin. The paths share the prefix `/v1/admin/`, so that a proxy can refuse them too.
 
 A reload is all or nothing, since half of a new file is a configuration that nobody wrote. It compares the rest with the settings of the
 start and not of the last reload, so that the warning about what waits for a restart comes each time.

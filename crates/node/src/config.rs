@@ -19,6 +19,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// What clients must show, if anything.
     pub api_token: Option<ApiToken>,
+    /// What whoever would change the node must show. Without one, only its own machine may.
+    pub admin_token: Option<ApiToken>,
     /// The web pages that may use the API as wallets.
     pub api_origins: Vec<Origin>,
     /// Where it accepts links, if it does. With port 0 the system picks one.
@@ -53,6 +55,7 @@ impl Config {
             max_pool_size: 1 << 30,
             api: any_port,
             api_token: None,
+            admin_token: None,
             api_origins: Vec::new(),
             listen: Some(any_port),
             advertise: None,

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
-use crate::api::{Api, Checkpointer, Keys, Origins, SharedToken};
+use crate::api::{Api, Checkpointer, Keys, Origins, SharedTokens};
 use crate::crowd::Crowd;
 use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
 use crate::errands::Errands;
@@ -41,7 +41,7 @@ pub struct Node {
     api_address: SocketAddr,
     listen_address: Option<SocketAddr>,
     peering: Arc<Peering>,
-    token: Option<SharedToken>,
+    tokens: SharedTokens,
     /// Closes when the relay's thread ends.
     relaying: watch::Receiver<()>,
     threads: Option<Threads>,
@@ -81,18 +81,20 @@ impl Node {
     ) -> Result<Self, StartError> {
         let store = claim_pool(&mut config, disk)?;
         let checker = start_checker(&config)?;
-        let (peering, token) = (Arc::new(Peering::load(&config)?), config.api_token.map(SharedToken::new));
+        let (peering, tokens) = (Arc::new(Peering::load(&config)?), SharedTokens::new((&config).into()));
 
         let mut relay_runtime = runtime(READERS_MAX + LOOKUPS_MAX);
         let pace = Pace::set_on(&mut relay_runtime);
+        let (api_listener, listener) = (listen(config.api)?, config.listen.map(listen).transpose()?);
+        let (network, inbox) = prepare_links(&config, &store, checker.clone(), pace)?;
+        // After all that settings can make fail, since dropping a runtime panics if the caller is in one.
         let (api_runtime, relay_runtime) = (runtime(READERS_MAX).build()?, relay_runtime.build()?);
-        let api_listener = listen(config.api, &api_runtime)?;
-        let listener = config.listen.map(|address| listen(address, &relay_runtime)).transpose()?;
+        let api_listener = register(api_listener, &api_runtime)?;
+        let listener = listener.map(|listener| register(listener, &relay_runtime)).transpose()?;
         let api_address = api_listener.local_addr()?;
         let listen_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
 
         let advertised = config.advertised(listen_address);
-        let (network, inbox) = prepare_links(&config, &store, checker.clone(), pace)?;
         let (to_driver, requests) = mpsc::channel(REQUESTS_MAX);
         let relay = RelayConfig { listens: config.listen.is_some(), advertised, ..config.relay.clone() };
         let addresses = AddressFile::new(&config.data_dir);
@@ -120,7 +122,7 @@ impl Node {
             meter: network.meter.clone(),
             checker,
             peering: peering.clone(),
-            token: token.clone(),
+            tokens: tokens.clone(),
             submissions: Default::default(),
         });
 
@@ -138,7 +140,7 @@ impl Node {
             let _alive = alive;
             driver.run(recalled, inbox, requests).await
         })?;
-        Ok(Self { api_address, listen_address, peering, token, relaying, threads: Some(threads) })
+        Ok(Self { api_address, listen_address, peering, tokens, relaying, threads: Some(threads) })
     }
 
     /// Where it serves HTTP.
@@ -151,14 +153,14 @@ impl Node {
         self.listen_address
     }
 
-    /// Takes the seeds, the pinned peers and the API's token from these settings, and nothing else. On an error it takes
+    /// Takes the seeds, the pinned peers and the API's tokens from these settings, and nothing else. On an error it takes
     /// none of them.
     pub fn reload(&self, config: &Config) -> Result<(), ReloadError> {
-        if self.token.is_some() != config.api_token.is_some() {
+        if self.tokens.get().api.is_some() != config.api_token.is_some() {
             return Err(ReloadError::Token);
         }
         self.peering.configure(config)?;
-        self.token.iter().zip(config.api_token).for_each(|(shared, token)| shared.replace(token));
+        self.tokens.replace(config.into());
         Ok(())
     }
 
@@ -292,7 +294,11 @@ fn runtime(blocking_threads: usize) -> Builder {
     builder
 }
 
-fn listen(address: SocketAddr, runtime: &Runtime) -> Result<TcpListener, StartError> {
+fn listen(address: SocketAddr) -> Result<std::net::TcpListener, StartError> {
+    socket::listen(address).map_err(|error| StartError::Listen(address, error))
+}
+
+fn register(listener: std::net::TcpListener, runtime: &Runtime) -> io::Result<TcpListener> {
     let _context = runtime.enter();
-    socket::listen(address).and_then(TcpListener::from_std).map_err(|error| StartError::Listen(address, error))
+    TcpListener::from_std(listener)
 }

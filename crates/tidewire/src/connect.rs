@@ -15,7 +15,7 @@ pub struct Flags {
     api: Vec<String>,
     /// A file that holds the API's bearer token, if the node asks for one
     #[arg(long, value_name = "FILE")]
-    api_token_file: Option<PathBuf>,
+    pub api_token_file: Option<PathBuf>,
 }
 
 impl Flags {

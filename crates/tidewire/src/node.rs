@@ -29,6 +29,9 @@ pub struct Flags {
     /// A file that holds a bearer token, which clients of the API must then send
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    /// A file that holds another token, for pinning, dropping and banning peers. Without one, only this machine may do that
+    #[arg(long, value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
     /// Let web pages from here submit and read, written like `https://wallet.example`, or `*` for all. May be repeated
     #[arg(long, value_name = "ORIGIN")]
     api_allow_origin: Vec<Origin>,
@@ -227,6 +230,7 @@ impl Flags {
             max_pool_size: self.max_pool_size.as_u64(),
             api: self.api,
             api_token: self.api_token_file.as_deref().map(read_token).transpose()?,
+            admin_token: self.admin_token_file.as_deref().map(read_token).transpose()?,
             api_origins: self.api_allow_origin,
             listen: links.listen,
             advertise: links.advertise,

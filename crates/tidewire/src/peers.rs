@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewire_client::Client;
@@ -19,6 +20,9 @@ pub struct Flags {
     action: Option<Action>,
     #[command(flatten)]
     view: status::Flags,
+    /// A file that holds the node's admin token, if it has one
+    #[arg(long, value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -56,7 +60,8 @@ enum Action {
 }
 
 /// Goes on past a node that fails, so that a ban reaches as many as it can.
-pub fn run(Flags { action, view }: Flags) -> Result<ExitCode> {
+pub fn run(Flags { action, mut view, admin_token_file }: Flags) -> Result<ExitCode> {
+    view.nodes.api_token_file = admin_token_file.or(view.nodes.api_token_file);
     let Some(action) = action else { return status::peers(view) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut exit_status = ExitCode::SUCCESS;

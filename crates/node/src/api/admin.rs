@@ -4,18 +4,17 @@
 
 use axum::Extension;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequestParts, Path, State};
-use axum::http::{StatusCode, header, request::Parts};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::{BanTarget, LinkId, PeerAddress};
 use tracing::info;
 use utoipa::IntoParams;
 
 use super::answer::{Code, JSON, Problem, respond, to_json};
+use super::operator::Operator;
 use super::{Api, Query, Shared};
 use crate::crowd::{Client, Purpose};
 use crate::driver::Request;
@@ -24,26 +23,6 @@ use crate::status::Ban;
 
 const BAN_DEFAULT: Duration = Duration::from_hours(24);
 const BAN_MAX: Duration = Duration::from_hours(100 * 365 * 24);
-
-/// Proof that a request is the operator's: it has shown the token, or if there is none, comes straight from this machine.
-pub(super) struct Operator;
-
-impl FromRequestParts<Arc<Api>> for Operator {
-    type Rejection = Problem;
-
-    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        let is_local = request.extensions.get().is_some_and(|from: &SocketAddr| from.ip().to_canonical().is_loopback());
-        let is_relayed = ["forwarded", "x-forwarded-for", "via"].iter().any(|&name| request.headers.contains_key(name));
-        let detail = if request.headers.contains_key(header::ORIGIN) {
-            "no web page may change a node, whatever its origin"
-        } else if api.token.is_none() && (!is_local || is_relayed) {
-            "a node without a token can be changed only from its own machine, and not through a proxy"
-        } else {
-            return Ok(Self);
-        };
-        Err(Problem::new(Code::Forbidden, StatusCode::FORBIDDEN, detail))
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

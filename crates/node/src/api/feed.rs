@@ -17,9 +17,8 @@ use super::answer::Problem;
 use super::keys::Key;
 use super::portable::{Portable, Resumed};
 use super::waiters::Topic;
-use super::{Api, stopping, too_many_waiters};
+use super::{Api, read_step, stopping, too_many_waiters};
 use crate::crowd::{Client, Purpose, Reservation};
-use crate::errands::Errands;
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -219,17 +218,4 @@ impl Feed {
         }
         self.from_ms == 0 && u64::from(admission.transaction.id().sample_number()) % self.sample == 0
     }
-}
-
-/// Reads a step of the log: on this thread if that part is in memory, and otherwise as an errand.
-pub(super) async fn read_step(log: &mut Admissions, errands: &Errands) -> Result<(Vec<Admission>, Progress), Problem> {
-    let mut found = Vec::new();
-    if let Some(progress) = log.read_recent(&mut found) {
-        return Ok((found, progress));
-    }
-    let mut copy = log.clone();
-    let step = errands.run(move || (copy.read(&mut found), found, copy));
-    let (progress, found, advanced) = step.await.map_err(|_| stopping())?;
-    *log = advanced;
-    Ok((found, progress))
 }

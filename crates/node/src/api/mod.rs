@@ -13,6 +13,7 @@ mod keys;
 mod lines;
 mod metrics;
 mod openapi;
+mod operator;
 mod origins;
 mod page;
 mod portable;
@@ -35,7 +36,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_protocol::NodeKey;
-use tidewire_store::Reader;
+use tidewire_store::{Admission, Admissions, Progress, Reader};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
@@ -55,7 +56,7 @@ pub(crate) use origins::Origins;
 pub use origins::{MalformedOrigin, Origin};
 pub(crate) use portable::Checkpointer;
 use query::Query;
-pub(crate) use token::SharedToken;
+pub(crate) use token::SharedTokens;
 pub use token::{ApiToken, WeakToken};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -94,7 +95,7 @@ pub(crate) struct Api {
     pub checker: Option<Arc<Checker>>,
     pub peering: Arc<Peering>,
     pub origins: Origins,
-    pub token: Option<SharedToken>,
+    pub tokens: SharedTokens,
     pub submissions: metrics::Submissions,
 }
 
@@ -109,8 +110,8 @@ impl Api {
                 Problem::new(Code::Invalid, StatusCode::METHOD_NOT_ALLOWED, format_args!("this path takes no {method}"))
             })
             .with_state(self.clone());
-        let routes = match self.token.clone() {
-            Some(token) => routes.layer(from_fn_with_state(token, token::require)),
+        let routes = match self.tokens.get().api {
+            Some(_) => routes.layer(from_fn_with_state(self.tokens.clone(), token::require)),
             None => routes.layer(from_fn_with_state((address.ip(), self.origins.clone()), browsers::refuse)),
         };
         let routes = self.origins.layer().into_iter().fold(routes, Router::layer);
@@ -177,6 +178,19 @@ async fn converse(mut stream: TcpStream, from: SocketAddr, client: Client, route
     // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
     let _ = stream.shutdown().await;
     let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}
+
+/// Reads a step of the log: on this thread if that part is in memory, and otherwise as an errand.
+async fn read_step(log: &mut Admissions, errands: &Errands) -> Result<(Vec<Admission>, Progress), Problem> {
+    let mut found = Vec::new();
+    if let Some(progress) = log.read_recent(&mut found) {
+        return Ok((found, progress));
+    }
+    let mut copy = log.clone();
+    let step = errands.run(move || (copy.read(&mut found), found, copy));
+    let (progress, found, advanced) = step.await.map_err(|_| stopping())?;
+    *log = advanced;
+    Ok((found, progress))
 }
 
 fn stopping() -> Problem {

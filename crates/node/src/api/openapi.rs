@@ -55,7 +55,9 @@ pub(super) fn routes() -> Router<Arc<Api>> {
                 describe_token(operation);
             }
             let refusal = Response::new(match path.starts_with("/v1/admin/") {
-                true => "`forbidden`: it may be a web page's, or this node has no token and it is from another machine",
+                true => {
+                    "`forbidden`: it lacks the admin token, or there is none and it is from afar, or it is a web page's"
+                }
                 false => "`forbidden`: this node has no token, and the request may be a web page's",
             });
             operation.responses.responses.insert("403".into(), refusal.into());

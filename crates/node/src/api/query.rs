@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::collections::HashMap;
+use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -25,7 +26,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
-        axum::extract::Query::try_from_uri(&request.uri).map(|query| Self(query.0)).map_err(Problem::invalid)
+        let query = axum::extract::Query::try_from_uri(&request.uri);
+        // The cause names the parameter, and the rest is about the library.
+        query.map(|query| Self(query.0)).map_err(|error| Problem::invalid(error.source().unwrap_or(&error)))
     }
 }
 

@@ -1,7 +1,7 @@
-//! The bearer token that an operator may ask of clients.
+//! The bearer tokens that an operator may ask for: one of clients, and one of whoever would change the node.
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use sha2::{Digest, Sha256};
@@ -10,6 +10,7 @@ use std::str::FromStr;
 use std::sync::{Arc, Mutex};
 
 use super::answer::{Code, Problem};
+use crate::Config;
 
 /// Nothing slows down a guesser, so the token must be beyond guessing.
 const LENGTH_MIN: usize = 16;
@@ -38,20 +39,35 @@ impl fmt::Debug for ApiToken {
     }
 }
 
-/// The token in force, which a reload may replace.
+/// The tokens that a node asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Tokens {
+    /// Without one, the API serves everybody.
+    pub api: Option<ApiToken>,
+    /// It changes the node, and is also good wherever the other is.
+    pub admin: Option<ApiToken>,
+}
+
+impl From<&Config> for Tokens {
+    fn from(config: &Config) -> Self {
+        Self { api: config.api_token, admin: config.admin_token }
+    }
+}
+
+/// Those in force, which a reload may replace.
 #[derive(Clone)]
-pub(crate) struct SharedToken(Arc<Mutex<ApiToken>>);
+pub(crate) struct SharedTokens(Arc<Mutex<Tokens>>);
 
-impl SharedToken {
-    pub fn new(token: ApiToken) -> Self {
-        Self(Arc::new(Mutex::new(token)))
+impl SharedTokens {
+    pub fn new(tokens: Tokens) -> Self {
+        Self(Arc::new(Mutex::new(tokens)))
     }
 
-    pub fn replace(&self, token: ApiToken) {
-        *self.0.lock().expect("panics abort") = token;
+    pub fn replace(&self, tokens: Tokens) {
+        *self.0.lock().expect("panics abort") = tokens;
     }
 
-    fn get(&self) -> ApiToken {
+    pub fn get(&self) -> Tokens {
         *self.0.lock().expect("panics abort")
     }
 }
@@ -62,10 +78,11 @@ pub(super) fn is_open(path: &str) -> bool {
 }
 
 /// Turns a stranger away before any of the body is read.
-pub(super) async fn require(State(token): State<SharedToken>, request: Request, next: Next) -> Response {
-    let detail = match request.headers().get(header::AUTHORIZATION).and_then(bearer) {
+pub(super) async fn require(State(tokens): State<SharedTokens>, request: Request, next: Next) -> Response {
+    let Tokens { api, admin } = tokens.get();
+    let detail = match bearer(request.headers()) {
         _ if is_open(request.uri().path()) => return next.run(request).await,
-        Some(shown) if shown.parse() == Ok(token.get()) => return next.run(request).await,
+        Some(Ok(shown)) if [api, admin].contains(&Some(shown)) => return next.run(request).await,
         Some(_) => "the token is wrong",
         None => "this node needs a token, sent as `Authorization: Bearer TOKEN`",
     };
@@ -73,7 +90,8 @@ pub(super) async fn require(State(token): State<SharedToken>, request: Request, 
     (headers, Problem::new(Code::Unauthorized, StatusCode::UNAUTHORIZED, detail)).into_response()
 }
 
-fn bearer(value: &HeaderValue) -> Option<&str> {
-    let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+/// What a request shows as its token, if anything.
+pub(super) fn bearer(headers: &HeaderMap) -> Option<Result<ApiToken, WeakToken>> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().parse())
 }

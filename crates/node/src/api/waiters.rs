@@ -13,9 +13,8 @@ use tidewire_transaction::TransactionId;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Api;
-use super::feed::read_step;
 use super::keys::Key;
+use super::{Api, read_step};
 
 /// How often the watcher looks. A waiter hears of an admission half of this later, on average.
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);

@@ -98,7 +98,20 @@ fn only_the_operator_changes_a_node() {
     let (api, proof) = (guarded.node.api_address(), format!("Authorization: Bearer {token}"));
     assert_eq!(ban_with(api, "Host: localhost"), 401);
     assert_eq!(ban_with(api, &format!("{proof}\r\nOrigin: https://a.example")), 403);
-    assert_eq!(ban_with(api, &format!("{proof}\r\nX-Forwarded-For: 192.0.2.1")), 204);
+    assert_eq!(ban_with(api, &format!("{proof}\r\nX-Forwarded-For: 192.0.2.1")), 403);
+    assert_eq!(ban_with(api, &proof), 204);
+}
+
+#[test]
+fn where_there_is_an_admin_token_nothing_else_changes_a_node() {
+    let [wallets, operators] = ["the-token-of-all-wallets", "the-token-of-the-operator"];
+    for api_token in [None, wallets.parse().ok()] {
+        let node =
+            TestNode::start(|config| (config.api_token, config.admin_token) = (api_token, operators.parse().ok()));
+        let api = node.node.api_address();
+        assert_eq!(ban_with(api, &format!("Authorization: Bearer {wallets}")), 403);
+        assert_eq!(ban_with(api, &format!("Authorization: Bearer {operators}\r\nX-Forwarded-For: 192.0.2.1")), 204);
+    }
 }
 
 #[test]

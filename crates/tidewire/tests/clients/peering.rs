@@ -53,6 +53,10 @@ fn sighup_reloads_what_it_can_and_says_what_it_cannot() {
         has {seed} tidewire peers; has '{peer}.*pinned' tidewire peers; has DEBUG cat log
         tidewire peers --api-token-file old-token 2>errors || true; grep 'the token is wrong' errors
 
+        echo the-token-of-the-operator >admin; echo 'admin-token-file = \"admin\"' >>node.toml; kill -HUP $node
+        has 'has no bans' tidewire peers --api-token-file admin bans
+        tidewire peers --admin-token-file token bans 2>errors || true; grep 'admin-token-file' errors
+
         sed -i /^peer/d node.toml; echo nonsense >seeds; kill -HUP $node
         has 'the old ones stay in force.*line 1' cat log
         tidewire peers | grep -c pinned
@@ -60,4 +64,18 @@ fn sighup_reloads_what_it_can_and_says_what_it_cannot() {
         trap - EXIT; kill $node; wait $node"
     );
     succeed(&node, &script);
+}
+
+#[test]
+fn a_port_that_is_taken_or_a_bad_key_file_is_explained() {
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, folder) = (taken.local_addr().unwrap(), tempfile::tempdir().unwrap());
+    for (flags, reason) in [
+        (format!("--api {address}"), "cannot listen on"),
+        (format!("--api 127.0.0.1:0 --listen {address}"), "cannot listen on"),
+        ("--api 127.0.0.1:0 --key-file <(echo nonsense)".into(), "key"),
+    ] {
+        let (status, _, errors) = shell("", &format!("tidewire node --data-dir {} {flags}", folder.path().display()));
+        assert!(status == 1 && errors.starts_with("error: ") && errors.contains(reason), "{flags}: {errors}");
+    }
 }
