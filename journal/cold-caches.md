@@ -61,8 +61,9 @@ The allocator has 9% of a node, but no place makes a twentieth of the calls.
 - **Messages.** From the two rates, a node costs about 10 ms a second and 4.7 µs for each transaction. The first part is three quarters of
   the whole at 700 tx/s. Only fewer messages or longer naps would shrink it, and both delay the flood.
 - **Comparing.** In a small heal, `Holdings::add_up` had 26% of the samples and look-ups in the store 8%. That was before `7e91906`. The cost of a transaction that is caught up was not measured.
-- **Ten times the peak.** `tidewire-lab testnet scenarios/tenfold.toml --data-dir /dev/shm --rate N --duration 15s` failed at each rate tried, with the machine 85% busy.
-  At 70,000 tx/s all arrived (5.5 s at p99), but 2% of answers were `busy`. At 85,000, 100,000 and 120,000 most were, and nodes had not caught up when the run ended.
+- **Ten times the peak** (`tidewire-lab testnet scenarios/tenfold.toml --data-dir /dev/shm --rate N --duration 12s`). At 70,000 tx/s `3f9953c` passed three runs
+  with a p99 of 0.7 s, where `b743d6d` had 2.4 to 3.1. **But it cost more:** 8.13, 7.95 and 7.76 µs, against 9.06 (the VM's first run), 6.62 and 6.69.
+  On other VMs, slightly earlier commits failed: one run at 70,000 had 2% `busy`, and at 85,000, 100,000 and 120,000 most answers were `busy` and nodes had not caught up at the end.
   A listener then uses 85 to 96% of a core. A profile of five overloaded nodes at 100,000 shows three costs that the peak does not have:
   announcements that wait are gone through again for every message (12%); a segment is sealed every second, so look-ups read its index (11%);
   and above 64,000 tx/s every slice counts as [stuffed](stuffed-slices.md), and pays for a set hash (7%).
