@@ -3,7 +3,7 @@
 A payee waits for the last node, and the first design reached the last of 60,000 in 3.4 s at p99. The second floods over a two-way mesh of
 near listeners, with a random link for every other one, and pushes to the nodes that only dial. At scale its tail turned out to be requests that
 waited on far links, and transactions that left their origin badly. Mending those took **5,000 nodes from 1.83 s to 1.30 s, and 60,000 to 1.51 s**,
-over a step from 100 to 7,000 tx/s. The aim was 1.5 s. No batch is shorter and no node has more neighbours than before.
+over a step from 100 to 7,000 tx/s. Over 20 s at 500 tx/s they take 1.14 s. The aim was 1.5 s. No batch is shorter and no node has more neighbours than before.
 
 ## How we knew
 
