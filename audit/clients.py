@@ -110,8 +110,10 @@ def reader(network, node):
                     continue
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
                     check("what was accepted is served until it expires", status == 200, (node, id, status))
+                elif history.expiry(id) > now() and confirmed is node.confirmed:
+                    check("a damaged node denies nothing that it accepted", status != 404, (node, id))
                 if history.expiry(id) + 5 < asked_at:
-                    judge_gone(asked_at, status == 404 or is_unsure(node, status, body, asked_at), id)
+                    judge_gone(asked_at, status == 404 or is_unsure(node, status, body, asked_at), (id, status))
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
             if asked_at > node.unreadable_until:
@@ -119,8 +121,9 @@ def reader(network, node):
 
 
 def is_unsure(node, status, body, asked_at):
-    """Whether this is the refusal that stands for a 404 until a node has first been ready since its start."""
-    return status == 503 and json.loads(body)["code"] == "not_ready" and not node.ready_at < asked_at
+    """Whether this is the refusal that stands for a 404 until a node has first been ready since its start, and while it mends."""
+    may_lack = not node.ready_at < asked_at or asked_at < node.mending_until
+    return status == 503 and json.loads(body)["code"] == "not_ready" and may_lack
 
 
 def survey(history, node, is_still):

@@ -125,10 +125,16 @@ class Node:
 
     # Its API.
 
-    def open(self, path, body=None, timeout=14):
+    def open(self, path, body=None, timeout=14, method=None, headers={}):
         connection = http.client.HTTPConnection(self.ip, API_PORT, timeout=timeout)
-        connection.request("GET" if body is None else "POST", path, body, self.headers | {"Connection": "close"})
+        method = method or ("GET" if body is None else "POST")
+        connection.request(method, path, body, self.headers | headers | {"Connection": "close"})
         return connection.getresponse()
+
+    def change(self, method, path):
+        with self.open(path, method=method) as response:
+            log("change", self.number, method, path, response.status)
+            return response.status
 
     def request(self, path, body=None, timeout=14):
         with self.open(path, body, timeout) as response:
@@ -152,8 +158,8 @@ class Node:
     def json(self, path):
         return json.loads(self.request(path)[1])
 
-    def submit(self, body):
-        with self.open("/v1/transactions", body) as response:
+    def submit(self, body, query=""):
+        with self.open("/v1/transactions" + query, body) as response:
             status, headers, answer = response.status, response.headers, json.load(response)
         log("answer", self.number, id_of(body), answer)
         is_problem = headers["Content-Type"] == "application/problem+json" and answer.get("detail")

@@ -62,6 +62,7 @@ def send_batches(node, starving, ids):
         except NO_ANSWER:
             ids["none"] += map(id_of, bodies)
             continue
+        check("a batch is refused as a whole only with busy", status == 200 or json.loads(reply)["code"] == "busy", reply)
         codes = [it["code"] for it in json.loads(reply)["results"]] if status == 200 else ["refused whole"] * len(bodies)
         log("batch", status, id_of(bodies[0]), collections.Counter(codes))
         for body, code in zip(bodies, codes):
