@@ -339,3 +339,43 @@ The new trials had found two ways to a wrong `ready`, and with it a 404 for what
 | `db02f98`: `busy` from a stopping node is counted apart | Nearly. Nothing bounded the stop but a wait of 20 s. The stop and the excuse now end after 7 s |
 | `d90c543`: `partial=true`, and `not_ready` for the expired | No. Every listing and digest asked for a part, and a node whose readiness nobody polled was excused for ever. Both now end once it has been ready |
 | `93cbfa7`: the key is no longer compared | That promise was withdrawn. Its successor, that cloned folders both keep their links, is now checked |
+
+## Payees, a long doubt, the scrub and the operator
+
+By someone who had written none of the code, and who added four trials: `payees`, `doubt`, `scrub` and `operator`. All runs were on the dev build and a busy machine.
+The eleven older trials broke no promise on `a75c4fd`. Three more things were tried there once, by scripts that were not kept:
+
+| | Result |
+|---|---|
+| `payees` with the example's rule, twelve followers by `key=`, and waiters for new keys | Nothing skipped, of 29,744 OKs |
+| Two bridges and their nodes, killed or paused 13 times in 40 s | Of 21,244 payments, none was missing, came twice or lost a parent |
+| Clients that connect anew for each try, and never back off | With 3,200 all were answered. With 9,600 the OKs stayed level and none was lost, but **3,726 requests had no answer in 15 s** and 212 were reset |
+
+**It found one wrong answer.** Three wiped nodes denied nothing for the 50 s in which the only holder could not read. But when that holder was killed, they said 404 after 0.06 s, and went on
+with that, a partial digest and `clock` for a repeat after it had come back. A doubt lasted only as long as the link to its cause.
+
+Two of the new trials failed as drafts, by their own fault. `scrub` took `not_ready` for an expired transaction as wrong while a running node mended, which the API allows. That is now excused from the damage
+until at most 10 s after it is found. `payees` went on for so long after a wipe that it demanded two OKs which had gone with the folder, 20 ms after they were given. Its wipes now come last.
+
+Two runs broke only the limit on `busy`: one of `scrub`, and a whole one on `644f359`, in four trials. Every such answer blamed the disk, which compilers shared. In the whole run most came in one second, in six unconnected networks.
+
+### Were tests eased since `9624f89`?
+
+| Change | As strict? |
+|---|---|
+| The audit has no exceptions, and excuses a child in a partial listing if the trial destroyed its parent | Stricter. That check could not fail before |
+| The store's `drain` and `faults.rs` wait through a stream that is held up | Yes. They must still reach its end. They no longer notice a hold-up that passes |
+| The store's torn end has a real old watermark, where it had an empty one | Yes. An empty one is now damage, and has a test of its own |
+| The fleet's five tests pass `--emulate` | Yes. That was the default |
+| `arbitrary_messages` | Yes. It sends three more things, and `Strain` half as often |
+| A push without credit has five transactions, where it had one | **No**, by design: a newcomer has credit for four |
+| Three stories turn pushes off: links that die after the requests, no news, and expiry on the way | The same of announcements, but **no longer of the default settings** |
+| A submission must be unbroadcast after 40 ms, where it was 100 | Slightly less. The half second stands |
+| The door's rate after reopening was to be 50 to 150% of the old one | **Gone** with that design. The new test bounds its share of the time |
+| The tests of the throttle and the probation | **Gone** with them. `a_backlog_does_not_queue_ahead_of_the_flood` is unchanged |
+| A peer cannot write a long line of the log | **Gone**, [on purpose](log-formats.md) |
+| `sim-kestrel.toml` warms up for 6 s at 100 tx/s, and allows 1.5 s, not 4 | A tighter limit on an easier load: a cold start is no longer judged |
+| `fleet-partition.toml` and `fleet-peak.toml` have families, and other times | Stricter |
+| The checker's sets, and the real times of a cut | Yes. It does not time *distant* nodes, which only the new `sim-uneven.toml` has |
+
+The five trials from `wiped` to `overload` were read again, and are sound. Two gaps are closed: a damaged node could say 404 for what it had accepted, and any status passed for a batch refused as a whole.
