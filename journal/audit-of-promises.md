@@ -353,6 +353,7 @@ The eleven older trials broke no promise on `a75c4fd`. Three more things were tr
 
 **It found one wrong answer.** Three wiped nodes denied nothing for the 50 s in which the only holder could not read. But when that holder was killed, they said 404 after 0.06 s, and went on
 with that, a partial digest and `clock` for a repeat after it had come back. A doubt lasted only as long as the link to its cause.
+A healthy holder that is killed in the middle of their catch-up does the same: they said 404 after 2.6 s, and for 6 s after its return.
 
 Two of the new trials failed as drafts, by their own fault. `scrub` took `not_ready` for an expired transaction as wrong while a running node mended, which the API allows. That is now excused from the damage
 until at most 10 s after it is found. `payees` went on for so long after a wipe that it demanded two OKs which had gone with the folder, 20 ms after they were given. Its wipes now come last.
