@@ -8,7 +8,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
 /// Connections that the kernel completes before we accept them. After a partition, every peer dials at once.
-const BACKLOG: i32 = 1024;
+/// So does every client in a storm of retries, and those beyond it would get no answer. The kernel caps it.
+const BACKLOG: i32 = i32::MAX;
 /// The kernel takes no more while this much has yet to be sent. Whatever we write next, such as an announcement after
 /// a parcel of history, waits behind that and not behind megabytes.
 #[cfg(target_os = "linux")]

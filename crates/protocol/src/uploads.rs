@@ -18,7 +18,8 @@ use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output, Parcel};
 const PARCEL_SIZE: usize = 60 * 1024;
 /// About as many as fill one.
 const PARCEL_ENTRIES: usize = 160;
-/// How many parcels may be with the driver for a link before the flood's next must wait, and the repair's.
+/// How many of the flood's parcels may be with the driver for a link, and how many of the repair's. Counted together, a
+/// steady flood would hold a pull up for good, and its slices would come from other peers as well.
 const PARCELS_MAX: [usize; 2] = [8, 2];
 /// What one peer may have waiting: both its windows, and its credit.
 const QUEUED_MAX: usize = 3 * Window::SIZE_MAX;
@@ -57,7 +58,7 @@ struct Queue {
     jobs: [VecDeque<Job>; 2],
     entries: usize,
     /// When each parcel that is with the driver was given to it.
-    leaving: VecDeque<Instant>,
+    leaving: VecDeque<(Instant, Class)>,
 }
 
 struct Job {
@@ -125,7 +126,7 @@ impl Uploads {
     }
 
     fn waiting_for(&self, time: Duration, now: Instant) -> impl Iterator<Item = LinkId> {
-        let is_waiting = move |queue: &Queue| queue.leaving.front().is_some_and(|&since| now - since > time);
+        let is_waiting = move |queue: &Queue| queue.leaving.front().is_some_and(|&(since, _)| now - since > time);
         self.links.iter().filter(move |(_, queue)| is_waiting(queue)).map(|(&link, _)| link)
     }
 
@@ -145,7 +146,8 @@ impl Queue {
     fn dispatch_one(&mut self, context: &mut Context, link: LinkId, class: Class) -> bool {
         let jobs = &mut self.jobs[class as usize];
         let Some(job) = jobs.front_mut() else { return false };
-        if self.leaving.len() >= PARCELS_MAX[class as usize] || !context.may_upload(class) {
+        let leaving = self.leaving.iter().filter(|(_, other)| *other == class).count();
+        if leaving >= PARCELS_MAX[class as usize] || !context.may_upload(class) {
             return false;
         }
         let (mut entries, mut size) = (Vec::with_capacity(job.entries.len().min(PARCEL_ENTRIES)), 0);
@@ -167,7 +169,7 @@ impl Queue {
         };
         self.entries -= entries.len();
         if !entries.is_empty() || reason != Reason::Pulled {
-            self.leaving.push_back(context.now);
+            self.leaving.push_back((context.now, class));
             context.output(Output::Serve { link, parcel: Parcel { entries, reason } });
         }
         if let Some(Job { purpose: Purpose::Pull(outcomes), .. }) = jobs.pop_front_if(|_| is_last) {

@@ -235,7 +235,7 @@ impl Flood {
     pub fn expire(&mut self, context: &mut Context, links: &Links, pace: Pace) -> Vec<LinkId> {
         self.seen.tick(context.now);
         self.stream.release(context.now, |item| self.seen.is_flooded(item.sighting));
-        self.outbox.tick(context.now);
+        self.outbox.tick(context.now, self.first_hop.uplink.is_limited(context.now));
         if pace == Pace::Behind {
             self.requests.shed();
         }

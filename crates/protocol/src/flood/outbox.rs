@@ -12,7 +12,8 @@ use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message, ShortId};
 
 /// How long an announcement can be asked for. Its receiver gives up on it sooner, but this node may read the request late.
-const ANNOUNCED_FOR: Duration = crate::links::SILENCE_MAX;
+/// On a thin uplink it may not even have left by then.
+const ANNOUNCED_FOR: Duration = Duration::from_secs(6);
 /// Far fewer than the 16 bits of a request can tell apart.
 const ANNOUNCEMENTS_MAX: usize = 4096;
 
@@ -112,10 +113,10 @@ impl Outbox {
         self.links.entry(link).or_default().credit = credit;
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant, is_uplink_thin: bool) {
+        let life = if is_uplink_thin { crate::links::SILENCE_MAX } else { ANNOUNCED_FOR };
         for Outlet { announced, first, .. } in self.links.values_mut() {
-            while announced.len() > ANNOUNCEMENTS_MAX || announced.front().is_some_and(|it| now - it.at > ANNOUNCED_FOR)
-            {
+            while announced.len() > ANNOUNCEMENTS_MAX || announced.front().is_some_and(|it| now - it.at > life) {
                 announced.pop_front();
                 *first = first.wrapping_add(1);
             }

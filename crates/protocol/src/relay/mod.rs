@@ -310,7 +310,7 @@ impl<P: Pool> Relay<P> {
         self.holdings.orphans.link_down(link);
         self.uploads.link_down(link);
         self.flood.link_down(self.context.now, link);
-        self.repair.link_down(link);
+        self.repair.link_down(self.context.now, link);
     }
 
     fn busy(&self) -> Option<Busy> {

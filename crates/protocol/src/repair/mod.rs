@@ -53,6 +53,9 @@ use zones::{Depth, Zones};
 /// What a node's outbound peers may owe between them, at the least, while it is behind. It then competes for their
 /// uplinks with their downstream peers, whose windows have as large a floor.
 const FLOORS_WHILE_BEHIND: usize = 256;
+/// Once pulls bring so many a second, all peers together may owe so many seconds of that in whole slices.
+const SHARED_FROM: f64 = 500.0;
+const SHARED_SECONDS: f64 = 0.75;
 
 pub(crate) struct Repair {
     zones: Zones,
@@ -123,12 +126,12 @@ impl Repair {
         }
     }
 
-    pub fn link_down(&mut self, link: LinkId) {
+    pub fn link_down(&mut self, now: Instant, link: LinkId) {
         self.comparisons.remove(&link);
         self.backlog.link_down(link);
         self.looked_at.remove(&link);
         self.pulls.link_down(link);
-        self.readiness.link_down(link);
+        self.readiness.link_down(now, link);
         self.handover.iter_mut().for_each(|handover| handover.link_down(link));
         self.work.link_down(link);
     }
@@ -145,6 +148,8 @@ impl Repair {
     ) {
         let Parties { context, links, holdings } = parties;
         let outbound_count = links.outbound_count().max(1);
+        let (rate, owed) = (self.backlog.rate(context.now), links.iter().map(|(_, peer)| peer.repair.owed).sum());
+        let shared_room = (rate > SHARED_FROM).then(|| ((rate * SHARED_SECONDS) as usize).saturating_sub(owed));
         let Some(peer) = links.get_mut(link).filter(|_| !holdings.is_full() && self.work.allows(link, context.now))
         else {
             return;
@@ -153,7 +158,7 @@ impl Repair {
         let floor = (conditions.rate as usize / 200).clamp(8, 64);
         let is_competing = conditions.has_arrears && peer.is_outbound();
         let floor = if is_competing { floor.max(FLOORS_WHILE_BEHIND / outbound_count) } else { floor };
-        let terms = Terms { floor, pace: conditions.pace, live: self.zones.live(), is_owed_in };
+        let terms = Terms { floor, shared_room, pace: conditions.pace, live: self.zones.live(), is_owed_in };
         holdings.limit_work(self.work.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());

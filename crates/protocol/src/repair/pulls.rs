@@ -6,8 +6,11 @@
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
 //!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
 //!    could deliver each just before, and keep the honest peer's window shut.
-//! 4. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
-//!    something new may cost a kilobyte a second.
+//! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
+//!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window, if
+//!    all together owe little, and otherwise waits. That does not hold up what the flood has missed, or what is overdue.
+//! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
+//!    something new may cost a kilobyte a second, and less in a catch-up, when nearly every peer has fewer of something.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
 //! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
@@ -59,6 +62,8 @@ pub(super) struct Pulls {
 pub(super) struct Terms<F> {
     /// What a peer may owe that has delivered nothing.
     pub floor: usize,
+    /// In a catch-up that is under way, how much more all peers together may owe.
+    pub shared_room: Option<usize>,
     pub pace: Pace,
     /// The slices that are the flood's.
     pub live: SliceRange,
@@ -120,7 +125,9 @@ impl Pulls {
         if terms.pace != Pace::Behind {
             candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
-        let Some((pull, open)) = source.compose(context, holdings, peer, candidates, room) else { return };
+        let Some((pull, open)) = source.compose(context, holdings, peer, candidates, (room, terms.shared_room)) else {
+            return;
+        };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);

@@ -15,6 +15,8 @@
 //!    that really comes does.
 //! 4. Running out of patience makes the node fit for use, but proves nothing. Until every witness is done it stays
 //!    *in doubt*, and must not say that anything from before its return is absent. That is all that a liar can keep up.
+//!    A witness that leaves without delivering may only be restarting, so the doubt outlives it by the same time.
+//! 5. Witnesses are done one by one, and the first may have gained since. So there is one last look at those.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +27,8 @@ use crate::{Instant, LinkId};
 const INBOUND_WITNESSES_MAX: usize = 8;
 /// As long as a heal may take.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// About as long as the repair takes over one hop.
+const STALE_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Readiness {
     /// When the node came back, unless every witness has been done since.
@@ -36,11 +40,16 @@ pub(super) struct Readiness {
     patient_until: Instant,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
+    has_had_last_look: bool,
+    doubted_until: Instant,
 }
 
 struct Witness {
     is_outbound: bool,
     state: State,
+    compared_at: Instant,
+    /// It has shown more than it has delivered, or would not say.
+    is_in_debt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,9 +62,18 @@ enum State {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        let (is_caught_up, witnesses, has_heard) = Default::default();
-        let patient_until = now + PATIENCE;
-        Self { returned_at: Some(now), is_caught_up, witnesses, counts_from: now, patient_until, has_heard }
+        let (is_caught_up, witnesses, has_heard, has_had_last_look, doubted_until) = Default::default();
+        let (returned_at, counts_from, patient_until) = (Some(now), now, now + PATIENCE);
+        Self {
+            returned_at,
+            is_caught_up,
+            witnesses,
+            counts_from,
+            patient_until,
+            has_heard,
+            has_had_last_look,
+            doubted_until,
+        }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -73,7 +91,7 @@ impl Readiness {
 
     /// The node may have missed something until now. `peers` are its links, with whether each is outbound.
     pub fn lapse(&mut self, now: Instant, peers: impl Iterator<Item = (LinkId, bool)>) {
-        *self = Self::new(now);
+        *self = Self { doubted_until: self.doubted_until, ..Self::new(now) };
         peers.for_each(|(link, is_outbound)| self.link_up(now, link, is_outbound));
         self.postpone(now + FLOOD_TIME + LEAD_TIME);
     }
@@ -81,12 +99,15 @@ impl Readiness {
     pub fn link_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
         let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
         if self.is_in_doubt() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
-            self.witnesses.insert(link, Witness { is_outbound, state: State::Due(now) });
+            self.witnesses
+                .insert(link, Witness { is_outbound, state: State::Due(now), compared_at: now, is_in_debt: false });
         }
     }
 
-    pub fn link_down(&mut self, link: LinkId) {
-        self.witnesses.remove(&link);
+    pub fn link_down(&mut self, now: Instant, link: LinkId) {
+        if self.witnesses.remove(&link).is_some_and(|witness| witness.is_in_debt) {
+            self.doubted_until = now + PATIENCE;
+        }
     }
 
     /// The witnesses that are to be probed.
@@ -106,7 +127,7 @@ impl Readiness {
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
-        self.witnesses.entry(link).and_modify(|witness| witness.state = State::Due(now + FLOOD_TIME));
+        self.witnesses.entry(link).and_modify(|it| (it.state, it.is_in_debt) = (State::Due(now + FLOOD_TIME), true));
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
@@ -115,6 +136,7 @@ impl Readiness {
         let counts_from =
             self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
+        witness.compared_at = began_at;
         if let State::Due(_) = witness.state {
             witness.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
         }
@@ -123,13 +145,21 @@ impl Readiness {
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
     /// is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
-        for (&link, witness) in self.witnesses.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
-            witness.state = if has_claims(link) { State::Compared } else { State::Done };
+        for (&link, witness) in &mut self.witnesses {
+            let has_claims = has_claims(link);
+            if !matches!(witness.state, State::Due(_)) {
+                witness.state = if has_claims { State::Compared } else { State::Done };
+            }
+            witness.is_in_debt = (witness.is_in_debt || has_claims) && witness.state != State::Done;
         }
-        let are_done = !self.witnesses.is_empty() && self.witnesses.values().all(|it| it.state == State::Done);
+        if self.are_done() && !std::mem::replace(&mut self.has_had_last_look, true) {
+            let stale = self.witnesses.values_mut().filter(|witness| now - witness.compared_at > STALE_AFTER);
+            stale.for_each(|witness| witness.state = State::Due(now));
+        }
+        let are_done = self.are_done();
         if self.has_heard && !is_far_behind {
             self.is_caught_up |= are_done || now >= self.patient_until;
-            if are_done {
+            if are_done && now >= self.doubted_until {
                 self.settle();
             }
         }
@@ -141,7 +171,12 @@ impl Readiness {
         self.witnesses.clear();
     }
 
+    fn are_done(&self) -> bool {
+        !self.witnesses.is_empty() && self.witnesses.values().all(|witness| witness.state == State::Done)
+    }
+
     fn postpone(&mut self, until: Instant) {
+        self.has_had_last_look = false;
         self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(until));
     }
 }

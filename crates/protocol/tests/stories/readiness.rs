@@ -407,3 +407,21 @@ fn a_liar_keeps_up_a_doubt_only_until_all_that_is_doubted_has_expired() {
     network.run_for(seconds(20));
     assert_eq!(network.status(newcomer).doubted_before_ms, None);
 }
+
+#[test]
+fn a_doubt_outlives_a_restart_of_the_only_holder() {
+    let (mut network, history) = full_node(100, 0);
+    network.meddle(ALICE, refuse_parts);
+    let wiped = join_wiped(&mut network);
+    wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
+    network.run_for(seconds(40));
+    network.restart(ALICE);
+    for _ in 0..600 {
+        network.run_for(milliseconds(100));
+        assert!(wiped.iter().all(|&node| network.status(node).doubted_before_ms.is_some()));
+    }
+    network.meddle(ALICE, behave);
+    network.run_for(seconds(15));
+    network.assert_everywhere(&history);
+    assert_eq!(wiped.map(|node| network.status(node).doubted_before_ms), [None; 3]);
+}

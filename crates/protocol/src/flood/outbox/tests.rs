@@ -50,7 +50,7 @@ fn numbers_go_on_across_what_is_forgotten_and_wrap() {
     let (mut outbox, batch) = (Outbox::default(), items(1).into());
     outbox.links.entry(ALICE).or_default().first = u16::MAX;
     send(&mut outbox, &batch, None);
-    outbox.tick(Bench::new(0).now() + 2 * ANNOUNCED_FOR);
+    outbox.tick(Bench::new(0).now() + 2 * ANNOUNCED_FOR, false);
     send(&mut outbox, &batch, None);
     assert_eq!([u16::MAX, 1, 0].map(|number| outbox.requested(ALICE, number, &ALL).len()), [0, 0, 1]);
 }

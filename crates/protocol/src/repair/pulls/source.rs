@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::{CLAIM_LIFE, PATIENCE};
+use super::{CLAIM_LIFE, PATIENCE, patience};
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
@@ -17,6 +17,9 @@ use crate::{Event, Instant, Pool, Salt, SliceRange};
 
 /// For each peer of a node with 32 outbound ones. With fewer, each has more.
 const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
+const DOUBT_PRICE_IN_A_CATCH_UP: f64 = 32.0;
+/// A slice at twice the peak. A larger claim may be a lie, and gets no more beyond its window.
+const WHOLE_MAX: usize = 1024;
 
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
@@ -73,7 +76,7 @@ impl Source {
         holdings: &mut Holdings<impl Pool>,
         peer: &Peer,
         candidates: Vec<Slice>,
-        room: usize,
+        (mut room, shared_room): (usize, Option<usize>),
     ) -> Option<(Pull, Open)> {
         let (mut chosen, mut limit, mut bytes, mut terms) = (Vec::new(), 0, 0, None::<(Salt, bool)>);
         let (mut is_promising, mut has_stuffed) = (false, false);
@@ -97,8 +100,12 @@ impl Source {
                 continue;
             }
             claim.gain = prospect.size() as u64;
-            // Part of a slice costs as large a filter as the whole, so it is asked for only of a peer that owes nothing.
-            let fits = limit + prospect.size() <= room || limit == 0 && peer.repair.owed == 0;
+            let is_history = shared_room.is_some() && !claim.is_newest && claim.waited < patience(peer);
+            let is_idle = limit == 0 && peer.repair.owed == 0;
+            if is_history && is_idle && shared_room > Some(0) {
+                room = room.max(prospect.size().min(WHOLE_MAX));
+            }
+            let fits = limit + prospect.size().min(WHOLE_MAX) <= room || is_idle && !is_history;
             let is_stuffed = holdings.is_stuffed(slice);
             let goes_alone = is_stuffed || has_stuffed || claim.paging.is_some();
             let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && !goes_alone);
@@ -116,6 +123,7 @@ impl Source {
             };
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
+            let doubt_price = if is_history { DOUBT_PRICE_IN_A_CATCH_UP } else { doubt_price };
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
             has_stuffed = is_stuffed;
             let least = if has_stuffed { STUFFED_LIMIT } else { 0 };
