@@ -21,6 +21,20 @@ The real runs were of 24 nodes with 8 links, cut in half for 40 s at 7,000 tx/s,
 
 Counts prove nothing, and an attacker can even them out. So readiness and the handover at a clean stop still use hashes, and one probe in every 3 s does.
 
+## Whole slices
+
+That was not enough on slow machines. With 640 real nodes at 32 links, 40 to a machine of 8 cores, **a 90 s partition at 7,000 tx/s had not healed after 47 s** (`72db615`). The counters gave the reason:
+3 million pulls for 150 million transactions. A slow node's total window is a few thousand, so each of 32 peers had room for a fraction of a slice. Each fraction cost both ends a pass over the whole slice,
+and left a part that the next node had to complete with another.
+
+| Simulated: 90 nodes, 3,500 tx/s, a 30 s partition, 0.06 of a core each | Pulls | Filters and sketches | To heal | Bytes for each gained |
+|---|---|---|---|---|
+| Each peer is asked for what fits its window | 392,000 | 503,000 | 23.8 s | 1.27 |
+| **A peer is asked for a whole slice or nothing, while all together owe under 0.75 s; and doubts cost 32 times as much** | 130,000 | 194,000 | 16.7 s | 1.15 |
+
+That is one seed. Half of what is left asks peers that have fewer, mostly while the node is not itself pulling much. **The 640 nodes have not been run again.** At the full rate their machines have about
+7 µs for each transaction that is caught up, and the run took five times that, so we expect them to need a lower rate even now.
+
 ## Wrong guesses
 
 - **Following less would be harmless.** We cut the oldest parts that are followed from eight to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.

@@ -32,9 +32,9 @@ neighbours, and are announced to. At the peak, in the simulator, dial-only nodes
 transaction, the difference shows which, and that one is requested after all. So a ground twin delays nothing.
 
 **Sketches are salted, and made when they are needed.** The alternative was one unsalted 64-bit sketch for each slice, kept
-up to date and shared by all links, which costs less processor time. But sketches are linear: anyone who can choose
+up to date and shared by all links. But sketches are linear: anyone who can choose
 transactions can make a set that sums to nothing, and hide a chosen payment behind it. We rejected it on that argument, and
-**did not build it**, so its saving is not measured. The node caches a 128-bit key for each transaction, and salts that.
+[measured later](salts.md) that it would save next to nothing. The node caches a 128-bit key for each transaction, and salts that.
 
 **Nobody is asked for a parent.** The flood is bringing it, or the repair will, oldest first. That removed a message and its timers.
 

@@ -35,6 +35,9 @@ No signal can tell that peer from a liar, since a liar can send whatever it does
 So the two things that readiness had meant were parted. After 30 s the node is fit for use. But while a witness still shows more, or will not say, the node does not call anything *absent* that was
 stamped before its return. The ID has the time in it, so newer payments get their 404 as usual. A liar can now withhold one word, about old stamps, until they expire.
 
+The next audit killed that holder, as its operator would, and all three said 404 within 60 ms: a witness that had gone showed nothing. A healthy holder that was restarted during a catch-up did the same.
+So a doubt now outlives its witness by 30 s. If the only holder stays away for longer, no node can know.
+
 ## Under churn
 
 The rare wrong `ready` would not show: at `55ab14a`, `churn.toml` with 24 nodes, 8 links and 300 tx/s kept it in all of 1,131 simulated returns. So I made it harsher, with 32 nodes, 12 links,
