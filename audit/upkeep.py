@@ -10,14 +10,14 @@ from history import DELIVERY_S, HEAL_S
 from network import Network
 from node import PEER_PORT, command
 from record import check, now, sleep, spawn, together, until
-from recovery import holds, stop_reading
+from recovery import holds
 from transactions import stamp
 
-OUTAGE_S = 45
+OUTAGE_S = 50
 
 
 def doubt():
-    """Three nodes of four are wiped, and the fourth cannot read for longer than they wait. Then it is stopped like that."""
+    """Three nodes of four are wiped, and the fourth cannot read for longer than they wait. It is killed like that, and later stopped."""
     network = Network(4, rate=240, clock_error_s=5)
     holder, *others = network.nodes
     old = network.stock(holder, 10_000)
@@ -26,7 +26,7 @@ def doubt():
         quiesce(network)
         network.restart(holder, "SIGTERM")
         quiesce(network)
-        outage = spawn(stop_reading, holder, OUTAGE_S + 5)
+        outage = spawn(fail_and_restart, holder)
         together(*[(wipe_and_ask, network, node, old, outage) for node in others])
     for node in others:
         check("a doubt ends with its cause", until(lambda: node.code_of("/v1/digest") == 200, HEAL_S) and holds(node, old), node)
@@ -46,6 +46,15 @@ def doubt():
     sleep(HEAL_S + 5)
     network.finish()
     network.stop()
+
+
+def fail_and_restart(node):
+    node.afflict(reads_fail=True)
+    sleep(OUTAGE_S)
+    node.kill()
+    node.afflict()
+    sleep(8)
+    node.start()
 
 
 def quiesce(network):

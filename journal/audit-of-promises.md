@@ -354,6 +354,7 @@ The eleven older trials broke no promise on `a75c4fd`. Three more things were tr
 **It found one wrong answer.** Three wiped nodes denied nothing for the 50 s in which the only holder could not read. But when that holder was killed, they said 404 after 0.06 s, and went on
 with that, a partial digest and `clock` for a repeat after it had come back. A doubt lasted only as long as the link to its cause.
 A healthy holder that is killed in the middle of their catch-up does the same: they said 404 after 2.6 s, and for 6 s after its return.
+Since `99054ae` the doubt outlives the link by 30 s, and neither case gives a wrong answer unless the holder stays away for longer. `doubt` now kills the holder too.
 
 Two of the new trials failed as drafts, by their own fault. `scrub` took `not_ready` for an expired transaction as wrong while a running node mended, which the API allows. That is now excused from the damage
 until at most 10 s after it is found. `payees` went on for so long after a wipe that it demanded two OKs which had gone with the folder, 20 ms after they were given. Its wipes now come last.
@@ -380,3 +381,9 @@ Two runs broke only the limit on `busy`: one of `scrub`, and a whole one on `644
 | The checker's sets, and the real times of a cut | Yes. It does not time *distant* nodes, which only the new `sim-uneven.toml` has |
 
 The five trials from `wiped` to `overload` were read again, and are sound. Two gaps are closed: a damaged node could say 404 for what it had accepted, and any status passed for a batch refused as a whole.
+
+### The run on `99054ae`
+
+One run of all fifteen trials, with the default limits, on the dev build: **one check broken, status 1.** No OK was lost but with a destroyed folder, and no answer was wrong.
+The new `doubt` passes there, and breaks four checks on `644f359`. But in `storm`, two nodes that were ready refused a listing with `not_ready`. In rolling restarts a witness dies with claims that
+other peers then meet, and the node stays in doubt for 30 s all the same.
