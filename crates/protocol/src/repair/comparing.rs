@@ -91,10 +91,14 @@ impl Repair {
         holdings.limit_work(self.work.budget(link, now).filter(|_| !is_echo));
         let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts);
         self.work.charge(link, now, holdings.take_work());
-        let findings = findings?;
+        let mut findings = findings?;
         self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
-        if is_echo && comparison.depth >= Depth::Counts && peer.is_outbound() {
-            self.backlog.shown(link, findings.surplus);
+        if is_echo && comparison.depth >= Depth::Counts {
+            if peer.is_outbound() {
+                self.backlog.shown(link, findings.surplus);
+            }
+            findings.shown.retain(|(range, _)| range.start < self.absent_until);
+            self.readiness.shown(link, (!comparison.was_refused).then_some(findings.shown));
         }
         if !findings.offers.is_empty() {
             context.send(link, Message::Offer(findings.offers));

@@ -11,6 +11,7 @@
 use rand::seq::SliceRandom;
 use tidewire_transaction::Slice;
 
+use super::readiness::Shown;
 use super::zones::{Depth, Zones};
 use crate::context::{Context, Violation};
 use crate::holdings::{self, Holdings};
@@ -57,6 +58,8 @@ pub(super) struct Findings {
     pub offers: Vec<(Slice, SliceFingerprint)>,
     /// How many more the peer holds, summed over the parts where it does.
     pub surplus: u64,
+    /// Those parts.
+    pub shown: Shown,
     doubts: Vec<SliceRange>,
 }
 
@@ -130,6 +133,9 @@ impl Comparison {
             }
         }
         findings.surplus += differences.iter().map(|it| it.theirs.saturating_sub(it.ours)).sum::<u64>();
+        findings
+            .shown
+            .extend(differences.iter().filter(|it| it.theirs > it.ours).map(|it| (it.query.range, it.theirs)));
         findings.offers.truncate(OFFERED_MAX);
         self.has_offered |= !findings.offers.is_empty();
         let ours: Vec<_> = differences.iter().filter(|it| it.ours > 0).map(|it| it.query.range).collect();
@@ -191,7 +197,10 @@ impl Findings {
         if ours.whole == theirs.whole {
             return Ok(());
         }
-        self.surplus += theirs.whole.count.saturating_sub(ours.whole.count);
+        if let Some(surplus @ 1..) = theirs.whole.count.checked_sub(ours.whole.count) {
+            self.surplus += surplus;
+            self.shown.push((SliceRange::of_slice(slice), theirs.whole.count));
+        }
         let lead = ours.whole.count.saturating_sub(theirs.whole.count);
         let is_subset = theirs.whole.count == 0
             || lead > 0

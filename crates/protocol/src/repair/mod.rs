@@ -236,6 +236,7 @@ impl Repair {
             self.lapse(now, unix_ms, links);
         }
         let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
+        self.readiness.write_off(now, |range| parties.holdings.count(range));
         self.readiness.tick(now, has_claims, is_far_behind);
         if self.is_caught_up() && parties.holdings.span().start >= self.doubt_end(parties.context) {
             self.readiness.settle();

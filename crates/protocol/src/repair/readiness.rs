@@ -15,20 +15,29 @@
 //!    that really comes does.
 //! 4. Running out of patience makes the node fit for use, but proves nothing. Until every witness is done it stays
 //!    *in doubt*, and must not say that anything from before its return is absent. That is all that a liar can keep up.
-//!    A witness that leaves without delivering may only be restarting, so the doubt outlives it by the same time.
+//!    A witness that leaves without delivering may only be restarting, so the doubt outlives it by the same time, unless
+//!    others bring all that it showed.
 //! 5. Witnesses are done one by one, and the first may have gained since. So there is one last look at those.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use super::zones::{FLOOD_TIME, LEAD_TIME};
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, SliceRange};
 
 const INBOUND_WITNESSES_MAX: usize = 8;
 /// As long as a heal may take.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// About as long as the repair takes over one hop.
 const STALE_AFTER: Duration = Duration::from_millis(500);
+
+/// The ranges in which a peer has more than this node had, each with how many it has.
+pub(super) type Shown = Vec<(SliceRange, u64)>;
+
+/// For a peer that would not say, and so may have anything.
+const UNKNOWN: (SliceRange, u64) = (SliceRange { start: Slice(0), end: Slice(1) }, u64::MAX);
+const DEBTS_MAX: usize = 4096;
 
 pub(super) struct Readiness {
     /// When the node came back, unless every witness has been done since.
@@ -41,6 +50,8 @@ pub(super) struct Readiness {
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
     has_had_last_look: bool,
+    /// What witnesses that have left had shown, and until when that is waited for.
+    debts: Shown,
     doubted_until: Instant,
 }
 
@@ -48,8 +59,7 @@ struct Witness {
     is_outbound: bool,
     state: State,
     compared_at: Instant,
-    /// It has shown more than it has delivered, or would not say.
-    is_in_debt: bool,
+    shown: Shown,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,7 +72,7 @@ enum State {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        let (is_caught_up, witnesses, has_heard, has_had_last_look, doubted_until) = Default::default();
+        let (is_caught_up, witnesses, has_heard, has_had_last_look, debts, doubted_until) = Default::default();
         let (returned_at, counts_from, patient_until) = (Some(now), now, now + PATIENCE);
         Self {
             returned_at,
@@ -72,6 +82,7 @@ impl Readiness {
             patient_until,
             has_heard,
             has_had_last_look,
+            debts,
             doubted_until,
         }
     }
@@ -91,7 +102,7 @@ impl Readiness {
 
     /// The node may have missed something until now. `peers` are its links, with whether each is outbound.
     pub fn lapse(&mut self, now: Instant, peers: impl Iterator<Item = (LinkId, bool)>) {
-        *self = Self { doubted_until: self.doubted_until, ..Self::new(now) };
+        *self = Self { debts: std::mem::take(&mut self.debts), doubted_until: self.doubted_until, ..Self::new(now) };
         peers.for_each(|(link, is_outbound)| self.link_up(now, link, is_outbound));
         self.postpone(now + FLOOD_TIME + LEAD_TIME);
     }
@@ -100,14 +111,27 @@ impl Readiness {
         let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
         if self.is_in_doubt() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
             self.witnesses
-                .insert(link, Witness { is_outbound, state: State::Due(now), compared_at: now, is_in_debt: false });
+                .insert(link, Witness { is_outbound, state: State::Due(now), compared_at: now, shown: Vec::new() });
         }
     }
 
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
-        if self.witnesses.remove(&link).is_some_and(|witness| witness.is_in_debt) {
-            self.doubted_until = now + PATIENCE;
+        let Some(witness) = self.witnesses.remove(&link).filter(|witness| !witness.shown.is_empty()) else { return };
+        self.debts.extend(witness.shown);
+        self.doubted_until = now + PATIENCE;
+        if self.debts.len() > DEBTS_MAX {
+            self.debts = vec![UNKNOWN];
         }
+    }
+
+    /// An echo has shown what a peer has from before the node's return, or `None` if it would not say.
+    pub fn shown(&mut self, link: LinkId, shown: Option<Shown>) {
+        self.witnesses.entry(link).and_modify(|witness| witness.shown = shown.unwrap_or(vec![UNKNOWN]));
+    }
+
+    /// Writes off the debts that others have met, or that are too old. `count` is how many the node holds in a range.
+    pub fn write_off(&mut self, now: Instant, mut count: impl FnMut(SliceRange) -> u64) {
+        while self.debts.pop_if(|&mut (range, theirs)| now >= self.doubted_until || count(range) >= theirs).is_some() {}
     }
 
     /// The witnesses that are to be probed.
@@ -127,7 +151,7 @@ impl Readiness {
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
-        self.witnesses.entry(link).and_modify(|it| (it.state, it.is_in_debt) = (State::Due(now + FLOOD_TIME), true));
+        self.witnesses.entry(link).and_modify(|witness| witness.state = State::Due(now + FLOOD_TIME));
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
@@ -145,12 +169,8 @@ impl Readiness {
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
     /// is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
-        for (&link, witness) in &mut self.witnesses {
-            let has_claims = has_claims(link);
-            if !matches!(witness.state, State::Due(_)) {
-                witness.state = if has_claims { State::Compared } else { State::Done };
-            }
-            witness.is_in_debt = (witness.is_in_debt || has_claims) && witness.state != State::Done;
+        for (&link, witness) in self.witnesses.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
+            witness.state = if has_claims(link) { State::Compared } else { State::Done };
         }
         if self.are_done() && !std::mem::replace(&mut self.has_had_last_look, true) {
             let stale = self.witnesses.values_mut().filter(|witness| now - witness.compared_at > STALE_AFTER);
@@ -159,7 +179,7 @@ impl Readiness {
         let are_done = self.are_done();
         if self.has_heard && !is_far_behind {
             self.is_caught_up |= are_done || now >= self.patient_until;
-            if are_done && now >= self.doubted_until {
+            if are_done && self.debts.is_empty() {
                 self.settle();
             }
         }

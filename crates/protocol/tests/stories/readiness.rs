@@ -425,3 +425,20 @@ fn a_doubt_outlives_a_restart_of_the_only_holder() {
     network.assert_everywhere(&history);
     assert_eq!(wiped.map(|node| network.status(node).doubted_before_ms), [None; 3]);
 }
+
+#[test]
+fn a_witness_that_leaves_is_missed_only_if_no_other_has_what_it_showed() {
+    for is_sole_holder in [true, false] {
+        let (mut network, _) = full_node(100, 0);
+        let config = Config { listens: true, discovers: false, ..Config::default() };
+        let other = network.join(config.clone(), if is_sole_holder { &[] } else { &[ALICE] });
+        network.run_for(seconds(10));
+        network.meddle(ALICE, |_, message| (!is_delivery(&message)).then_some(message));
+        let wiped = network.join(config, &[ALICE, other]);
+        network.run_for(seconds(1));
+        network.cut_off([ALICE]);
+        network.run_for(seconds(20));
+        let status = network.status(wiped);
+        assert_eq!((status.caught_up, status.doubted_before_ms.is_some()), (true, is_sole_holder));
+    }
+}
