@@ -37,7 +37,7 @@ stamped before its return. The ID has the time in it, so newer payments get thei
 
 The next audit killed that holder, as its operator would, and all three said 404 within 60 ms: a witness that had gone showed nothing. A healthy holder that was restarted during a catch-up did the same.
 So a doubt now outlives its witness by 30 s. At first it always did, and the audit's rolling restarts then failed: ready nodes refused listings although other peers had long
-sent it all. It now ends once the node holds as many as that witness had shown. If the only holder stays away for longer, no node can know.
+sent it all. It now ends once the node holds as many as that witness had shown, and until then the node is not ready either, unless its 30 s are up. If the only holder stays away for longer, no node can know.
 
 ## Under churn
 

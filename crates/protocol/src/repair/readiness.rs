@@ -15,7 +15,7 @@
 //!    that really comes does.
 //! 4. Running out of patience makes the node fit for use, but proves nothing. Until every witness is done it stays
 //!    *in doubt*, and must not say that anything from before its return is absent. That is all that a liar can keep up.
-//!    A witness that leaves without delivering may only be restarting, so the doubt outlives it by the same time, unless
+//!    A witness that leaves without delivering may only be restarting, so it is waited for as long again, unless
 //!    others bring all that it showed.
 //! 5. Witnesses are done one by one, and the first may have gained since. So there is one last look at those.
 
@@ -176,10 +176,10 @@ impl Readiness {
             let stale = self.witnesses.values_mut().filter(|witness| now - witness.compared_at > STALE_AFTER);
             stale.for_each(|witness| witness.state = State::Due(now));
         }
-        let are_done = self.are_done();
+        let are_done = self.are_done() && self.debts.is_empty();
         if self.has_heard && !is_far_behind {
             self.is_caught_up |= are_done || now >= self.patient_until;
-            if are_done && self.debts.is_empty() {
+            if are_done {
                 self.settle();
             }
         }

@@ -439,6 +439,6 @@ fn a_witness_that_leaves_is_missed_only_if_no_other_has_what_it_showed() {
         network.cut_off([ALICE]);
         network.run_for(seconds(20));
         let status = network.status(wiped);
-        assert_eq!((status.caught_up, status.doubted_before_ms.is_some()), (true, is_sole_holder));
+        assert_eq!((status.caught_up, status.doubted_before_ms.is_some()), (!is_sole_holder, is_sole_holder));
     }
 }
