@@ -35,6 +35,17 @@ and left a part that the next node had to complete with another.
 That is one seed. Half of what is left asks peers that have fewer, mostly while the node is not itself pulling much. **The 640 nodes have not been run again.** At the full rate their machines have about
 7 µs for each transaction that is caught up, and the run took five times that, so we expect them to need a lower rate even now.
 
+## Against the first design
+
+On a quiet machine of 32 cores, 100 real nodes with 32 links, a 90 s partition at 7,000 tx/s, builds alternating. The cores were full in every heal.
+
+| | The last node | The median node | Overhead over the whole run | CPU for each transaction |
+|---|---|---|---|---|
+| `b743d6d` | 26.7, 23.0, 22.8 s | 19.4, 15.8, 14.4 s | 8.7 to 9.1 B | 10.5 to 12.8 µs |
+| `99054ae` | 29.2, 29.3, 27.3 s | 25.7, 25.1, 22.0 s | 12.0 to 15.7 B | 12.3 to 13.3 µs |
+
+**So the second design still heals more slowly than the first when processors are the limit.** The simulator gives 9 s for the like, shrunk, so it charges too little for something. We have not profiled a heal at 32 links.
+
 ## Wrong guesses
 
 - **Following less would be harmless.** We cut the oldest parts that are followed from eight to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.
