@@ -192,8 +192,18 @@ impl Janitor {
             BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
         };
         let kept_from = self.shared.catalog().kept_from();
+        let needs_mending = || self.shared.catalog().needs_mending(segment.number());
+        let is_mending = needs_mending();
         let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
-        let has_gap = records.take_skipped() > 0 || self.shared.catalog().needs_mending(segment.number());
+        let has_skipped = records.take_skipped() > 0;
+        if is_mending && written.is_ok() && !has_skipped && matches!(bad_sectors, BadSectors::WaitFor) {
+            // The disk may have come back just after the read was last tried.
+            self.retry_failed_reads();
+            if !needs_mending() {
+                return folder.remove_draft().map_err(DiskError::stalled);
+            }
+        }
+        let has_gap = has_skipped || needs_mending();
         let written = written.and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
