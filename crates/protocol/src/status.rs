@@ -143,6 +143,7 @@ pub enum Event {
     Trial,
     FellBehind,
     Split,
+    KeyHashed,
     Pull,
     FilterSent,
     SketchReceived,
@@ -154,7 +155,7 @@ pub enum Event {
 
 impl Event {
     /// Every event.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Flooded,
         Self::Repaired,
         Self::Orphaned,
@@ -169,6 +170,7 @@ impl Event {
         Self::Trial,
         Self::FellBehind,
         Self::Split,
+        Self::KeyHashed,
         Self::Pull,
         Self::FilterSent,
         Self::SketchReceived,
@@ -199,6 +201,7 @@ impl Event {
             Self::Trial => ("upstream_trials", "Peers subscribed to on trial"),
             Self::FellBehind => ("times_behind", "Times the node could not keep up with the flood"),
             Self::Split => ("range_splits", "Rounds of narrowing down where a peer differs"),
+            Self::KeyHashed => ("salted_ids", "IDs salted anew for a fingerprint, a sketch or a filter"),
             Self::Pull => ("pulls", "Pulls sent"),
             Self::FilterSent => ("filters", "Slices pulled with a filter and not a sketch"),
             Self::SketchReceived => ("sketches", "Sketches that peers had the node try to decode"),

@@ -6,7 +6,9 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_hostile::Role;
-use tidewire_protocol::{CloseReason, Config, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Verdict};
+use tidewire_protocol::{
+    CloseReason, Config, Event as Counted, Input, Instant, LinkId, Now, Output, Remembered, Room, Ticket, Verdict,
+};
 use tidewire_scenario::{Answer, FaultKind, Network};
 use tidewire_transaction::Transaction;
 
@@ -61,6 +63,7 @@ struct Process<P> {
     written_back_at: Instant,
     /// Those that the processor has been charged for.
     sketches_decoded: u64,
+    keys_hashed: u64,
     unanswered: BTreeSet<Ticket>,
     /// If it is paused, what it will find when it wakes.
     put_off: Option<Vec<Event>>,
@@ -235,6 +238,7 @@ impl<'w, P: Protocol> Host<'w, P> {
             ticked_at: self.now,
             written_back_at: self.now,
             sketches_decoded: 0,
+            keys_hashed: 0,
             unanswered: BTreeSet::new(),
             put_off: None,
         });
@@ -326,11 +330,14 @@ impl<'w, P: Protocol> Host<'w, P> {
         give(&mut process.protocol, now);
         process.tick_at = process.protocol.deadline().max(process.ticked_at + TIMER_RESOLUTION);
 
-        let decoded = process.protocol.sketches_decoded() - process.sketches_decoded;
-        process.sketches_decoded += decoded;
+        let since = |charged: &mut u64, total: u64| total - std::mem::replace(charged, total);
+        let decoded = since(&mut process.sketches_decoded, process.protocol.events(Counted::SketchReceived));
+        let hashed = since(&mut process.keys_hashed, process.protocol.events(Counted::KeyHashed));
         let pool = process.protocol.pool();
         let (admitted, scanned) = (pool.unreported.len(), std::mem::take(&mut pool.scanned));
-        for work in [Work::SketchesDecoded(decoded), Work::Admitted(admitted), Work::Scanned(scanned)] {
+        for work in
+            [Work::SketchesDecoded(decoded), Work::Hashed(hashed), Work::Admitted(admitted), Work::Scanned(scanned)]
+        {
             self.processor.charge(self.now, work);
         }
         let end = pool.end();

@@ -68,8 +68,8 @@ impl Protocol for Either {
         self.relay.remembered()
     }
 
-    fn sketches_decoded(&self) -> u64 {
-        self.relay.sketches_decoded()
+    fn events(&self, event: tidewire_protocol::Event) -> u64 {
+        self.relay.events(event)
     }
 
     fn count(&self, tally: &mut Tally) {

@@ -24,6 +24,8 @@ const BYTE_READ: f64 = 2.5;
 const BYTE_WRITTEN: f64 = 1.9;
 const ADMISSION: f64 = 2000.0;
 const ENTRY_SCANNED: f64 = 30.0;
+/// With the bookkeeping around it, and from a cold cache.
+const KEY_HASHED: f64 = 7.0;
 const SKETCH_DECODED: f64 = 15_000.0;
 
 /// Something that takes time.
@@ -39,6 +41,8 @@ pub(crate) enum Work {
     Admitted(usize),
     /// So many of the pool's entries were listed or hashed.
     Scanned(usize),
+    /// So many keys were salted anew.
+    Hashed(u64),
     SketchesDecoded(u64),
 }
 
@@ -94,6 +98,7 @@ impl Processor {
             Work::Written { frames, bytes } => (FRAME * frames as f64, BYTE_WRITTEN * bytes as f64),
             Work::Admitted(transactions) => (0.0, ADMISSION * transactions as f64),
             Work::Scanned(entries) => (0.0, ENTRY_SCANNED * entries as f64),
+            Work::Hashed(keys) => (0.0, KEY_HASHED * keys as f64),
             Work::SketchesDecoded(sketches) => (SKETCH_DECODED * sketches as f64, 0.0),
         };
         self.used += Duration::from_nanos((fixed + proportional) as u64);

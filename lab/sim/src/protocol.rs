@@ -34,8 +34,8 @@ pub(crate) trait Protocol: Send {
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
     }
-    /// How many it has tried to decode since it started. The processor's other work can be seen from outside.
-    fn sketches_decoded(&self) -> u64 {
+    /// How often something has happened since it started. Only work that cannot be seen from outside is asked about.
+    fn events(&self, _: Event) -> u64 {
         0
     }
     /// Adds its totals since it started.
@@ -152,8 +152,8 @@ impl Protocol for Tidewire {
         Relay::remembered(self)
     }
 
-    fn sketches_decoded(&self) -> u64 {
-        self.counters().events(Event::SketchReceived)
+    fn events(&self, event: Event) -> u64 {
+        self.counters().events(event)
     }
 
     fn count(&self, tally: &mut Tally) {

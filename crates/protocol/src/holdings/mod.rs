@@ -48,6 +48,8 @@ pub(crate) struct Holdings<P> {
     swept_at: Instant,
     work: u64,
     budget: Option<u64>,
+    /// The keys that have been gone through since the last tick.
+    hashed: usize,
 }
 
 impl<P: Pool> Holdings<P> {
@@ -63,6 +65,7 @@ impl<P: Pool> Holdings<P> {
             swept_at: now,
             work: 0,
             budget: None,
+            hashed: 0,
         }
     }
 
@@ -96,6 +99,7 @@ impl<P: Pool> Holdings<P> {
 
     /// Moves the span on with the clock.
     pub fn tick(&mut self, context: &mut Context, clock: &mut Clock) {
+        context.count(Event::KeyHashed, std::mem::take(&mut self.hashed));
         let lifetime = context.config.lifetime;
         let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
         if let Some(leap) = clock.take_leap() {
@@ -240,6 +244,7 @@ impl<P: Pool> Holdings<P> {
         }
         let (keys, is_read) = self.keys.of(&mut self.pool, slice, self.now)?;
         self.work += price::SLICE + keys.len() as u64 * if is_read { price::ENTRY } else { price::KEY };
+        self.hashed += keys.len();
         Ok(keys)
     }
 }
