@@ -3,7 +3,7 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::comparison::Comparison;
+use super::comparison::{Comparison, Reach};
 use super::prober::Phase;
 use super::zones::{self, Depth};
 use super::{Conditions, Parties, Repair, pulls, responder};
@@ -15,6 +15,8 @@ use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 
 /// How many witnesses are probed in one tick.
 const WITNESSES_AT_ONCE: usize = 4;
+/// A comparison describes as much of a backlog as is being pulled in this time.
+const REACH_SECONDS: f64 = 2.0;
 
 impl Repair {
     /// Sends the probes that are due. A link has one comparison at a time, so those that something waits for go first.
@@ -78,7 +80,6 @@ impl Repair {
         if is_echo {
             peer.link.round_trip.sample(now, now - comparison.began_at);
             peer.answered_at = now;
-            comparison.appetite = comparison.appetite.max(peer.report.map_or(0, |report| report.pulled));
         }
         if !self.work.allows(link, now) {
             let is_costly = |at: usize| !is_echo || comparison.queries.get(at).is_none_or(|query| !query.is_narrow());
@@ -184,6 +185,11 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let live = queries.iter().position(|&it| Some(it) == live);
-        self.comparisons.insert(link, Comparison::new(now, depth, queries, live, self.backlog.rate(now) as u64));
+        let reach = Reach {
+            slices: (REACH_SECONDS * self.pulls.slices_per_second(now)) as u64,
+            resume_at: self.pulls.delivered_at(link).filter(|_| peer.repair.earned(now) > 0),
+            is_catching_up: self.phase == Phase::CatchingUp,
+        };
+        self.comparisons.insert(link, Comparison::new(now, depth, queries, live, reach));
     }
 }

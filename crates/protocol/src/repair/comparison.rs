@@ -4,9 +4,11 @@
 //! both ends profit: the prober notes the peer's slices as claims, and offers its own in return. That is how a listener
 //! learns what a node that only dials has for it.
 //!
-//! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn. Where the
-//! counts show a backlog, either way, the oldest parts are, as many as could soon be pulled. Of the rest, a few are
-//! drawn at random, so that no difference can hide behind others.
+//! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn:
+//!
+//! 1. Where the peer is likely to have much, the oldest parts are, as far as the [`Reach`] goes.
+//! 2. Where this node has much more, the oldest are offered. That only starts the peer off, whose own probes go on.
+//! 3. Of the rest, a few are drawn at random, so that no difference can hide behind others.
 
 use rand::seq::SliceRandom;
 use tidewire_transaction::Slice;
@@ -20,11 +22,21 @@ use crate::{Instant, Pool, Salt, SliceRange, Unreadable};
 
 /// Counts that differ by more than this show a backlog, and not a few misses or transactions in flight.
 const BACKLOG_FROM: u64 = 16;
-/// How many parts of each kind are followed on each level, at the least and at the most.
-const FOLLOWED_MIN: usize = 8;
+/// How many parts of each kind are followed on each level, at the least and at the most. Counts only look for a backlog,
+/// so they follow one.
+const FOLLOWED_MIN: usize = 4;
 const FOLLOWED_MAX: usize = Query::MAX / 3;
-/// While either end pulls so many a second, the parts that differ by a few are mostly ones that it is half way through.
-const APPETITE_OF_A_CATCH_UP: u64 = 500;
+
+/// How much of a backlog is worth describing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reach {
+    /// As many slices as could be pulled before the peer is compared with again. Counts cannot tell how many
+    /// transactions those hold for the node: the two sides of a partition count the same, and share none.
+    pub slices: u64,
+    /// Where the peer was delivering, if it just was. From there on it may have much, whatever the counts say.
+    pub resume_at: Option<Slice>,
+    pub is_catching_up: bool,
+}
 
 /// A comparison that waits for an answer.
 pub(super) struct Comparison {
@@ -36,8 +48,7 @@ pub(super) struct Comparison {
     /// They did agree.
     pub is_exact: bool,
     pub depth: Depth,
-    /// The transactions a second that either end is pulling.
-    pub appetite: u64,
+    pub reach: Reach,
     /// What has been asked.
     pub queries: Vec<Query>,
     /// Some part that differs has not been followed.
@@ -71,7 +82,7 @@ struct Difference {
 }
 
 impl Comparison {
-    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, appetite: u64) -> Self {
+    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Reach) -> Self {
         let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
         Self {
             began_at: now,
@@ -79,7 +90,7 @@ impl Comparison {
             live,
             is_exact,
             depth,
-            appetite,
+            reach,
             queries,
             is_partial,
             was_refused,
@@ -151,29 +162,44 @@ impl Comparison {
     }
 
     fn follow(&mut self, context: &mut Context, differences: Vec<Difference>) {
-        let (found, appetite) = (differences.len(), self.appetite);
-        // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
-        let is_thorough = |it: &Difference| it.query.method == Method::Sum && appetite < APPETITE_OF_A_CATCH_UP;
-        let (backlog, mut few): (Vec<_>, Vec<_>) =
-            differences.into_iter().partition(|it| it.theirs.abs_diff(it.ours) > BACKLOG_FROM);
-        for is_theirs in [true, false] {
-            let mut followed = 0;
-            let oldest = backlog.iter().filter(|it| (it.theirs > it.ours) == is_theirs).enumerate();
-            let oldest = oldest.take(FOLLOWED_MAX).take_while(|(at, it)| {
-                let is_wanted = followed < 2 * self.appetite;
-                followed += it.theirs.abs_diff(it.ours);
-                is_wanted || *at < FOLLOWED_MIN / 2 || is_thorough(it)
-            });
-            self.queries.extend(oldest.map(|(_, it)| it.query));
+        let (found, Reach { slices, resume_at, is_catching_up }) = (differences.len(), self.reach);
+        let (mut wanted, mut offered, mut few) = (Vec::new(), Vec::new(), Vec::new());
+        for it in differences {
+            if it.theirs > it.ours + BACKLOG_FROM || resume_at.is_some_and(|slice| slice < it.query.range.end) {
+                wanted.push(it);
+            } else if it.ours > it.theirs + BACKLOG_FROM {
+                offered.push(it);
+            } else {
+                few.push(it);
+            }
         }
         few.shuffle(&mut context.random);
-        let is_wanted = |&(at, it): &(usize, &Difference)| {
-            is_thorough(it) || (at as u64).saturating_sub(FOLLOWED_MIN as u64) * it.theirs.max(it.ours) <= self.appetite
+        let least = if self.depth == Depth::Counts { 1 } else { FOLLOWED_MIN };
+        // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
+        let is_thorough = !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum);
+        let few_slices = if is_thorough {
+            u64::MAX
+        } else if is_catching_up {
+            0
+        } else {
+            slices
         };
-        self.queries.extend(few.iter().enumerate().filter(is_wanted).take(FOLLOWED_MAX).map(|(_, it)| it.query));
+        self.queries.extend(first(wanted, least, slices));
+        self.queries.extend(first(offered, least, 0));
+        self.queries.extend(first(few, if least > 1 { 2 * least } else { least }, few_slices));
         self.queries.sort_unstable_by_key(|query| query.range);
         self.is_partial |= self.was_refused || self.queries.len() < found;
     }
+}
+
+/// The first parts of some: at least so many, and then until so many slices are covered.
+fn first(parts: Vec<Difference>, least: usize, mut slices: u64) -> impl Iterator<Item = Query> {
+    let is_followed = move |(at, it): &(usize, Difference)| {
+        let is_followed = *at < least || slices > 0;
+        slices = slices.saturating_sub(it.query.range.width().min(it.theirs.max(it.ours)));
+        is_followed
+    };
+    parts.into_iter().take(FOLLOWED_MAX).enumerate().take_while(is_followed).map(|(_, it)| it.query)
 }
 
 fn differ(holdings: &mut Holdings<impl Pool>, salt: &Salt, query: Query, theirs: Fingerprint) -> Option<Difference> {

@@ -33,6 +33,7 @@ use super::zones::FLIGHT_TIME;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
+use crate::measure::Rate;
 use crate::pace::Pace;
 use crate::range::BUCKET;
 use crate::wire::{Outcome, Query, SliceFingerprint};
@@ -55,6 +56,8 @@ pub(super) struct Pulls {
     sources: BTreeMap<LinkId, Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
+    /// The slices of history that pulls have completed.
+    mended: Rate,
     ticked_at: Instant,
 }
 
@@ -143,7 +146,7 @@ impl Pulls {
         open.unanswered = open.unanswered.checked_sub(count).ok_or(unasked)?;
         peer.repair.owed -= count;
         if count > 0 {
-            (open.is_promising, source.failed_at) = (false, None);
+            (open.is_promising, open.has_delivered, source.failed_at) = (false, true, None);
         }
         Ok(open.asked_at)
     }
@@ -162,6 +165,10 @@ impl Pulls {
         release(&mut self.busy, &mut open);
         let (mut has_more, mut is_unmet) = (false, false);
         for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
+            if open.has_delivered && outcome == Outcome::Done && !claim.is_newest {
+                self.mended.add(now, 1);
+                source.delivered_at = Some(slice);
+            }
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
             if claim.conclude(outcome, now + REFUSAL_PAUSE) && !(open.is_promising && outcome == Outcome::Truncated) {
                 has_more = true;
@@ -233,6 +240,16 @@ impl Pulls {
             let open = source.open.iter().flat_map(|open| &open.claims);
             source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
         })
+    }
+
+    /// How fast pulls are working through history.
+    pub fn slices_per_second(&self, now: Instant) -> f64 {
+        self.mended.per_second(now)
+    }
+
+    /// The slice of history that a peer has last completed.
+    pub fn delivered_at(&self, link: LinkId) -> Option<Slice> {
+        self.sources.get(&link)?.delivered_at
     }
 
     /// How many slices a peer has claimed and not been asked for.

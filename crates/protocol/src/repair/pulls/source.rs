@@ -29,6 +29,7 @@ pub(super) struct Source {
     pub outbound_count: usize,
     /// When its last pull ended, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
+    pub delivered_at: Option<Slice>,
 }
 
 /// A pull that has not ended.
@@ -37,6 +38,7 @@ pub(super) struct Open {
     pub claims: Vec<(Slice, Claim)>,
     pub unanswered: usize,
     pub is_promising: bool,
+    pub has_delivered: bool,
     pub is_holding: bool,
     pub keeps_flood_out_until: Instant,
 }
@@ -44,7 +46,14 @@ pub(super) struct Open {
 impl Source {
     pub fn new(now: Instant) -> Self {
         let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self { claims: BTreeMap::new(), open: VecDeque::new(), doubt, outbound_count: 32, failed_at: None }
+        Self {
+            claims: BTreeMap::new(),
+            open: VecDeque::new(),
+            doubt,
+            outbound_count: 32,
+            failed_at: None,
+            delivered_at: None,
+        }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
@@ -83,6 +92,15 @@ impl Source {
         let doubt_price = if peer.is_outbound() { self.outbound_count.clamp(1, 32) as f64 / 32.0 } else { 1.0 };
         for slice in candidates {
             let mut claim = self.claims.remove(&slice)?;
+            let is_history = shared_room.is_some() && !claim.is_newest && claim.waited < patience(peer);
+            let is_idle = limit == 0 && peer.repair.owed == 0;
+            let may_exceed = is_idle && (!is_history || shared_room > Some(0));
+            let fits = |size: usize| may_exceed || limit + size.min(WHOLE_MAX) <= room;
+            // Assessing reads the slice, so it is not done again and again for one that has to wait.
+            if !fits(claim.gain as usize) {
+                self.claims.insert(slice, claim);
+                break;
+            }
             let Ok(prospect) = claim.assess(holdings, slice, &peer.salt) else {
                 claim.ripe_at = context.now + FLIGHT_TIME;
                 self.claims.insert(slice, claim);
@@ -100,12 +118,10 @@ impl Source {
                 continue;
             }
             claim.gain = prospect.size() as u64;
-            let is_history = shared_room.is_some() && !claim.is_newest && claim.waited < patience(peer);
-            let is_idle = limit == 0 && peer.repair.owed == 0;
-            if is_history && is_idle && shared_room > Some(0) {
+            let fits = fits(prospect.size());
+            if is_history && may_exceed {
                 room = room.max(prospect.size().min(WHOLE_MAX));
             }
-            let fits = limit + prospect.size().min(WHOLE_MAX) <= room || is_idle && !is_history;
             let is_stuffed = holdings.is_stuffed(slice);
             let goes_alone = is_stuffed || has_stuffed || claim.paging.is_some();
             let is_alike = terms.is_none_or(|(_, insists)| insists == claim.was_refused && !goes_alone);
@@ -141,6 +157,7 @@ impl Source {
             claims,
             unanswered: limit,
             is_promising,
+            has_delivered: false,
             is_holding: true,
             keeps_flood_out_until: context.now + head_start,
         };
