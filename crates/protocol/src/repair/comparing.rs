@@ -90,7 +90,8 @@ impl Repair {
                 .for_each(|(_, it)| *it = Parts::Refused);
         }
         holdings.limit_work(self.work.budget(link, now).filter(|_| !is_echo));
-        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts);
+        let findings =
+            comparison.advance(context, (holdings, &self.zones), &peer.salt, parts, self.phase == Phase::CatchingUp);
         self.work.charge(link, now, holdings.take_work());
         let mut findings = findings?;
         self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
@@ -185,11 +186,9 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let live = queries.iter().position(|&it| Some(it) == live);
-        let reach = Reach {
-            slices: (REACH_SECONDS * self.pulls.slices_per_second(now)) as u64,
-            resume_at: self.pulls.delivered_at(link).filter(|_| peer.repair.earned(now) > 0),
-            is_catching_up: self.phase == Phase::CatchingUp,
-        };
+        let slices = Query::SLICES_MAX.max((REACH_SECONDS * self.pulls.slices_per_second(now)) as u64);
+        let from = self.pulls.delivered_at(link).filter(|_| peer.repair.earned(now) > 0);
+        let reach = from.map(|from| Reach { from, slices });
         self.comparisons.insert(link, Comparison::new(now, depth, queries, live, reach));
     }
 }

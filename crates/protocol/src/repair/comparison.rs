@@ -6,7 +6,7 @@
 //!
 //! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn:
 //!
-//! 1. Where the peer is likely to have much, the oldest parts are, as far as the [`Reach`] goes.
+//! 1. Where the peer is likely to have much, the oldest parts are. Only a peer that is delivering gets a longer [`Reach`].
 //! 2. Where this node has much more, the oldest are offered. That only starts the peer off, whose own probes go on.
 //! 3. Of the rest, a few are drawn at random, so that no difference can hide behind others.
 
@@ -17,6 +17,7 @@ use super::readiness::Shown;
 use super::zones::{Depth, Zones};
 use crate::context::{Context, Violation};
 use crate::holdings::{self, Holdings};
+use crate::range::BUCKET;
 use crate::wire::{Fingerprint, Method, OFFERED_MAX, Parts, Query, SliceFingerprint};
 use crate::{Instant, Pool, Salt, SliceRange, Unreadable};
 
@@ -27,15 +28,14 @@ const BACKLOG_FROM: u64 = 16;
 const FOLLOWED_MIN: usize = 4;
 const FOLLOWED_MAX: usize = Query::MAX / 3;
 
-/// How much of a backlog is worth describing.
-#[derive(Clone, Copy, Default)]
+/// How much of its backlog a peer that is delivering is to describe.
+#[derive(Clone, Copy)]
 pub(super) struct Reach {
-    /// As many slices as could be pulled before the peer is compared with again. Counts cannot tell how many
-    /// transactions those hold for the node: the two sides of a partition count the same, and share none.
+    /// Where it was delivering. From there on it may have much whatever the counts say: the two sides of a partition
+    /// count about the same, and share nothing.
+    pub from: Slice,
+    /// As many slices as could be pulled before it is compared with again.
     pub slices: u64,
-    /// Where the peer was delivering, if it just was. From there on it may have much, whatever the counts say.
-    pub resume_at: Option<Slice>,
-    pub is_catching_up: bool,
 }
 
 /// A comparison that waits for an answer.
@@ -48,7 +48,7 @@ pub(super) struct Comparison {
     /// They did agree.
     pub is_exact: bool,
     pub depth: Depth,
-    pub reach: Reach,
+    pub reach: Option<Reach>,
     /// What has been asked.
     pub queries: Vec<Query>,
     /// Some part that differs has not been followed.
@@ -82,7 +82,7 @@ struct Difference {
 }
 
 impl Comparison {
-    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Reach) -> Self {
+    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Option<Reach>) -> Self {
         let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
         Self {
             began_at: now,
@@ -106,6 +106,7 @@ impl Comparison {
         (holdings, zones): (&mut Holdings<impl Pool>, &Zones),
         salt: &Salt,
         mut answers: Vec<Parts>,
+        is_catching_up: bool,
     ) -> Result<Findings, Violation> {
         let (mut findings, mut differences) = (Findings::default(), Vec::new());
         let unfitting = Violation("an answer that does not fit its question");
@@ -121,6 +122,10 @@ impl Comparison {
                 Parts::Refused => self.refused(query),
                 Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                     let mut each = query.range.slices().zip(slices);
+                    if query.method == Method::Count {
+                        each.for_each(|(slice, theirs)| findings.glance(holdings, zones, salt, slice, theirs));
+                        continue;
+                    }
                     let read =
                         each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
                     let doubts = std::mem::take(&mut findings.doubts);
@@ -150,7 +155,7 @@ impl Comparison {
         findings.offers.truncate(OFFERED_MAX);
         self.has_offered |= !findings.offers.is_empty();
         let ours: Vec<_> = differences.iter().filter(|it| it.ours > 0).map(|it| it.query.range).collect();
-        self.follow(context, differences);
+        self.follow(context, differences, is_catching_up);
         let is_unfollowed = |range: &SliceRange| self.queries.binary_search_by_key(range, |it| it.range).is_err();
         self.doubts.extend(ours.into_iter().filter(is_unfollowed));
         Ok(findings)
@@ -161,11 +166,11 @@ impl Comparison {
         self.doubts.push(query.range);
     }
 
-    fn follow(&mut self, context: &mut Context, differences: Vec<Difference>) {
-        let (found, Reach { slices, resume_at, is_catching_up }) = (differences.len(), self.reach);
+    fn follow(&mut self, context: &mut Context, differences: Vec<Difference>, is_catching_up: bool) {
+        let (found, reach) = (differences.len(), self.reach);
         let (mut wanted, mut offered, mut few) = (Vec::new(), Vec::new(), Vec::new());
         for it in differences {
-            if it.theirs > it.ours + BACKLOG_FROM || resume_at.is_some_and(|slice| slice < it.query.range.end) {
+            if it.theirs > it.ours + BACKLOG_FROM || reach.is_some_and(|reach| reach.from < it.query.range.end) {
                 wanted.push(it);
             } else if it.ours > it.theirs + BACKLOG_FROM {
                 offered.push(it);
@@ -177,16 +182,9 @@ impl Comparison {
         let least = if self.depth == Depth::Counts { 1 } else { FOLLOWED_MIN };
         // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
         let is_thorough = !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum);
-        let few_slices = if is_thorough {
-            u64::MAX
-        } else if is_catching_up {
-            0
-        } else {
-            slices
-        };
-        self.queries.extend(first(wanted, least, slices));
+        self.queries.extend(first(wanted, least, reach.map_or(0, |reach| reach.slices)));
         self.queries.extend(first(offered, least, 0));
-        self.queries.extend(first(few, if least > 1 { 2 * least } else { least }, few_slices));
+        self.queries.extend(first(few, if is_thorough { FOLLOWED_MAX } else { 2 * least - 1 }, 0));
         self.queries.sort_unstable_by_key(|query| query.range);
         self.is_partial |= self.was_refused || self.queries.len() < found;
     }
@@ -210,6 +208,22 @@ fn differ(holdings: &mut Holdings<impl Pool>, salt: &Salt, query: Query, theirs:
 }
 
 impl Findings {
+    /// Goes by the counts, and leaves it to the pull to read the slice. Most will have come from another peer by then.
+    fn glance(
+        &mut self,
+        holdings: &mut Holdings<impl Pool>,
+        zones: &Zones,
+        salt: &Salt,
+        slice: Slice,
+        theirs: SliceFingerprint,
+    ) {
+        self.claims.push((slice, theirs));
+        if holdings.pool.count(slice) > theirs.whole.count && self.offers.len() < BUCKET as usize {
+            let ours = holdings.slice_fingerprint(slice, salt, zones.in_flight(slice) > 0);
+            self.offers.extend(ours.map(|ours| (slice, ours)));
+        }
+    }
+
     fn compare(
         &mut self,
         holdings: &mut Holdings<impl Pool>,
