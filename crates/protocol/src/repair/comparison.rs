@@ -179,12 +179,15 @@ impl Comparison {
             }
         }
         few.shuffle(&mut context.random);
-        let least = if self.depth == Depth::Counts { 1 } else { FOLLOWED_MIN };
-        // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
-        let is_thorough = !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum);
+        let (least, drawn) = match self.depth {
+            Depth::Counts => (1, 0),
+            // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
+            _ if !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum) => (FOLLOWED_MIN, FOLLOWED_MAX),
+            _ => (FOLLOWED_MIN, 2 * FOLLOWED_MIN),
+        };
         self.queries.extend(first(wanted, least, reach.map_or(0, |reach| reach.slices)));
         self.queries.extend(first(offered, least, 0));
-        self.queries.extend(first(few, if is_thorough { FOLLOWED_MAX } else { 2 * least - 1 }, 0));
+        self.queries.extend(first(few, drawn, 0));
         self.queries.sort_unstable_by_key(|query| query.range);
         self.is_partial |= self.was_refused || self.queries.len() < found;
     }

@@ -59,7 +59,7 @@ pub(super) struct Prober {
     usual: Rotation,
     hashes: Rotation,
     counts: Rotation,
-    refills: Rotation,
+    refilled_at: Instant,
 }
 
 /// Whom its last probe went to, and when.
@@ -68,9 +68,9 @@ struct Rotation(LinkId, Instant);
 
 impl Prober {
     pub fn new(now: Instant) -> Self {
-        let [usual, hashes, counts, refills] = [Rotation(LinkId(0), now); 4];
+        let [usual, hashes, counts] = [Rotation(LinkId(0), now); 3];
         let (is_uplink_thin, stranded_since) = Default::default();
-        Self { is_uplink_thin, stranded_since, due_at: now, busy_at: now, usual, hashes, counts, refills }
+        Self { is_uplink_thin, stranded_since, due_at: now, busy_at: now, usual, hashes, counts, refilled_at: now }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -102,9 +102,13 @@ impl Prober {
         hashes.map(|link| (link, Depth::Hashes)).or_else(counts)
     }
 
-    /// The same among the peers, inbound ones too, that are delivering a backlog and running out of claims.
+    /// The same among the peers, inbound ones too, that are delivering a backlog and running out of claims. The best goes
+    /// first, so a node keeps only as many suppliers as it needs: each of them has to describe the same slices.
     pub fn next_refill(&mut self, now: Instant, links: &Links, is_dry: impl Fn(LinkId) -> bool) -> Option<LinkId> {
-        self.refills.turn(now, COUNTS_INTERVAL, links.iter(), is_dry)
+        let dry = links.iter().filter(|&(link, _)| now - self.refilled_at >= COUNTS_INTERVAL && is_dry(link));
+        let (best, _) = dry.max_by_key(|(_, peer)| peer.repair.earned(now))?;
+        self.refilled_at = now;
+        Some(best)
     }
 
     /// The outbound peers to give up, if the node is stranded. `probed_at` says when a peer's open comparison began.
