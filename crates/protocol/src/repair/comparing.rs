@@ -186,9 +186,9 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let live = queries.iter().position(|&it| Some(it) == live);
-        let slices = Query::SLICES_MAX.max((REACH_SECONDS * self.pulls.slices_per_second(now)) as u64);
         let from = self.pulls.delivered_at(link).filter(|_| peer.repair.earned(now) > 0);
-        let reach = from.map(|from| Reach { from, slices });
+        let slices = (REACH_SECONDS * self.pulls.slices_per_second(now)) as u64;
+        let reach = Reach { slices: from.map_or(slices, |_| slices.max(Query::SLICES_MAX)), from };
         self.comparisons.insert(link, Comparison::new(now, depth, queries, live, reach));
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn:
 //!
-//! 1. Where the peer is likely to have much, the oldest parts are. Only a peer that is delivering gets a longer [`Reach`].
+//! 1. Where the peer is likely to have much, the oldest parts are, as far as the [`Reach`] goes.
 //! 2. Where this node has much more, the oldest are offered. That only starts the peer off, whose own probes go on.
 //! 3. Of the rest, a few are drawn at random, so that no difference can hide behind others.
 
@@ -28,14 +28,14 @@ const BACKLOG_FROM: u64 = 16;
 const FOLLOWED_MIN: usize = 4;
 const FOLLOWED_MAX: usize = Query::MAX / 3;
 
-/// How much of its backlog a peer that is delivering is to describe.
+/// How much of a backlog a peer is to describe.
 #[derive(Clone, Copy)]
 pub(super) struct Reach {
-    /// Where it was delivering. From there on it may have much whatever the counts say: the two sides of a partition
-    /// count about the same, and share nothing.
-    pub from: Slice,
-    /// As many slices as could be pulled before it is compared with again.
+    /// As many slices as could be pulled before the next comparison.
     pub slices: u64,
+    /// Where the peer was delivering, if it just was. From there on it may have much whatever the counts say: the two
+    /// sides of a partition count about the same, and share nothing.
+    pub from: Option<Slice>,
 }
 
 /// A comparison that waits for an answer.
@@ -48,7 +48,7 @@ pub(super) struct Comparison {
     /// They did agree.
     pub is_exact: bool,
     pub depth: Depth,
-    pub reach: Option<Reach>,
+    pub reach: Reach,
     /// What has been asked.
     pub queries: Vec<Query>,
     /// Some part that differs has not been followed.
@@ -82,7 +82,7 @@ struct Difference {
 }
 
 impl Comparison {
-    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Option<Reach>) -> Self {
+    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Reach) -> Self {
         let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
         Self {
             began_at: now,
@@ -170,7 +170,7 @@ impl Comparison {
         let (found, reach) = (differences.len(), self.reach);
         let (mut wanted, mut offered, mut few) = (Vec::new(), Vec::new(), Vec::new());
         for it in differences {
-            if it.theirs > it.ours + BACKLOG_FROM || reach.is_some_and(|reach| reach.from < it.query.range.end) {
+            if it.theirs > it.ours + BACKLOG_FROM || reach.from.is_some_and(|from| from < it.query.range.end) {
                 wanted.push(it);
             } else if it.ours > it.theirs + BACKLOG_FROM {
                 offered.push(it);
@@ -185,7 +185,7 @@ impl Comparison {
             _ if !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum) => (FOLLOWED_MIN, FOLLOWED_MAX),
             _ => (FOLLOWED_MIN, 2 * FOLLOWED_MIN),
         };
-        self.queries.extend(first(wanted, least, reach.map_or(0, |reach| reach.slices)));
+        self.queries.extend(first(wanted, least, reach.slices));
         self.queries.extend(first(offered, least, 0));
         self.queries.extend(first(few, drawn, 0));
         self.queries.sort_unstable_by_key(|query| query.range);
