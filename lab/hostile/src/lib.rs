@@ -162,7 +162,8 @@ impl Attacker {
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
-            Output::Send { message: Message::Echo(echo), .. } => echo.report = boast(stage.role.way),
+            // That makes it the first choice as an upstream peer.
+            Output::Send { message: Message::Echo(echo), .. } => echo.report = Report { places_taken: 0 },
             Output::Send { message: Message::Strain(strain), .. } => *strain = alarm(stage.role.way),
             &mut Output::Send { link, message: Message::Ack { credit, .. } } => {
                 stage.links.entry(link).and_modify(|link| link.credit = credit);
@@ -185,10 +186,4 @@ impl Attacker {
 /// What it says of the load.
 fn alarm(way: Way) -> Strain {
     Strain { is_behind: way == Way::Alarmist, sees_overload: way == Way::Alarmist }
-}
-
-/// What makes it the first choice as an upstream peer. A liar also has its peers follow up every difference.
-fn boast(way: Way) -> Report {
-    let pulled = if matches!(way, Way::Lying | Way::Alarmist) { u32::MAX.into() } else { 0 };
-    Report { places_taken: 0, pulled }
 }

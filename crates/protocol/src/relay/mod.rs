@@ -334,8 +334,7 @@ impl<P: Pool> Relay<P> {
     }
 
     fn report(&self) -> Report {
-        let now = self.context.now;
         let places_taken = if self.is_available() { self.flood.places_taken(&self.context) } else { Report::NO_PLACES };
-        Report { places_taken, pulled: self.repair.rate(now) as u64 }
+        Report { places_taken }
     }
 }

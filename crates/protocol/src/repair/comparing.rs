@@ -15,8 +15,6 @@ use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 
 /// How many witnesses are probed in one tick.
 const WITNESSES_AT_ONCE: usize = 4;
-/// A comparison describes as much of a backlog as is being pulled in this time.
-const REACH_SECONDS: f64 = 2.0;
 
 impl Repair {
     /// Sends the probes that are due. A link has one comparison at a time, so those that something waits for go first.
@@ -90,8 +88,12 @@ impl Repair {
                 .for_each(|(_, it)| *it = Parts::Refused);
         }
         holdings.limit_work(self.work.budget(link, now).filter(|_| !is_echo));
-        let findings =
-            comparison.advance(context, (holdings, &self.zones), &peer.salt, parts, self.phase == Phase::CatchingUp);
+        let reach = Reach {
+            slices: self.pulls.progress.reach(now).max(if peer.repair.earned(now) > 0 { Query::SLICES_MAX } else { 0 }),
+            progress: &self.pulls.progress,
+            is_catching_up: self.phase == Phase::CatchingUp,
+        };
+        let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts, reach);
         self.work.charge(link, now, holdings.take_work());
         let mut findings = findings?;
         self.pulls.claimed(now, holdings, (link, peer), &findings.claims, self.zones.newest().start);
@@ -186,9 +188,6 @@ impl Repair {
         holdings.take_work();
         context.send(link, Message::Probe(Probe { unix_ms: self.zones.now_ms, zones }));
         let live = queries.iter().position(|&it| Some(it) == live);
-        let from = self.pulls.delivered_at(link).filter(|_| peer.repair.earned(now) > 0);
-        let slices = (REACH_SECONDS * self.pulls.slices_per_second(now)) as u64;
-        let reach = Reach { slices: from.map_or(slices, |_| slices.max(Query::SLICES_MAX)), from };
-        self.comparisons.insert(link, Comparison::new(now, depth, queries, live, reach));
+        self.comparisons.insert(link, Comparison::new(now, depth, queries, live));
     }
 }

@@ -6,13 +6,15 @@
 //!
 //! Not every part that differs is followed, or a heal would describe its whole backlog to each peer in turn:
 //!
-//! 1. Where the peer is likely to have much, the oldest parts are, as far as the [`Reach`] goes.
-//! 2. Where this node has much more, the oldest are offered. That only starts the peer off, whose own probes go on.
+//! 1. Where the peer may have much, the oldest parts are, as far as the [`Reach`] goes. A peer that has fewer may have
+//!    much too, unless the node has just pulled that part, and the peer is merely behind it.
+//! 2. So are the oldest few in which either end surely has more. The peer's own probes go on from what it is offered.
 //! 3. Of the rest, a few are drawn at random, so that no difference can hide behind others.
 
 use rand::seq::SliceRandom;
 use tidewire_transaction::Slice;
 
+use super::progress::Progress;
 use super::readiness::Shown;
 use super::zones::{Depth, Zones};
 use crate::context::{Context, Violation};
@@ -30,12 +32,10 @@ const FOLLOWED_MAX: usize = Query::MAX / 3;
 
 /// How much of a backlog a peer is to describe.
 #[derive(Clone, Copy)]
-pub(super) struct Reach {
-    /// As many slices as could be pulled before the next comparison.
+pub(super) struct Reach<'a> {
     pub slices: u64,
-    /// Where the peer was delivering, if it just was. From there on it may have much whatever the counts say: the two
-    /// sides of a partition count about the same, and share nothing.
-    pub from: Option<Slice>,
+    pub progress: &'a Progress,
+    pub is_catching_up: bool,
 }
 
 /// A comparison that waits for an answer.
@@ -48,7 +48,6 @@ pub(super) struct Comparison {
     /// They did agree.
     pub is_exact: bool,
     pub depth: Depth,
-    pub reach: Reach,
     /// What has been asked.
     pub queries: Vec<Query>,
     /// Some part that differs has not been followed.
@@ -82,7 +81,7 @@ struct Difference {
 }
 
 impl Comparison {
-    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>, reach: Reach) -> Self {
+    pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>) -> Self {
         let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
         Self {
             began_at: now,
@@ -90,7 +89,6 @@ impl Comparison {
             live,
             is_exact,
             depth,
-            reach,
             queries,
             is_partial,
             was_refused,
@@ -106,7 +104,7 @@ impl Comparison {
         (holdings, zones): (&mut Holdings<impl Pool>, &Zones),
         salt: &Salt,
         mut answers: Vec<Parts>,
-        is_catching_up: bool,
+        reach: Reach,
     ) -> Result<Findings, Violation> {
         let (mut findings, mut differences) = (Findings::default(), Vec::new());
         let unfitting = Violation("an answer that does not fit its question");
@@ -155,7 +153,7 @@ impl Comparison {
         findings.offers.truncate(OFFERED_MAX);
         self.has_offered |= !findings.offers.is_empty();
         let ours: Vec<_> = differences.iter().filter(|it| it.ours > 0).map(|it| it.query.range).collect();
-        self.follow(context, differences, is_catching_up);
+        self.follow(context, differences, reach);
         let is_unfollowed = |range: &SliceRange| self.queries.binary_search_by_key(range, |it| it.range).is_err();
         self.doubts.extend(ours.into_iter().filter(is_unfollowed));
         Ok(findings)
@@ -166,41 +164,42 @@ impl Comparison {
         self.doubts.push(query.range);
     }
 
-    fn follow(&mut self, context: &mut Context, differences: Vec<Difference>, is_catching_up: bool) {
-        let (found, reach) = (differences.len(), self.reach);
-        let (mut wanted, mut offered, mut few) = (Vec::new(), Vec::new(), Vec::new());
-        for it in differences {
-            if it.theirs > it.ours + BACKLOG_FROM || reach.from.is_some_and(|from| from < it.query.range.end) {
-                wanted.push(it);
-            } else if it.ours > it.theirs + BACKLOG_FROM {
-                offered.push(it);
-            } else {
-                few.push(it);
-            }
-        }
-        few.shuffle(&mut context.random);
+    fn follow(&mut self, context: &mut Context, mut rest: Vec<Difference>, reach: Reach) {
+        let found = rest.len();
         let (least, drawn) = match self.depth {
             Depth::Counts => (1, 0),
             // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
-            _ if !is_catching_up && few.iter().any(|it| it.query.method == Method::Sum) => (FOLLOWED_MIN, FOLLOWED_MAX),
+            _ if !reach.is_catching_up && rest.iter().any(|it| it.query.method == Method::Sum) => {
+                (FOLLOWED_MIN, FOLLOWED_MAX)
+            }
             _ => (FOLLOWED_MIN, 2 * FOLLOWED_MIN),
         };
-        self.queries.extend(first(wanted, least, reach.slices));
-        self.queries.extend(first(offered, least, 0));
-        self.queries.extend(first(few, drawn, 0));
+        let is_wanted =
+            |it: &Difference| it.theirs > it.ours || it.theirs > 0 && !reach.progress.has_passed(it.query.range);
+        let is_backlog = |it: &Difference| it.theirs.abs_diff(it.ours) > BACKLOG_FROM;
+        let from = rest.iter().position(|it| is_wanted(it) && is_backlog(it)).unwrap_or(0);
+        self.queries.extend(first(rest.extract_if(from.., |it| is_wanted(it)), 1, reach.slices));
+        rest.sort_by_key(|it| !is_backlog(it));
+        self.queries.extend(first(rest.extract_if(.., |it| it.theirs > it.ours), least, 0));
+        self.queries.extend(first(rest.extract_if(.., |it| it.ours > it.theirs), least, 0));
+        rest.retain(|it| !is_backlog(it));
+        rest.shuffle(&mut context.random);
+        self.queries.extend(rest.iter().take(drawn).map(|it| it.query));
         self.queries.sort_unstable_by_key(|query| query.range);
         self.is_partial |= self.was_refused || self.queries.len() < found;
     }
 }
 
 /// The first parts of some: at least so many, and then until so many slices are covered.
-fn first(parts: Vec<Difference>, least: usize, mut slices: u64) -> impl Iterator<Item = Query> {
-    let is_followed = move |(at, it): &(usize, Difference)| {
-        let is_followed = *at < least || slices > 0;
-        slices = slices.saturating_sub(it.query.range.width().min(it.theirs.max(it.ours)));
-        is_followed
-    };
-    parts.into_iter().take(FOLLOWED_MAX).enumerate().take_while(is_followed).map(|(_, it)| it.query)
+fn first(mut parts: impl Iterator<Item = Difference>, least: usize, mut slices: u64) -> Vec<Query> {
+    let mut queries = Vec::new();
+    while (queries.len() < least || slices > 0 && queries.len() < FOLLOWED_MAX)
+        && let Some(Difference { query, theirs, ours }) = parts.next()
+    {
+        slices = slices.saturating_sub(query.range.width().min(theirs.max(ours)));
+        queries.push(query);
+    }
+    queries
 }
 
 fn differ(holdings: &mut Holdings<impl Pool>, salt: &Salt, query: Query, theirs: Fingerprint) -> Option<Difference> {

@@ -11,6 +11,7 @@
 //! | `responder`  | what a peer's comparisons and pulls are answered with    |
 //! | `sketcher`   | nothing: it builds and decodes the sketches of both      |
 //! | `backlog`    | nothing: it knows how much is lacking                    |
+//! | `progress`   | nothing: it knows how far the pulls have come            |
 //! | `readiness`  | whether the node has caught up                           |
 //! | `handover`   | whether its peers hold all that it does, before it stops |
 //!
@@ -22,6 +23,7 @@ mod comparing;
 mod comparison;
 mod handover;
 mod prober;
+mod progress;
 mod pulls;
 mod readiness;
 mod responder;

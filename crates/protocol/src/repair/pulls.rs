@@ -29,11 +29,11 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::claim::Claim;
+use super::progress::Progress;
 use super::zones::FLIGHT_TIME;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
-use crate::measure::Rate;
 use crate::pace::Pace;
 use crate::range::BUCKET;
 use crate::wire::{Outcome, Query, SliceFingerprint};
@@ -56,8 +56,7 @@ pub(super) struct Pulls {
     sources: BTreeMap<LinkId, Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
-    /// The slices of history that pulls have completed.
-    mended: Rate,
+    pub progress: Progress,
     ticked_at: Instant,
 }
 
@@ -166,8 +165,7 @@ impl Pulls {
         let (mut has_more, mut is_unmet) = (false, false);
         for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
             if open.has_delivered && outcome == Outcome::Done && !claim.is_newest {
-                self.mended.add(now, 1);
-                source.delivered_at = Some(slice);
+                self.progress.mended(now, slice);
             }
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
             if claim.conclude(outcome, now + REFUSAL_PAUSE) && !(open.is_promising && outcome == Outcome::Truncated) {
@@ -187,6 +185,7 @@ impl Pulls {
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
         let outbound_count = links.outbound_count();
+        self.progress.tick(now);
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         for (&link, source) in &mut self.sources {
             for open in source.open.iter_mut().filter(|open| open.is_holding) {
@@ -240,16 +239,6 @@ impl Pulls {
             let open = source.open.iter().flat_map(|open| &open.claims);
             source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
         })
-    }
-
-    /// How fast pulls are working through history.
-    pub fn slices_per_second(&self, now: Instant) -> f64 {
-        self.mended.per_second(now)
-    }
-
-    /// The slice of history that a peer has last completed.
-    pub fn delivered_at(&self, link: LinkId) -> Option<Slice> {
-        self.sources.get(&link)?.delivered_at
     }
 
     /// How many slices a peer has claimed and not been asked for.

@@ -220,7 +220,7 @@ impl Reader {
 
     fn echo(&mut self) -> Result<Echo> {
         let unix_ms = self.number()?;
-        let report = Report { places_taken: self.byte()?, pulled: self.count()? };
+        let report = Report { places_taken: self.byte()? };
         Ok(Echo { unix_ms, report, zones: self.until_end(Probe::ZONES_MAX, Self::parts)? })
     }
 

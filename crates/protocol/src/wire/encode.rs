@@ -217,7 +217,6 @@ trait Writer {
         self.byte(tag::ECHO);
         self.number(*unix_ms);
         self.byte(report.places_taken);
-        self.number(report.pulled);
         zones.iter().for_each(|parts| self.parts(parts));
     }
 

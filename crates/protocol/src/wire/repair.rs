@@ -34,8 +34,6 @@ pub struct Echo {
 pub struct Report {
     /// How many of its places for downstream peers are taken, up to [`Self::NO_PLACES`].
     pub places_taken: u8,
-    /// How many transactions it has pulled in about the last second, and so how much is worth offering to it.
-    pub pulled: u64,
 }
 
 impl Report {

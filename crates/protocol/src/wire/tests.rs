@@ -70,7 +70,7 @@ fn repair_examples() -> Vec<(Message, String)> {
     let slice = SliceFingerprint { whole, sample: 0x0102, is_in_flight: true };
     let ranges = Parts::Ranges(vec![whole, Fingerprint::default()]);
     let slices = Parts::Slices(vec![slice, SliceFingerprint::default()]);
-    let report = Report { places_taken: 3, pulled: 7 };
+    let report = Report { places_taken: 3 };
     let held = vec![
         Held { slice: Slice(16), description: Description::Sketch(vec![3, 4]) },
         Held {
@@ -84,7 +84,7 @@ fn repair_examples() -> Vec<(Message, String)> {
     let pull = Pull { limit: 100, insists: true, salt: SALT, slices: held };
     vec![
         (Message::Probe(probe), "0e e807 01000000 10 40 02000000 08 21".into()),
-        (Message::Echo(echo), "0f e807 03 07 00 0a 05 09000000 00".into()),
+        (Message::Echo(echo), "0f e807 03 00 0a 05 09000000 00".into()),
         (Message::Split(vec![tree, sum, query(48, 49, Method::Count)]), "10 10 40 08 21 00 06".into()),
         (Message::Parts(vec![Parts::Refused, slices]), "11 01 0b 0b 09000000 0201 00".into()),
         (Message::Parts(vec![Parts::Counts(vec![300, 0])]), "11 08 ac02 00".into()),

@@ -38,7 +38,7 @@ impl Node {
     }
 
     fn report(&mut self, link: LinkId, places_taken: u8) {
-        self.bench.peer(link).report = Some(Report { places_taken, ..Report::default() });
+        self.bench.peer(link).report = Some(Report { places_taken });
     }
 }
 

@@ -29,7 +29,6 @@ pub(super) struct Source {
     pub outbound_count: usize,
     /// When its last pull ended, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
-    pub delivered_at: Option<Slice>,
 }
 
 /// A pull that has not ended.
@@ -46,14 +45,7 @@ pub(super) struct Open {
 impl Source {
     pub fn new(now: Instant) -> Self {
         let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self {
-            claims: BTreeMap::new(),
-            open: VecDeque::new(),
-            doubt,
-            outbound_count: 32,
-            failed_at: None,
-            delivered_at: None,
-        }
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), doubt, outbound_count: 32, failed_at: None }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.

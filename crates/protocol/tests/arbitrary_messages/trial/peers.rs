@@ -145,7 +145,7 @@ impl Trial {
         let mut report = Report::default();
         if self.lies() {
             let places_taken = self.pick([0, 9, 10, Report::NO_PLACES - 1, Report::NO_PLACES]);
-            report = Report { places_taken, pulled: self.count() };
+            report = Report { places_taken };
         }
         let zones = queries.iter().map(|query| self.parts(link, query)).collect();
         Message::Echo(Echo { unix_ms: self.clock_ms(), report, zones })

@@ -1,0 +1,43 @@
+//! Where in history pulls have lately brought something, and how fast they are working through it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::measure::Rate;
+use crate::range::BUCKET;
+use crate::{Instant, SliceRange};
+
+/// As long as a heal may take.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+/// A comparison describes as much of a backlog as is being pulled in this time.
+const REACH_SECONDS: f64 = 2.0;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    slices: Rate,
+    /// When each bucket last gained. There are 14,000 in all the stamps that can be alive.
+    buckets: BTreeMap<u64, Instant>,
+}
+
+impl Progress {
+    pub fn mended(&mut self, now: Instant, slice: Slice) {
+        self.slices.add(now, 1);
+        self.buckets.insert(slice.0 / BUCKET, now);
+    }
+
+    /// How many slices are worth describing. It is not measured in transactions, since counts cannot tell how many of a
+    /// peer's are new: the two sides of a partition count about the same, and share none.
+    pub fn reach(&self, now: Instant) -> u64 {
+        (REACH_SECONDS * self.slices.per_second(now)) as u64
+    }
+
+    /// Whether the pulls have got to the end of a range.
+    pub fn has_passed(&self, range: SliceRange) -> bool {
+        self.buckets.contains_key(&((range.end.0 - 1) / BUCKET))
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.buckets.retain(|_, at| now - *at < REMEMBERED_FOR);
+    }
+}
