@@ -162,8 +162,7 @@ impl Attacker {
             Output::Send { message: Message::Addresses(addresses), .. } if stage.role.way == Way::Addresses => {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
-            // That makes it the first choice as an upstream peer.
-            Output::Send { message: Message::Echo(echo), .. } => echo.report = Report { places_taken: 0 },
+            Output::Send { message: Message::Echo(echo), .. } => echo.report = BOAST,
             Output::Send { message: Message::Strain(strain), .. } => *strain = alarm(stage.role.way),
             &mut Output::Send { link, message: Message::Ack { credit, .. } } => {
                 stage.links.entry(link).and_modify(|link| link.credit = credit);
@@ -182,6 +181,9 @@ impl Attacker {
         }
     }
 }
+
+/// What makes it the first choice as an upstream peer.
+const BOAST: Report = Report { places_taken: 0 };
 
 /// What it says of the load.
 fn alarm(way: Way) -> Strain {

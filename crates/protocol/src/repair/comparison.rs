@@ -180,8 +180,9 @@ impl Comparison {
         let from = rest.iter().position(|it| is_wanted(it) && is_backlog(it)).unwrap_or(0);
         self.queries.extend(first(rest.extract_if(from.., |it| is_wanted(it)), 1, reach.slices));
         rest.sort_by_key(|it| !is_backlog(it));
-        self.queries.extend(first(rest.extract_if(.., |it| it.theirs > it.ours), least, 0));
-        self.queries.extend(first(rest.extract_if(.., |it| it.ours > it.theirs), least, 0));
+        let is_sure = |it: &Difference| is_backlog(it) || drawn == 0;
+        self.queries.extend(first(rest.extract_if(.., |it| it.theirs > it.ours && is_sure(it)), least, 0));
+        self.queries.extend(first(rest.extract_if(.., |it| it.ours > it.theirs && is_sure(it)), least, 0));
         rest.retain(|it| !is_backlog(it));
         rest.shuffle(&mut context.random);
         self.queries.extend(rest.iter().take(drawn).map(|it| it.query));

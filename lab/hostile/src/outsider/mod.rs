@@ -46,7 +46,7 @@ impl Outsider {
         match message {
             Message::Probe(probe) => {
                 let zones = probe.zones.iter().map(|&(query, _)| repair::describe(stage, link, query)).collect();
-                let report = crate::boast(stage.role.way);
+                let report = crate::BOAST;
                 stage.send(link, Message::Echo(Echo { unix_ms: probe.unix_ms, report, zones }));
             }
             Message::Split(queries) => {
