@@ -14,7 +14,7 @@ use super::remembered::Remembered;
 use super::visits::Visits;
 use crate::address::Range;
 use crate::context::Context;
-use crate::{Address, DIAL_TIMEOUT, Instant, NodeKey, Output};
+use crate::{Address, CloseReason, DIAL_TIMEOUT, Instant, NodeKey, Output};
 
 /// A lost peer is dialled almost without pause at first, since a heal is noticed no sooner than a dial succeeds.
 const LOST_PAUSE: Duration = Duration::from_millis(300);
@@ -43,6 +43,8 @@ pub(super) struct Dialer {
     pub visits: Visits,
     /// Addresses that fill a slot: linked, or being dialled.
     busy: BTreeMap<Address, Place>,
+    /// Those of them that are being replaced, since they do not answer.
+    silent: Vec<Address>,
     /// Peers that went away without being told to. Dialling them fills no slot.
     lost: BTreeMap<Address, Lost>,
     /// Addresses that are of no use while there is a link to this key, or if it is the node's own.
@@ -153,9 +155,16 @@ impl Dialer {
     }
 
     /// Gives a link its slot. If there are now too many, returns the one that has to make way.
-    pub fn linked(&mut self, address: &Address, range: Range, seniority: Instant, slots: usize) -> Option<Address> {
+    pub fn linked(
+        &mut self,
+        address: &Address,
+        range: Range,
+        seniority: Instant,
+        slots: usize,
+    ) -> Option<(Address, CloseReason)> {
         let lost = self.lost.remove(address).map(|lost| lost.slot);
-        let slot = lost.or_else(|| Some(self.busy.get(address)?.slot)).unwrap_or(0);
+        let vacated = self.silent.iter().find_map(|silent| self.busy.get(silent));
+        let slot = lost.or_else(|| Some(vacated.or(self.busy.get(address))?.slot)).unwrap_or(0);
         self.busy.insert(address.clone(), Place { slot, range, hops: 0, onward: None, seniority: Some(seniority) });
         self.book.reached(address);
         self.book.note(address, Finding::Sound);
@@ -164,7 +173,8 @@ impl Dialer {
             return None;
         }
         let rivals = linked().filter(|(_, place)| linked().filter(|(_, other)| other.slot == place.slot).count() > 1);
-        rivals.max_by_key(|(_, place)| place.seniority).map(|(address, _)| address.clone())
+        let (is_silent, _, loser) = rivals.map(|(it, place)| (self.silent.contains(it), place.seniority, it)).max()?;
+        Some((loser.clone(), if is_silent { CloseReason::Silent } else { CloseReason::NoRoom }))
     }
 
     pub fn ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
@@ -202,8 +212,11 @@ impl Dialer {
         self.aliases.retain(|(_, of)| *of != key);
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
+    /// `silent` are the peers that need stand-ins.
+    pub fn tick(&mut self, context: &mut Context, mut silent: Vec<Address>) {
         let now = context.now;
+        silent.retain(|address| self.busy.contains_key(address));
+        self.silent = silent;
         let is_banned = |address: &Address, lost: &mut Lost| lost.dial_at.is_some() && self.book.is_banned(address);
         for (address, _) in self.lost.extract_if(.., is_banned).collect::<Vec<_>>() {
             self.book.give_back(context, &address, Finding::Unreachable);
@@ -219,9 +232,10 @@ impl Dialer {
             anchors.into_iter().for_each(|anchor| self.dial(context, anchor, 0));
         }
         self.follow_referrals(context);
-        let is_stranded = self.lost.len() > HOPED_FOR_MAX.max(2 * self.linked_addresses().count());
+        let answering = self.linked_addresses().count() - self.silent.len();
+        let is_stranded = self.lost.len() + self.silent.len() > HOPED_FOR_MAX.max(2 * answering);
         let dials_max = context.config.outbound.max(if is_stranded { STRANDED_DIALS } else { 0 });
-        let vacancies = dials_max.saturating_sub(self.busy.len());
+        let vacancies = (dials_max + self.silent.len()).saturating_sub(self.busy.len());
         if vacancies > 0 {
             let drawn = self.book.draw(context, vacancies, &self.taken_ranges(), self.awaits_seeds(now));
             drawn.into_iter().for_each(|address| self.dial(context, address, 0));

@@ -171,8 +171,8 @@ impl Links {
         let surplus =
             in_slot.and_then(|it| self.dialer.linked(it, link.range, link.seniority, context.config.outbound));
         self.peers.insert(id, Peer::new(context, link, &hello));
-        let surplus = surplus?;
-        self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, CloseReason::NoRoom))
+        let (surplus, reason) = surplus?;
+        self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, reason))
     }
 
     /// A dialler has greeted.

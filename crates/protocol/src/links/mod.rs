@@ -1,8 +1,10 @@
 //! Which peers the node has: finding them, greeting them, making room for them, and noticing that they are gone.
 //!
-//! Three things would defeat a heal even if reconciliation were perfect, and each has its answer here:
+//! Four things would defeat a heal even if reconciliation were perfect, and each has its answer here:
 //!
 //! - TCP backs off for minutes. So a link that falls silent is declared dead, and dialled anew.
+//! - That takes 10 s, in which a few nodes may be an island. So while half of a node's peers do not answer, it dials
+//!   stand-ins, and gives the silent up once one links. If its own line has stalled, the answers come first.
 //! - A node refills its slots from its own side, and would never meet the other again. So it keeps dialling the peers
 //!   it lost, and when one answers, its stand-in makes way.
 //! - By then the listeners are full. So they too remember whom they lost, and make room in the same way.
@@ -272,16 +274,30 @@ impl Links {
         }
     }
 
-    /// Dials as needed, and returns the links that have fallen silent.
-    pub fn tick(&mut self, context: &mut Context) -> Vec<LinkId> {
+    /// Dials as needed, and returns the links that are dead. `probed_at` says since when a peer has owed an answer.
+    pub fn tick(&mut self, context: &mut Context, probed_at: impl Fn(LinkId) -> Option<Instant>) -> Vec<LinkId> {
         self.dial_pins(context);
-        self.dialer.tick(context);
+        let (silent, replaced) = self.cut_off(context.now, probed_at);
+        self.dialer.tick(context, silent);
         self.check_reachability(context);
         let mut round_trips: Vec<_> = self.outbound().map(|(_, peer)| peer.round_trip().smoothed()).collect();
         round_trips.sort_unstable();
         let common = round_trips.get(round_trips.len() / 4).copied().unwrap_or_default();
         self.peers.values_mut().for_each(|peer| peer.link.round_trip.common = common);
-        self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id).collect()
+        let dead = self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id);
+        dead.chain(replaced).collect()
+    }
+
+    /// If half of the outbound peers leave their probes unanswered, their addresses, and those that a newer link outlives.
+    fn cut_off(&self, now: Instant, probed_at: impl Fn(LinkId) -> Option<Instant>) -> (Vec<Address>, Vec<LinkId>) {
+        let is_silent = |&(link, peer): &(LinkId, &Peer)| probed_at(link).is_some_and(|at| peer.is_silent(at, now));
+        if 2 * self.outbound().filter(is_silent).count() < self.outbound_count() {
+            return Default::default();
+        }
+        let linked_at = self.outbound().filter(|it| !is_silent(it)).map(|(_, peer)| peer.link.seniority).max();
+        let silent = || self.outbound().filter(is_silent);
+        let replaced = silent().filter(|(_, peer)| Some(peer.link.heard_at) < linked_at).map(|(link, _)| link);
+        (silent().filter_map(|(_, peer)| peer.link.dialled.clone()).collect(), replaced.collect())
     }
 
     /// Whether the last answer of every outbound peer has waited, and so most likely in this node's own line or processor.

@@ -234,9 +234,8 @@ impl<P: Pool> Relay<P> {
             holdings: &mut self.holdings,
         });
         self.spread_admissions();
-        let absent = self.repair.absentees(now, &self.links);
-        let silent =
-            self.links.tick(&mut self.context).into_iter().chain(absent).map(|link| (link, CloseReason::Silent));
+        let silent = self.links.tick(&mut self.context, |link| self.repair.probed_at(link));
+        let silent = silent.into_iter().map(|link| (link, CloseReason::Silent));
         let deaf = self.uploads.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Deaf));
         silent.chain(deaf).for_each(|(link, reason)| self.close(link, Some(reason)));
 

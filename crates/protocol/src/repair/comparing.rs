@@ -57,10 +57,9 @@ impl Repair {
             .or_else(|| self.prober.next(now, links, rate, is_fit).map(|link| (link, usual_depth)))
     }
 
-    /// The outbound peers that a partition seems to have taken, if that is nearly all.
-    pub fn absentees(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
-        let probed_at = |link| self.comparisons.get(&link).map(|it| it.began_at);
-        self.prober.absentees(now, links, self.readiness.is_caught_up(), probed_at)
+    /// Since when a peer has owed the answer to a comparison.
+    pub fn probed_at(&self, link: LinkId) -> Option<Instant> {
+        self.comparisons.get(&link).map(|comparison| comparison.began_at)
     }
 
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.

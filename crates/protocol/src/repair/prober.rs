@@ -5,10 +5,6 @@
 //!
 //! Those probes cover all of history while that is calm. Otherwise they keep to the newest zone, and slower rotations go
 //! deeper: by hashes, and in a catch-up by counts, both to find suppliers and to keep those that deliver busy.
-//!
-//! A partition may leave a node with so few peers that they are an island, and it dials no others while its slots are
-//! full. So if three in four leave their probes unanswered while another goes on answering, they are given up at once.
-//! A node that is left with only a few, or none, gives up the others a little later.
 
 use std::time::Duration;
 
@@ -31,11 +27,6 @@ const HASHES_INTERVAL: Duration = Duration::from_secs(3);
 const HASHES_INTERVAL_AT_THE_END: Duration = Duration::from_millis(750);
 /// The pause in each of the rotations by counts.
 const COUNTS_INTERVAL: Duration = Duration::from_millis(250);
-/// After a stall of the node's own line, the answers that were held up come within this time of each other.
-const STRANDED_AFTER: Duration = Duration::from_millis(500);
-/// With fewer peers that answer, a node may be on an island however many it had. It waits so long to be sure.
-const PEERS_ENOUGH: usize = 4;
-const CUT_AFTER: Duration = Duration::from_secs(3);
 
 /// What the history before the newest zone is like.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +44,6 @@ pub(super) enum Phase {
 pub(super) struct Prober {
     /// Such a node keeps the quiet pace, whatever the traffic.
     pub is_uplink_thin: bool,
-    stranded_since: Option<Instant>,
     due_at: Instant,
     busy_at: Instant,
     usual: Rotation,
@@ -69,8 +59,7 @@ struct Rotation(LinkId, Instant);
 impl Prober {
     pub fn new(now: Instant) -> Self {
         let [usual, hashes, counts] = [Rotation(LinkId(0), now); 3];
-        let (is_uplink_thin, stranded_since) = Default::default();
-        Self { is_uplink_thin, stranded_since, due_at: now, busy_at: now, usual, hashes, counts, refilled_at: now }
+        Self { is_uplink_thin: false, due_at: now, busy_at: now, usual, hashes, counts, refilled_at: now }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -109,25 +98,6 @@ impl Prober {
         let (best, _) = dry.max_by_key(|(_, peer)| peer.repair.earned(now))?;
         self.refilled_at = now;
         Some(best)
-    }
-
-    /// The outbound peers to give up, if the node is stranded. `probed_at` says when a peer's open comparison began.
-    pub fn absentees(
-        &mut self,
-        now: Instant,
-        links: &Links,
-        is_caught_up: bool,
-        probed_at: impl Fn(LinkId) -> Option<Instant>,
-    ) -> Vec<LinkId> {
-        let absent = links.outbound().filter(|&(link, peer)| probed_at(link).is_some_and(|at| peer.is_silent(at, now)));
-        let absent: Vec<_> = absent.map(|(link, _)| link).collect();
-        let is_any_left = links.outbound().any(|(_, peer)| now - peer.answered_at < STRANDED_AFTER);
-        // Until then, a peer that is slow to answer may be the only witness of what the node lacks.
-        let is_cut = is_caught_up && !absent.is_empty() && links.outbound_count() - absent.len() < PEERS_ENOUGH;
-        let is_stranded = is_any_left && 4 * absent.len() >= 3 * links.outbound_count();
-        self.stranded_since = (is_stranded || is_cut).then(|| self.stranded_since.unwrap_or(now));
-        let patience = if is_stranded { STRANDED_AFTER } else { CUT_AFTER };
-        if self.stranded_since.is_some_and(|since| now - since > patience) { absent } else { Vec::new() }
     }
 }
 
