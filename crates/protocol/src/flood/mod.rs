@@ -245,6 +245,7 @@ impl Flood {
     /// Changes upstream peers and carriers, if there is cause.
     pub fn review(&mut self, sender: &mut Sender, pace: Pace, rate: f64, unix_ms: u64) {
         let (links, now) = (sender.links, sender.context.now);
+        self.stream.unix_ms = unix_ms;
         let downstream: Vec<_> = self.downstream.links().collect();
         let outlook = Outlook { links, downstream: &downstream, is_lagging: pace != Pace::Prompt, rate, unix_ms };
         let supplier = self.upstream.supplier(now, rate, |link| links.get(link).is_some_and(Peer::is_outbound));

@@ -30,6 +30,8 @@ const HELD_BACK_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Stream {
+    /// The wall clock, as of the last tick.
+    pub unix_ms: u64,
     held_back: VecDeque<(Instant, Item)>,
     pending: Vec<Item>,
     flushed_at: Instant,
@@ -85,8 +87,15 @@ impl Stream {
     }
 
     /// What a new neighbour is told of first.
+    ///
+    /// Each rewind along a path makes a transaction later, until peers that had it on time have forgotten its short ID,
+    /// and fetch it again. So stamps of about that age are left out. Older ones are from slow clocks, and new to all.
     pub fn rewind(&self) -> Vec<Batch> {
-        self.recent.iter().map(|(_, batch)| batch.clone()).collect()
+        let is_fading = |item: &Item| {
+            let age = Duration::from_millis(self.unix_ms.saturating_sub(item.entry.id.created_ms));
+            age.abs_diff(SEEN_FOR) < REWIND
+        };
+        self.recent.iter().map(|(_, batch)| batch.iter().copied().filter(|item| !is_fading(item)).collect()).collect()
     }
 }
 
