@@ -2,8 +2,10 @@
 //!
 //! 1. Nobody is asked for an orphan's parent. The flood is bringing it, or else the repair will, as it would anyway.
 //! 2. Dropping an orphan only means downloading it again. So a peer that has filled its share is asked for nothing but
-//!    what could be a parent, and orphans are dropped only at the limit, from the peer with the most.
+//!    what could be a parent.
 //! 3. Orphans are free to forge. So a peer's share is small, and grows by what it has delivered that could be admitted.
+//! 4. What could be a parent may be one more orphan, so all peers have one overdraft between them. Orphans are dropped
+//!    only once that or the whole room is used up, from the peer that is furthest over its share.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,8 +15,10 @@ use super::Source;
 use super::waiting::{Child, Waiting};
 use crate::{Instant, LinkId, SliceRange};
 
-/// The memory for all of them: 12 s of the peak.
-const SIZE_MAX: usize = 64 << 20;
+/// The memory for all of them: 6 s of the peak, and less than a node takes otherwise.
+const SIZE_MAX: usize = 32 << 20;
+/// A window that is full at the peak, twice over.
+const OVERDRAFT_MAX: usize = 8 << 20;
 /// Each peer's share at first, and at the most. 152 strangers can take 10 MB.
 const SHARE_MIN: usize = 64 << 10;
 const SHARE_MAX: usize = SIZE_MAX / 2;
@@ -33,6 +37,13 @@ struct Account {
     earned: usize,
     /// None of its orphans has had a later parent, since it last had none.
     newest_awaited: Slice,
+}
+
+impl Account {
+    /// Negative while it is within its share.
+    fn excess(&self) -> isize {
+        self.held as isize - (SHARE_MIN + self.earned) as isize
+    }
 }
 
 impl Orphans {
@@ -55,7 +66,7 @@ impl Orphans {
     /// If a peer has filled its share, the last slice that it may still be asked for.
     pub fn limit_of(&self, link: LinkId) -> Option<Slice> {
         let account = self.accounts.get(&link)?;
-        (account.held > SHARE_MIN + account.earned).then_some(account.newest_awaited)
+        (account.excess() > 0).then_some(account.newest_awaited)
     }
 
     /// So many bytes from a peer have been admitted.
@@ -70,8 +81,10 @@ impl Orphans {
         let account = self.accounts.entry(source.link).or_default();
         let newest = if account.held == 0 { Slice(0) } else { account.newest_awaited };
         (account.held, account.newest_awaited) = (account.held + size, newest.max(awaited.slice()));
-        if self.size() > SIZE_MAX
-            && let Some((&link, account)) = self.accounts.iter().max_by_key(|(_, account)| account.held)
+        let overdraft = || self.accounts.values().map(|account| account.excess().max(0) as usize).sum::<usize>();
+        if (self.size() > SIZE_MAX || self.size() > OVERDRAFT_MAX && overdraft() > OVERDRAFT_MAX)
+            && let Some((&link, account)) =
+                self.accounts.iter().max_by_key(|(_, it)| (it.excess().max(0), it.held))
         {
             self.trim(link, account.held * 3 / 4);
         }
@@ -147,12 +160,29 @@ mod tests {
         assert!(orphans.children.iter().all(|child| child.note.link == LinkId(1)) && orphans.size() > SHARE_MIN);
     }
 
+    fn count_from(orphans: &Orphans, link: u64) -> usize {
+        orphans.children.iter().filter(|child| child.note.link == LinkId(link)).count()
+    }
+
     #[test]
     fn at_the_limit_the_peer_with_the_most_pays_though_another_brings_the_last() {
         let mut orphans = Orphans::default();
-        fill(&mut orphans, 1, SIZE_MAX);
-        fill(&mut orphans, 2, SIZE_MAX / 8);
+        for (link, size) in [(1, SHARE_MAX), (2, SHARE_MAX), (3, SIZE_MAX / 8)] {
+            orphans.credit(LinkId(link), SHARE_MAX);
+            fill(&mut orphans, link, size);
+        }
         assert!(orphans.size() <= SIZE_MAX);
-        assert_eq!(orphans.children.iter().filter(|child| child.note.link == LinkId(2)).count(), 512);
+        assert_eq!(count_from(&orphans, 3), SIZE_MAX / 8 / CHILD_SIZE);
+    }
+
+    #[test]
+    fn strangers_have_one_overdraft_between_them_and_push_out_nothing_that_was_earned() {
+        let mut orphans = Orphans::default();
+        orphans.credit(LinkId(0), SHARE_MAX);
+        fill(&mut orphans, 0, SHARE_MAX);
+        let earned = orphans.size();
+        (1..=3).for_each(|link| fill(&mut orphans, link, SIZE_MAX));
+        assert!(orphans.size() - earned <= OVERDRAFT_MAX + 3 * SHARE_MIN, "{} B", orphans.size());
+        assert_eq!(count_from(&orphans, 0), SHARE_MAX / CHILD_SIZE);
     }
 }
