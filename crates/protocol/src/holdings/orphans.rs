@@ -83,8 +83,7 @@ impl Orphans {
         (account.held, account.newest_awaited) = (account.held + size, newest.max(awaited.slice()));
         let overdraft = || self.accounts.values().map(|account| account.excess().max(0) as usize).sum::<usize>();
         if (self.size() > SIZE_MAX || self.size() > OVERDRAFT_MAX && overdraft() > OVERDRAFT_MAX)
-            && let Some((&link, account)) =
-                self.accounts.iter().max_by_key(|(_, it)| (it.excess().max(0), it.held))
+            && let Some((&link, account)) = self.accounts.iter().max_by_key(|(_, it)| (it.excess().max(0), it.held))
         {
             self.trim(link, account.held * 3 / 4);
         }

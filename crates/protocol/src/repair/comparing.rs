@@ -13,9 +13,6 @@ use crate::range::BUCKET;
 use crate::wire::{Method, Parts, Probe, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 
-/// How many witnesses are probed in one tick.
-const WITNESSES_AT_ONCE: usize = 4;
-
 impl Repair {
     /// Sends the probes that are due. A link has one comparison at a time, so those that something waits for go first.
     pub fn send_probes(&mut self, parties: &mut Parties<impl Pool>, conditions: Conditions, is_uplink_thin: bool) {
@@ -37,9 +34,8 @@ impl Repair {
         let is_fit = |link| is_idle(link) && !self.pulls.has_just_failed(link, now);
         let is_catching_up = self.phase == Phase::CatchingUp;
         let heirs = self.handover.iter().flat_map(|handover| handover.due(now, links));
-        let hashing = self.comparisons.values().filter(|it| it.depth == Depth::Hashes && it.began_at == now).count();
-        let witnesses =
-            self.readiness.due(now).filter(|_| hashing < if is_catching_up { 1 } else { WITNESSES_AT_ONCE });
+        let is_hashing = self.comparisons.values().any(|it| it.depth == Depth::Hashes && it.began_at == now);
+        let witnesses = self.readiness.due(now).filter(|_| !(is_catching_up && is_hashing));
         if let Some(link) = heirs.chain(witnesses).find(|&link| is_idle(link)) {
             return Some((link, Depth::Hashes));
         }
@@ -112,7 +108,7 @@ impl Repair {
         if comparison.was_refused {
             self.readiness.fell_short(now, link);
         } else if comparison.depth == Depth::Hashes {
-            self.readiness.compared(link, comparison.began_at, comparison.is_exact);
+            self.readiness.compared(now, link, comparison.began_at, comparison.is_exact);
         }
         if let Some(handover) = self.handover.as_mut().filter(|_| comparison.depth == Depth::Hashes) {
             handover.compared(link, comparison.began_at, comparison.doubts);

@@ -235,7 +235,9 @@ impl Repair {
         if links.iter().next().is_none() || self.is_caught_up() && is_far_behind {
             self.lapse(now, unix_ms, links);
         }
-        let has_claims = |link| self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link));
+        let has_claims = |link, or_in_flight| {
+            self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link), or_in_flight)
+        };
         self.readiness.write_off(now, |range| parties.holdings.count(range));
         self.readiness.tick(now, has_claims, is_far_behind);
         if self.is_caught_up() && parties.holdings.span().start >= self.doubt_end(parties.context) {

@@ -227,11 +227,13 @@ impl Pulls {
         self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)
     }
 
-    /// Whether a peer has claimed something before this slice that has yet to come.
-    pub fn has_claim_before(&self, link: LinkId, end: Slice) -> bool {
+    /// Whether a peer has claimed something before this slice that has yet to come. Claims that it says are in flight
+    /// count only if asked for.
+    pub fn has_claim_before(&self, link: LinkId, end: Slice, or_in_flight: bool) -> bool {
         self.sources.get(&link).is_some_and(|source| {
-            let open = source.open.iter().flat_map(|open| &open.claims);
-            source.claims.range(..end).next().is_some() || open.into_iter().any(|(slice, _)| *slice < end)
+            let open = source.open.iter().flat_map(|open| &open.claims).filter(|(slice, _)| *slice < end);
+            let mut claims = source.claims.range(..end).map(|(_, claim)| claim).chain(open.map(|(_, claim)| claim));
+            claims.any(|claim| or_in_flight || !claim.theirs.is_in_flight)
         })
     }
 

@@ -4,20 +4,16 @@
 //! be believed shows anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each
 //! of them counts: nodes that lack the same agree with each other, so a majority would prove nothing.
 //!
-//! 1. A witness is done when a comparison of everything has ended, and all that it claimed there has come. The comparison
-//!    must have begun once the stamps from the time of the node's absence had left the flood's slices, unless those
-//!    agreed too.
-//! 2. What the node missed may be new to the witnesses too. So whenever some of it comes, all must be compared again, once
-//!    the rest has had time to spread.
-//! 3. A witness that does not deliver what it claimed is compared with again, and one that is slow is waited for. Either may
-//!    be the only holder, with a failing disk or many to serve. So liars can keep the node waiting, but only for
-//!    [`PATIENCE`]. That time is the node's and not theirs, so coming back under a new key renews nothing. Only a backlog
-//!    that really comes does.
-//! 4. Running out of patience makes the node fit for use, but proves nothing. Until every witness is done it stays
-//!    *in doubt*, and must not say that anything from before its return is absent. That is all that a liar can keep up.
-//!    A witness that leaves without delivering may only be restarting, so it is waited for as long again, unless
-//!    others bring all that it showed.
-//! 5. Witnesses are done one by one, and the first may have gained since. So there is one last look at those.
+//! 1. **A witness is done** when a comparison of everything has ended, and all that it claimed there has come. One that
+//!    does not deliver is compared with again, and one that is slow is waited for. Either may be the only holder.
+//! 2. **All must be done at one moment.** What the node missed may be new to the witnesses too, since a fault can keep it
+//!    at its origin. So a word is good for [`WORD_LIFE`], and is asked for again until all are good together. If something
+//!    old does come, every word is void until the rest has had time to spread.
+//! 3. **Liars can keep the node waiting for [`PATIENCE`].** That time is the node's and not theirs, so coming back under a
+//!    new key renews nothing. Only a backlog that really comes does.
+//! 4. **Running out of patience proves nothing.** The node is then fit for use, but stays *in doubt* until every witness is
+//!    done, and must not say that anything from before its return is absent. A witness that leaves without delivering may
+//!    only be restarting, so what it showed is waited for as long again, unless others bring it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,8 +25,9 @@ use crate::{Instant, LinkId, SliceRange};
 const INBOUND_WITNESSES_MAX: usize = 8;
 /// As long as a heal may take.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// About as long as the repair takes over one hop.
-const STALE_AFTER: Duration = Duration::from_millis(500);
+/// Less than the repair takes to carry something from a few nodes to most. A slow witness has as long again as it took
+/// to answer, which makes no other's word older.
+const WORD_LIFE: Duration = Duration::from_millis(500);
 
 /// The ranges in which a peer has more than this node had, each with how many it has.
 pub(super) type Shown = Vec<(SliceRange, u64)>;
@@ -49,7 +46,6 @@ pub(super) struct Readiness {
     patient_until: Instant,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
-    has_had_last_look: bool,
     /// What witnesses that have left had shown, and until when that is waited for.
     debts: Shown,
     doubted_until: Instant,
@@ -58,7 +54,9 @@ pub(super) struct Readiness {
 struct Witness {
     is_outbound: bool,
     state: State,
-    compared_at: Instant,
+    /// When its last comparison ended, and how long that took.
+    answered_at: Instant,
+    took: Duration,
     shown: Shown,
 }
 
@@ -72,19 +70,9 @@ enum State {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        let (is_caught_up, witnesses, has_heard, has_had_last_look, debts, doubted_until) = Default::default();
+        let (is_caught_up, witnesses, has_heard, debts, doubted_until) = Default::default();
         let (returned_at, counts_from, patient_until) = (Some(now), now, now + PATIENCE);
-        Self {
-            returned_at,
-            is_caught_up,
-            witnesses,
-            counts_from,
-            patient_until,
-            has_heard,
-            has_had_last_look,
-            debts,
-            doubted_until,
-        }
+        Self { returned_at, is_caught_up, witnesses, counts_from, patient_until, has_heard, debts, doubted_until }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -110,8 +98,8 @@ impl Readiness {
     pub fn link_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
         let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
         if self.is_in_doubt() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
-            self.witnesses
-                .insert(link, Witness { is_outbound, state: State::Due(now), compared_at: now, shown: Vec::new() });
+            let (answered_at, took, shown) = Default::default();
+            self.witnesses.insert(link, Witness { is_outbound, state: State::Due(now), answered_at, took, shown });
         }
     }
 
@@ -136,7 +124,11 @@ impl Readiness {
 
     /// The witnesses that are to be probed.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = LinkId> {
-        let is_due = move |witness: &Witness| matches!(witness.state, State::Due(at) if at <= now);
+        let is_all_but_ready = !self.is_caught_up && self.are_done();
+        let is_due = move |witness: &Witness| match witness.state {
+            State::Due(at) => at <= now,
+            _ => is_all_but_ready && now - witness.answered_at >= WORD_LIFE / 2,
+        };
         self.witnesses.iter().filter(move |(_, witness)| is_due(witness)).map(|(&link, _)| link)
     }
 
@@ -155,31 +147,29 @@ impl Readiness {
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
-    pub fn compared(&mut self, link: LinkId, began_at: Instant, is_exact: bool) {
+    /// Otherwise it counts only once the stamps of the node's absence have left those.
+    pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_exact: bool) {
         let (Some(returned_at), Some(witness)) = (self.returned_at, self.witnesses.get_mut(&link)) else { return };
         let counts_from =
             self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
-        witness.compared_at = began_at;
+        (witness.answered_at, witness.took) = (now, now - began_at);
         if let State::Due(_) = witness.state {
             witness.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
         }
     }
 
-    /// `has_claims` says whether a peer's claims from before the node's return are unmet, and `is_far_behind` whether there
-    /// is proof of a large backlog.
-    pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId) -> bool, is_far_behind: bool) {
+    /// `has_claims` says whether a peer's claims from before the node's return are unmet, with or without those that are in
+    /// flight. `is_far_behind` says whether there is proof of a large backlog.
+    pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId, bool) -> bool, is_far_behind: bool) {
         for (&link, witness) in self.witnesses.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
-            witness.state = if has_claims(link) { State::Compared } else { State::Done };
+            // Late stamps are always in flight. They could hide a miss the first time, but after that they are only news.
+            witness.state = if has_claims(link, witness.state != State::Done) { State::Compared } else { State::Done };
         }
-        if self.are_done() && !std::mem::replace(&mut self.has_had_last_look, true) {
-            let stale = self.witnesses.values_mut().filter(|witness| now - witness.compared_at > STALE_AFTER);
-            stale.for_each(|witness| witness.state = State::Due(now));
-        }
-        let are_done = self.are_done() && self.debts.is_empty();
         if self.has_heard && !is_far_behind {
-            self.is_caught_up |= are_done || now >= self.patient_until;
-            if are_done {
+            let are_good = self.witnesses.values().all(|it| now - it.answered_at <= WORD_LIFE + it.took);
+            self.is_caught_up |= self.are_done() && are_good || now >= self.patient_until;
+            if self.is_caught_up && self.are_done() {
                 self.settle();
             }
         }
@@ -192,11 +182,11 @@ impl Readiness {
     }
 
     fn are_done(&self) -> bool {
-        !self.witnesses.is_empty() && self.witnesses.values().all(|witness| witness.state == State::Done)
+        let is_done = |witness: &Witness| witness.state == State::Done;
+        !self.witnesses.is_empty() && self.witnesses.values().all(is_done) && self.debts.is_empty()
     }
 
     fn postpone(&mut self, until: Instant) {
-        self.has_had_last_look = false;
         self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(until));
     }
 }
