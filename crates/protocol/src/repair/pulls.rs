@@ -5,7 +5,8 @@
 //!    Parents thus come before their children, and no body comes twice. Only what the flood has just missed goes ahead.
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
 //!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
-//!    could deliver each just before, and keep the honest peer's window shut.
+//!    could deliver each just before, and keep the honest peer's window shut. What the flood has just missed waits
+//!    that long only for a pull that is delivering.
 //! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
 //!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window, if
 //!    all together owe little, and otherwise waits. That does not hold up what the flood has missed, or what is overdue.
@@ -40,9 +41,12 @@ use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use source::{Open, Source};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
+const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
 /// A claim that has not been made again for so long is out of date.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
-/// The claims that are kept of each peer, beyond one for each transaction that it has earned.
+/// The claims that are kept of each peer, beyond one for each transaction that it has earned. Each tick goes through them.
+/// An outbound peer is allowed the most until it fails to deliver.
 const CLAIMS_MIN: usize = 256;
 const CLAIMS_MAX: usize = 4096;
 /// How long others are given to get a slice that its holder would not send.
@@ -81,7 +85,7 @@ impl Pulls {
         slices: &[(Slice, SliceFingerprint)],
         newest: Slice,
     ) {
-        let claims = &mut self.sources.entry(link).or_insert_with(|| Source::new(now)).claims;
+        let Source { claims, failed_at, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
         let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
         {
@@ -99,7 +103,7 @@ impl Pulls {
                 }
             }
         }
-        while claims.len() > if peer.is_outbound() { CLAIMS_MAX } else { claims_max } {
+        while claims.len() > if peer.is_outbound() && failed_at.is_none() { CLAIMS_MAX } else { claims_max } {
             claims.pop_last();
         }
     }
@@ -121,7 +125,12 @@ impl Pulls {
         source.claims = source.claims.split_off(&Slice(holdings.span().start.0 + expiry_margin(context, peer)));
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
-        let mut candidates = source.candidates(context, (last, terms.live), patience(peer), is_busy);
+        let is_overdue = |slice, claim: &Claim| {
+            let left = patience(peer).saturating_sub(claim.waited);
+            left.is_zero() || claim.is_newest && left <= PATIENCE - PATIENCE_WITH_THE_FLOOD && !self.is_pulling(slice)
+        };
+        let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
+        let Some(source) = self.sources.get_mut(&link) else { return };
         if terms.pace != Pace::Behind {
             candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
@@ -186,6 +195,7 @@ impl Pulls {
                 if links.get(link).is_none_or(|peer| peer.has_stalled(open.asked_at, now)) {
                     context.count(Event::RequestStalled, 1);
                     release(&mut self.busy, open);
+                    source.failed_at = open.is_promising.then_some(now).or(source.failed_at);
                 }
             }
             source.outbound_count = outbound_count;

@@ -145,7 +145,7 @@ fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_patience_i
                 network.forge(stranger, BOB, Message::PullEnd(vec![Outcome::Done]));
             }
             network.run_for(milliseconds(100));
-            assert!(tenth > 40 || !network.holds(BOB, &payment), "they held nothing up");
+            assert!(tenth > 30 || !network.holds(BOB, &payment), "they held nothing up");
         }
         assert!(network.holds(BOB, &payment));
     }

@@ -27,7 +27,7 @@ pub(super) struct Source {
     doubt: TokenBucket,
     /// How many outbound peers the node has.
     pub outbound_count: usize,
-    /// When its last pull ended, if that should have brought something and did not.
+    /// When its last pull ended or stalled, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
 }
 
@@ -52,7 +52,7 @@ impl Source {
         &self,
         context: &mut Context,
         (last, live): (Slice, SliceRange),
-        patience: Duration,
+        is_overdue: impl Fn(Slice, &Claim) -> bool,
         is_busy: impl Fn(Slice) -> bool,
     ) -> Vec<Slice> {
         let (mut overdue, mut free) = (Vec::new(), Vec::new());
@@ -60,7 +60,7 @@ impl Source {
         for (&slice, claim) in self.claims.range(..=last) {
             match claim.ripe_at <= context.now && !live.contains(slice) {
                 true if !is_busy(slice) => free.push(slice),
-                true if claim.waited >= patience && !is_own(slice) => overdue.push(slice),
+                true if is_overdue(slice, claim) && !is_own(slice) => overdue.push(slice),
                 _ => {}
             }
         }
