@@ -73,6 +73,23 @@ fn a_peer_may_send_more_orphans_only_where_it_has_delivered_more() {
 }
 
 #[test]
+fn a_peer_that_keeps_naming_parents_in_the_slice_of_their_children_gets_only_the_overdraft() {
+    let mut network = Network::line(2);
+    let stamp_ms = network.now_ms();
+    let parent = network.stamped(stamp_ms, &[]);
+    withhold(&mut network, parent.clone());
+    network.accept(ALICE, &parent);
+    let mut most = 0;
+    for number in 0..1000u32 {
+        let child = Transaction::new(stamp_ms, &[*parent.id()], &number.to_le_bytes().repeat(10_000)).unwrap();
+        network.accept(ALICE, &child);
+        network.run_for(milliseconds(5));
+        most = most.max(network.status(BOB).orphan_bytes);
+    }
+    assert!((4 << 20..9 << 20).contains(&most), "{most} B of 40 MB");
+}
+
+#[test]
 fn an_invalid_parent_takes_its_children_and_its_sender_with_it_and_is_seldom_fetched_again() {
     let mut network = Network::line(2);
     let [parent, child] = announce_only_the_child(&mut network);
