@@ -4,7 +4,7 @@ One entry for each decision that shaped Tidewire. Each opens with the problem, t
 the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our few terms.
 
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
-[docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
+[docs/results.md](../results/archive/real.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
 7,000 tx/s to 120 processes at 13.0 B of overhead. The protocol's control layer was later replaced, and the first design ends at `d40050c`.
 
 ## Ten to read first

@@ -173,7 +173,7 @@ By someone who had written none of the code. One run of `audit/run`, unchanged a
 9,575 by `submit`. Delivery took at most 1.9 s at p99, and 5.0 s after a fault. The same three exceptions showed, one in `storm` (42 of 213,867
 lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 14 in `storm`, 12 in `expiry`, 8 in `commands`.
 The planted defects were not run again. The audit saw only 20 returns to readiness, so it does not speak against the
-[break of **ready** in `churn.toml`](../docs/results.md#the-other-faults) on the same build.
+[break of **ready** in `churn.toml`](../results/archive/real.md#the-other-faults) on the same build.
 
 The changes to tests and judges from `607f10f` to `3be815a` were read, not run. Each is as strict as before, or stricter. `Checker::ready` now
 reports a breach only if the first transaction lacking has a known acceptance. That is always so, since `missed` yields no others, so only
@@ -188,7 +188,7 @@ By someone who had written none of the code. One run of `audit/run`, unchanged a
 **no promise broken, status 0**, 196 kept. OKs: `storm` 121,684, `expiry` 41,828, `full` 5,335, `discovery` 36,106, `commands` 17,704 and
 9,030 by `submit`. Delivery took at most 0.4 s at p99, and 6.1 s after a fault. The same three exceptions showed, one in `storm` (54 of 207,742
 lines before a parent, after damage) and two in `solo`. OKs that went with a destroyed folder: 8 in `expiry`, 6 in `commands`.
-The planted defects were not run again. No trial has more than 12 nodes, so this does not speak against [the failure among 10,028](../docs/results.md#ten-thousand-nodes-at-the-full-rate).
+The planted defects were not run again. No trial has more than 12 nodes, so this does not speak against [the failure among 10,028](../results/archive/real.md#ten-thousand-nodes-at-the-full-rate).
 
 The changes to tests and judges from `7b1c108` to `200343f` were read. None is less strict.
 
@@ -202,7 +202,7 @@ The changes to tests and judges from `7b1c108` to `200343f` were read. None is l
 The list's new account of `ready` states conditions that the old one had, and the verdict is unchanged. But it had lost the admission that runs have broken it, which is back.
 Its 19 s now stand beside the 24 above, and it says that the promises of time and growth were not kept among 10,028 nodes. Every test that it names exists.
 
-For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../docs/results.md#ten-thousand-nodes-at-the-full-rate) have what that showed.
+For that run's failure of **complete**, the load was made again from its seed and held against each machine's holdings. [The results](../results/archive/real.md#ten-thousand-nodes-at-the-full-rate) have what that showed.
 
 ## The run on `152db60`
 

@@ -2,7 +2,7 @@
 
 A node cost 15 to 22 µs per transaction in the test network, too much for 100 of them to heal a long partition on one
 machine of 32 cores. The aim was 7 µs. A first round of changes took off 12 to 16%, and [a second](#the-second-round) went
-after what that left. [A third](#the-third-round) found more in the compiler than in the code, and [a fourth](cold-caches.md) built the store that the third turned down. The figures that stand are in [results](../docs/results.md#cpu-and-memory).
+after what that left. [A third](#the-third-round) found more in the compiler than in the code, and [a fourth](cold-caches.md) built the store that the third turned down. The figures that stand are in [results](../results/archive/real.md#cpu-and-memory).
 
 ## Measuring
 

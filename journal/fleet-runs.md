@@ -1,6 +1,6 @@
 # How many nodes to a machine
 
-> **These runs were of the first design** (`d40050c` and before). [The results](../docs/results.md) have their figures.
+> **These runs were of the first design** (`d40050c` and before). [The results](../results/archive/real.md) have their figures.
 
 **The problem.** Ten thousand real nodes have to share machines. Delivery time runs to the last node, so one machine that falls behind sets every percentile.
 **The choice.** Pack for the slowest machine in two hundred, try each for three seconds beforehand, and lower the rate before packing tighter.

@@ -70,4 +70,4 @@ attracting newcomers, who each have to find out. Nobody leaves a peer for *repor
   links for up to 12 s, until it pulled the same slices elsewhere. At eight speeds of its line it got 81 to 244 kB of duplicates. Now that it is replaced, it gets 28 to 70.
 - **That wide tags could replace the rule for repeated short IDs.** With 8-bit IDs, three stories failed without it.
 
-[The figures](../docs/results-simulated.md#the-flood-at-scale) are on a page of their own.
+[The figures](../results/archive/simulated.md#the-flood-at-scale) are on a page of their own.

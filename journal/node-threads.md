@@ -39,7 +39,7 @@ A lone node, on a real disk, three runs of `cargo run --release --example intake
 | `8 1000 100000 5` | 100,100 | 5.8, 5.6, 6.4 | 3.3 to 3.5 |
 | `8 1000 400000 3` | 399,000 | 16.7, 15.6, 15.4 | 3.6 to 3.8 |
 
-That example has since become `tidewire-lab scale intake`: see [results-scale.md](../docs/results-scale.md).
+That example has since become `tidewire-lab scale intake`: see [results-scale.md](../results/archive/scale.md).
 A single request costs 35 times what a member of a batch does. It wakes three threads, and I did not look further.
 
 ## Smaller things

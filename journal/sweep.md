@@ -28,7 +28,7 @@ the pool. The protocol reports only one number, its sketch decodes.
 
 They are fitted to real nodes on direct links, 40 to a machine, which took 3.75% of a core each at 7,000 tx/s and 1.5% at 1,000. The slope
 is 3.75 µs for each transaction, which I split by guess between bytes and admission. The rest goes to frames. A decode costs
-[what was measured](../docs/results-scale.md#sketches) for 16 differences.
+[what was measured](../results/archive/scale.md#sketches) for 16 differences.
 
 | `peak.toml`, 100 nodes, seed 1 | Real | A frame at 9.4 µs | At 16 µs (kept) |
 |---|---|---|---|
@@ -57,7 +57,7 @@ costs 9 µs for each transaction and not 3.75. It healed in 26.3 s (seed 1), whe
 
 ## What the first sweep showed
 
-Two seeds at 8 and at 32 links, so four runs of each. [The whole table](../results/sweep/first-design.txt).
+Two seeds at 8 and at 32 links, so four runs of each. [The whole table](../results/archive/sweep/first-design.txt).
 
 | Case | Passed | Worst |
 |---|---|---|

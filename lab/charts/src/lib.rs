@@ -1,8 +1,8 @@
-//! Reports for the eye: a [chart] of lines, which the README's figures are too, and the HTML [`page()`] of some runs.
+//! Reports for the eye: a [chart] of lines, the HTML [`page()`] of some runs, and [the page of results](write_results).
 
 pub mod chart;
 mod page;
-mod readme;
+mod results;
 
 pub use page::page;
-pub use readme::draw_for_readme;
+pub use results::write_results;

@@ -6,7 +6,8 @@ use tidewire_scenario::{FaultKind, Outcome, Report};
 
 /// A simulated run through a partition that kept every promise.
 fn run(outbound: usize, overhead: f64) -> Report {
-    let mut report: Report = serde_json::from_str(include_str!("../../../results/heal/partition.json")).unwrap();
+    let mut report: Report =
+        serde_json::from_str(include_str!("../../../results/archive/heal/partition.json")).unwrap();
     report.outcome = Outcome::Pass;
     report.verdicts = vec![verdict("complete", true)];
     report.scenario.node.outbound = outbound;

@@ -1,5 +1,6 @@
 //! `tidewire-lab testnet`, run as a user would, on a network small enough for any machine.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -102,7 +103,7 @@ fn an_interrupt_leaves_no_node_and_no_folder() {
     let seeds = fs::read_to_string(run.join("seeds.txt")).unwrap();
     let mut link = TcpStream::connect(seeds.lines().next().unwrap()).unwrap();
 
-    assert!(Command::new("kill").args(["-INT", &harness.id().to_string()]).status().unwrap().success());
+    kill_process(Pid::from_child(&harness), Signal::INT).unwrap();
     assert_eq!(harness.wait().unwrap().code(), Some(130));
     assert!(is_clean(folder.path()));
     link.set_nonblocking(true).unwrap();

@@ -2,7 +2,7 @@
 //! the disk through a whole lifetime, and one node's intake. It reads `/proc`, so it runs only on Linux.
 //!
 //! Every measurement ends by comparing what the nodes serve with what they were given, and fails if they differ. The
-//! figures themselves are only printed, since they depend on the machine. `docs/results-scale.md` has ours.
+//! figures themselves are only printed, since they depend on the machine. `docs/results.md` has ours.
 
 mod failover;
 mod files;

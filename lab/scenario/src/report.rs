@@ -3,6 +3,7 @@
 //! Times are in seconds. *Never* is infinity, which JSON writes as `null`, as it does a figure that was not measured.
 
 mod machines;
+mod promises;
 mod text;
 
 use serde::{Deserialize, Deserializer, Serialize};

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use tidewire_scenario::Report;
+use tidewire_scenario::report::Verdict;
 
 use super::Variant;
 
@@ -49,6 +50,12 @@ pub struct Row {
     pub failed_seeds: Vec<u64>,
     /// On how many seeds each verdict broke.
     pub broken: BTreeMap<String, usize>,
+    /// On how many of those it [broke a promise](tidewire_scenario::report::Verdict::breaks_promise), and not just an aim.
+    #[serde(default)]
+    pub broken_promises: BTreeMap<String, usize>,
+    /// How many seeds broke any promise.
+    #[serde(default)]
+    pub seeds_breaking_promises: usize,
     /// The worst of each figure, by the name of its column.
     pub worst: BTreeMap<String, f64>,
     /// The arguments of `sim` that replay the first seed that failed.
@@ -58,13 +65,16 @@ pub struct Row {
 impl Row {
     /// `links_min` is what growth was judged against.
     pub(super) fn of(variant: &Variant, links_min: usize, runs: impl Iterator<Item = (u64, Option<Report>)>) -> Self {
-        let (mut seeds, mut failed_seeds) = (0, Vec::new());
-        let (mut broken, mut worst) = (BTreeMap::new(), BTreeMap::new());
+        let (mut seeds, mut seeds_breaking_promises, mut failed_seeds) = (0, 0, Vec::new());
+        let (mut broken, mut broken_promises, mut worst) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (seed, run) in runs {
-            let promises = run.as_ref().map_or(vec!["panic"], broken_promises);
+            let verdicts = run.as_ref().map_or(vec!["panic"], |run| names(run, |it| !it.kept));
+            let promises = run.as_ref().map_or(vec!["panic"], |run| names(run, |it| it.breaks_promise(&run.scenario)));
             seeds += 1;
-            failed_seeds.extend((!promises.is_empty()).then_some(seed));
-            promises.into_iter().for_each(|promise| *broken.entry(promise.to_owned()).or_default() += 1);
+            seeds_breaking_promises += usize::from(!promises.is_empty());
+            failed_seeds.extend((!verdicts.is_empty()).then_some(seed));
+            verdicts.into_iter().for_each(|name| *broken.entry(name.to_owned()).or_default() += 1);
+            promises.into_iter().for_each(|name| *broken_promises.entry(name.to_owned()).or_default() += 1);
             for (name, _, figure) in COLUMNS {
                 let Some(value) = run.as_ref().and_then(figure).map(|value| value.min(NEVER)) else { continue };
                 worst.entry(name.to_owned()).and_modify(|most| *most = value.max(*most)).or_insert(value);
@@ -81,6 +91,8 @@ impl Row {
             seeds,
             failed_seeds,
             broken,
+            broken_promises,
+            seeds_breaking_promises,
             worst,
         }
     }
@@ -93,8 +105,22 @@ impl Row {
         self.seeds - self.failed_seeds.len()
     }
 
-    /// The cells that can be compared with an earlier sweep's.
-    fn results(&self) -> Vec<String> {
+    /// Takes in a row of the same variant, over other seeds.
+    fn absorb(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.seeds_breaking_promises += other.seeds_breaking_promises;
+        self.failed_seeds.extend(other.failed_seeds);
+        self.replay = self.replay.take().or(other.replay);
+        for (ours, theirs) in [(&mut self.broken, other.broken), (&mut self.broken_promises, other.broken_promises)] {
+            theirs.into_iter().for_each(|(name, seeds)| *ours.entry(name).or_default() += seeds);
+        }
+        for (name, value) in other.worst {
+            self.worst.entry(name).and_modify(|most| *most = value.max(*most)).or_insert(value);
+        }
+    }
+
+    /// The seeds that passed and then each figure, under [`Table::headings`].
+    pub fn results(&self) -> Vec<String> {
         let figures = COLUMNS.map(|(name, decimals, _)| match self.worst.get(name) {
             None => "-".into(),
             Some(&value) if value >= NEVER / 2.0 => "never".into(),
@@ -116,14 +142,29 @@ impl Row {
     }
 }
 
-fn broken_promises(run: &Report) -> Vec<&str> {
-    let mut promises: Vec<_> = run.verdicts.iter().filter(|it| !it.kept).map(|it| it.promise.as_str()).collect();
-    promises.sort_unstable();
-    promises.dedup();
-    promises
+fn names(run: &Report, is_wanted: impl Fn(&Verdict) -> bool) -> Vec<&str> {
+    let mut names: Vec<_> = run.verdicts.iter().filter(|it| is_wanted(it)).map(|it| it.promise.as_str()).collect();
+    names.sort_unstable();
+    names.dedup();
+    names
 }
 
 impl Table {
+    /// Those of [`Row::results`].
+    pub fn headings() -> impl Iterator<Item = &'static str> {
+        std::iter::once("passed").chain(COLUMNS.map(|(name, ..)| name))
+    }
+
+    /// Takes in a sweep of other seeds, or of other scenarios.
+    pub fn absorb(&mut self, other: Self) {
+        for row in other.rows {
+            match self.rows.iter_mut().find(|ours| ours.is_like(&row)) {
+                Some(ours) => ours.absorb(row),
+                None => self.rows.push(row),
+            }
+        }
+    }
+
     /// Whether every seed of every variant kept every promise.
     pub fn has_passed(&self) -> bool {
         self.rows.iter().all(|row| row.failed_seeds.is_empty())
@@ -131,7 +172,7 @@ impl Table {
 
     /// A line for each variant, with the worst of each figure over its seeds, and an `earlier` sweep's in brackets.
     pub fn show(&self, earlier: Option<&Self>) -> String {
-        let names = ["scenario", "links", "nodes", "passed"].into_iter().chain(COLUMNS.map(|(name, ..)| name));
+        let names = ["scenario", "links", "nodes"].into_iter().chain(Self::headings());
         let mut lines = vec![names.chain(["broken, on so many seeds"]).map(String::from).collect::<Vec<_>>()];
         let like = |row: &Row| earlier?.rows.iter().find(|other| other.is_like(row));
         lines.extend(self.rows.iter().map(|row| row.cells(like(row))));

@@ -1,0 +1,104 @@
+//! Writes `docs/results.md` and its charts from whichever reports `results/regenerate.sh` has left in `results/`.
+
+mod charts;
+mod groups;
+mod measurement;
+mod tables;
+
+use anyhow::{Context, Result};
+use std::fs;
+use std::path::Path;
+
+use groups::{GROUPS, Group};
+use measurement::{Content, Measurement};
+
+const INTRODUCTION: &str = include_str!("results/introduction.md");
+
+/// Writes them anew, in the repository at `root`.
+pub fn write_results(root: &Path) -> Result<()> {
+    for (name, text) in files(root)? {
+        let path = root.join(&name);
+        fs::create_dir_all(path.parent().unwrap_or(root))?;
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        println!("{name}");
+    }
+    Ok(())
+}
+
+/// Each file's path from the root, and its text.
+fn files(root: &Path) -> Result<Vec<(String, String)>> {
+    let read = |group: &'static Group| Ok((group, measurement::read_all(&root.join("results").join(group.name))?));
+    let groups = GROUPS.iter().map(read).collect::<Result<Vec<_>>>()?;
+    let mut files = Vec::new();
+    let mut page = format!("{INTRODUCTION}\n{}", summary(&groups));
+    for (group, measurements) in &groups {
+        page += &format!("\n## {}\n\n{}\n", group.title, group.about);
+        if let Some((name, draw)) = group.chart {
+            let chart = draw(measurements);
+            page += &format!("\n![{}](../results/charts/{name})\n", chart.title);
+            files.push((format!("results/charts/{name}"), chart.to_svg()?));
+        }
+        page += &section(group, measurements);
+    }
+    files.push(("docs/results.md".into(), page));
+    Ok(files)
+}
+
+fn summary(groups: &[(&Group, Vec<Measurement>)]) -> String {
+    let rows = groups.iter().map(|(group, measurements)| {
+        let mut commits: Vec<_> = measurements.iter().map(|it| format!("`{}`", it.commit)).collect();
+        commits.sort();
+        commits.dedup();
+        let anchor = group.title.to_lowercase().replace([':', ','], "").replace(' ', "-");
+        let mut cells = vec![format!("[{}](#{anchor})", group.title), commits.join(", ")];
+        cells.extend(if measurements.is_empty() {
+            ["not measured", "", ""].map(String::from)
+        } else {
+            tables::score(measurements)
+        });
+        cells
+    });
+    format!("## In short\n{}", tables::markdown(&["", "Commit", "Runs", "Broke a promise", "Missed only an aim"], rows))
+}
+
+fn section(group: &Group, measurements: &[Measurement]) -> String {
+    if measurements.is_empty() {
+        return "\nNot measured yet.\n".into();
+    }
+    let mut text = tables::runs(measurements, group.columns) + &tables::sweeps(measurements);
+    let mut commands = String::new();
+    for Measurement { name, commit, command, content } in measurements {
+        if let Content::Output(output) = content {
+            text += &format!("\nWhat `{name}` printed:\n\n```text\n{}\n```\n", output.trim());
+        }
+        commands += &format!("# {name}, at {commit}\n{}\n", command.as_deref().unwrap_or("# See docs/fleet.md"));
+    }
+    format!("{text}\n<details><summary>Commands</summary>\n\n```sh\n{commands}```\n\n</details>\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+    #[test]
+    fn the_page_and_the_charts_show_the_reports_that_are_kept() {
+        for (name, text) in files(ROOT.as_ref()).unwrap() {
+            let kept = fs::read_to_string(Path::new(ROOT).join(&name)).unwrap();
+            assert!(kept == text, "{name} is out of date: run `results/regenerate.sh page`");
+        }
+    }
+
+    #[test]
+    fn a_run_that_missed_an_aim_is_told_from_one_that_broke_a_promise() {
+        let fleet = measurement::read_all(&Path::new(ROOT).join("results/archive/fleet")).unwrap();
+        let score = |name: &str| {
+            let at = fleet.iter().position(|it| it.name == name).unwrap();
+            tables::score(&fleet[at..=at])
+        };
+        // Two runs, of which the second grew by 20.5% and cost 12.4 B. And a heal of 42.7 s.
+        assert_eq!(score("10000-peak-3000"), ["2", "0", "1"]);
+        assert_eq!(score("10032-partition-2000"), ["1", "**1**", "0"]);
+    }
+}
