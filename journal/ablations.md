@@ -11,20 +11,20 @@ just before that commit, on `2c3bb69` with the same switches. Two seeds show onl
 
 | Switch | What it does | Scenario | With | Without |
 |---|---|---|---|---|
-| `patience` | Pulls an overdue claim although others owe it | siege, withholding | 7.0, 9.2 s | Some never arrive |
+| `patience` | After a timeout, pulls a slice from a second peer | siege, withholding | 7.0, 9.2 s | Some never arrive |
 | `send-once` | A sole holder sends each slice to one peer | sole holder, to heal | 15 s | Never |
 | `behind` | A node that lags gives up the flood, and says so | mild overload | 7, 8 s | 39, 41 s |
 | `trials` | Tries one more upstream peer | siege, withholding | 7.0, 9.2 s | 6.9, 33 s |
-| `uplink` | A window for clients | thin uplink | 6.1, 6.2 s | 15, 16 s |
-| `take-back` | Closes links that have the flood queued | thin uplink | 6.1, 6.2 s | 13, 14 s |
-| `slow-start` | Reopens the door by degrees | fivefold overload | 11, 13 s | 18, 21 s |
-| `to-clear` | Judges a queue by its length | fivefold overload | 11, 13 s | 15, 17 s |
-| `sticky` | An alarm ends lower than it starts | mild overload | 7, 8 s | 10, 12 s |
+| `uplink` | Limits what clients may have queued for the uplink | thin uplink | 6.1, 6.2 s | 15, 16 s |
+| `take-back` | Closes links on which the flood is queued behind a thin uplink | thin uplink | 6.1, 6.2 s | 13, 14 s |
+| `slow-start` | Accepts clients again by degrees | fivefold overload | 11, 13 s | 18, 21 s |
+| `to-clear` | Judges lag by how long the queue would take to clear | fivefold overload | 11, 13 s | 15, 17 s |
+| `sticky` | A report of overload ends at a lower threshold than it starts | mild overload | 7, 8 s | 10, 12 s |
 | `floors` | Larger windows for a node that is behind | processors overloaded | 14, 23 s | 19, 24 s |
-| `queue` | A listener's own queue bears its diallers out | processors overloaded | 14, 23 s; 16 B | 16, 17 s; 21 B |
+| `queue` | A listener believes that its inbound peers are behind if it has a queue too | processors overloaded | 14, 23 s; 16 B | 16, 17 s; 21 B |
 | `rewind` | A new neighbour hears of the last 2 s | kills and power losses | 1.0 s; 18 B | 2.8 s; 14 B |
 | `push` | Bodies go unannounced, on credit | peak | 0.6 s; 9.2 B | 0.8 s; 13.1 B |
-| `doubt-ration` | Limits sketches to peers that have fewer | even heal | 13, 15 B | 18, 20 B |
+| `doubt-ration` | Limits the sketches sent to peers that count fewer | even heal | 13, 15 B | 18, 20 B |
 | `hold-back` | [Passes on what a pull got first](overtaking.md) | siege, the slowest | 8.4, 9.6 s | 12.2, 9.6 s |
 | `spare-room` | A node that is behind takes the flood again | three sides | 2.2, 4.2 s | 2.2, 7.9 s |
 | `reflood` | Passes on recent stamps that were pulled | siege, the slowest | 8.4, 9.6 s | 11.1, 9.9 s |
@@ -38,14 +38,14 @@ just before that commit, on `2c3bb69` with the same switches. Two seeds show onl
 
 | Switch | All that it buys |
 |---|---|
-| `pieces` | Nothing in the sweep. Without it, peers that give no receipts make a node `busy` for 6% of its answers, in one test |
+| `pieces`: dividing a batch among several first-hop peers | Nothing in the sweep. Without it, peers that give no receipts make a node `busy` for 6% of its answers, in one test |
 | `backed-up` | Nothing in the sweep. One story needs it: peers that pull everything and read nothing |
-| `adoption` | 1.1 s for a besieged node's own submissions, in one of two sieges at the full rate |
+| `adoption`: making a peer that fills the flood's gaps a first-hop peer | 1.1 s for a besieged node's own submissions, in one of two sieges at the full rate |
 | `newest-first` | 0.7 s on one seed, now that a node [leaves the state of being behind](catching-up.md) sooner |
 | `finishing` | Nothing in the sweep. It took the worst of four heals among wrong clocks from 16 s to under 15 |
 | `grace` | 0.2 to 0.4 B of duplicates on long paths |
 | `draining` | 0.1 B of duplicates when upstream peers change |
-| `nearer` | Nothing among 40 nodes, where every path is two hops. It is for large networks, and was not switched off in one |
+| `nearer`: changing to a nearer upstream peer | Nothing among 40 nodes, where every path is two hops. It is for large networks, and was not switched off in one |
 
 ## Gone
 
@@ -54,5 +54,5 @@ just before that commit, on `2c3bb69` with the same switches. Two seeds show onl
 
 ## A surprise
 
-Against an attacker that grinds twins, the checksum makes the slowest delivery *worse*: 5.7 s, against 2.9 s without it. We have not traced why. It stays for honest
+Against an attacker that grinds collisions, the checksum makes the slowest delivery *worse*: 5.7 s, against 2.9 s without it. We have not traced why. It stays for honest
 collisions, since among 18,000 listeners those would otherwise set p99.

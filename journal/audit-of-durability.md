@@ -8,9 +8,9 @@ At `a265040`:
 
 | Fault | What happened | Why no test of ours saw it |
 |---|---|---|
-| Reads fail for 1.5 s | 200 of 200 lost: the compactor (`janitor.rs`) rewrote the segment from zeros | Our simulated disk had bad sectors, but none that got better |
+| Reads fail for 1.5 s | 200 of 200 lost: the compactor rewrote the segment from zeros | Our simulated disk had bad sectors, but none that got better |
 | A restart with the clock 3 h ahead | 200 of 200 deleted on opening | The protocol's tests moved the clock of a running node; the store's believed any time that they were given |
-| That clock is put right | `clock` for every submission, until a restart | "The floor never moves back" was a stated rule, so the tests enforced it |
+| That clock is put right | `clock` for every submission, until a restart | "The time of expiry never moves back" was a stated rule, so the tests enforced it |
 | A loss of power and one flipped bit | 190 of 200 cut off, and nothing logged | We knew, and had listed it as a limit. Power and damage were tested apart |
 | A repeat of a damaged transaction | `accepted`, and then 404 | Damage was tested in the store, and repeats in the node |
 | A folder restored from a copy | A cursor skipped 100 of 300 | Segment numbers followed the clock to prevent it. That was reasoned and never tested, and restarts outran the clock |
@@ -31,7 +31,7 @@ a time that is certain: the steady clock has covered a whole life, or most outbo
 - *Believe a jump that only undoes a jump back.* A clock that flaps between two sources would be believed at its worst.
   So a node with no outbound peer still keeps things too long after that, which breaks no promise of an OK.
 
-The catalog used to forget a slice as it expired. It now lists whatever is in the files, so the floor can move either way.
+The catalog used to forget a slice as it expired. It now lists whatever is in the files, so the time of expiry can move either way.
 
 That made a new way for a cursor to skip: past something hidden that later comes back. I first wrote it down as an
 exception, and the audit rightly refused it. Voiding all cursors whenever a run begins with something hidden would do so
@@ -39,7 +39,7 @@ at nearly every restart. A cursor names the newest slice that was hidden from it
 
 ## A failed read proves nothing
 
-Retrying for ever would leave a real bad sector unmended, and its transactions never fetched again. A sector is given up
+Retrying for ever would leave a real bad sector in place, and its transactions never fetched again. A sector is given up
 after 5 s, and only if it fails between two good reads of a file that has just been synced. Fixing this showed two more
 victims of the same mistake: recovery cut the log at a failed read, and a follower skipped what it could not read.
 

@@ -1,9 +1,8 @@
 # How two bridges agree on a stamp
 
-A bridge wraps a payment from the flooding network in an envelope, and the envelope's stamp is part of the ID. There must be
-several bridges, and they cannot wait for each other. Stamping on arrival made two transactions of 93 to 100% of payments, and rounding
-the clock still doubled 1%. So the stamp is the time that the payer signed, moved in whole steps of two minutes if it is late.
-That doubled none of 540,000.
+**The problem.** A bridge wraps a payment from the old flooding network in a transaction, whose stamp is part of its ID. There must be several bridges, and they cannot wait for each other. If they stamp differently, one payment becomes two transactions.
+**The choice.** The stamp is the time that the payer signed, moved in whole steps of two minutes if the payment is late.
+**The number.** That doubled none of 540,000 payments. Stamping on arrival doubled 93 to 100%, and rounding the clock still 1%.
 
 ## Why the clock cannot do it
 
@@ -72,5 +71,5 @@ This is `sim scenarios/peak.toml --duration 20s --seed 1`, with five nodes submi
 | 10 s | 9.8 B | 7.8 s |
 | 30 s | 8.0 B | 5.5 s |
 
-Those stamps err both ways, and a bridge's only one way. Adding the legacy network's usual delay to every stamp would centre them, and keep the rule
+The slow deliveries were a fault of the protocol, which [has been fixed](overtaking.md). The extra bytes remain. Those stamps err both ways, and a bridge's only one way. Adding the legacy network's usual delay to every stamp would centre them, and keep the rule
 deterministic. That constant has to come from the real network, so the example has none.

@@ -3,8 +3,9 @@
 **The problem.** Scenarios test the faults that we thought of.
 **The choice.** `tidewire-lab sim search` lets each seed draw a network, a load and faults, and demands every promise afterwards. A failing seed replays exactly.
 **The number.** The first 3,400 seeds failed 12 times, and the next 10,000 failed 20. After the fixes, two runs of 10,000 or more had no failure.
+**The lesson.** Nearly all the bugs were a timer or a threshold that mistook one fault for another.
 
-The bugs below were in the first design (`d40050c` and before), and most of their fixes went with it. **The lesson:** nearly all were a timer or a threshold that mistook one fault for another.
+They were in the first design (`d40050c` and before), and most of their fixes went with it.
 [The simulator's page](../docs/simulator.md) describes the search. A seed replays a failure
 only at the commit where it was seen, so each is given with its commit. That a seed passes after a change is weak
 evidence, since any change throws the dice again; what counts is that its kind stops turning up.
@@ -23,7 +24,7 @@ The last fixes were made with the second run's failures in hand, so only the las
 
 | Seeds | Seen at | What went wrong | State |
 |---|---|---|---|
-| 543, 895, 1282 | `f643915` | A few transactions took 40 s or more, or never came, once the repair's one budget was in debt | Pass since `eff48cd` split the budget and capped its debt |
+| 543, 895, 1282 | `f643915` | A few transactions took 40 s or more, or never came, once the repair had overdrawn its one token bucket | Pass since `eff48cd` split the budget and capped its debt |
 | 1042, 1595, 1828, 2147, 2355 | `f643915` | With short IDs of 9 to 16 bits and thousands of transactions a second, the heal took up to 72 s or never ended. The cause was not traced | Pass since `355f8f3` changed how collisions are handled |
 | 373, 705, 2546 | `742ddfb` | **Locked out.** While some nodes are down, the rest fill each other's inbound slots. A full listener makes room only for a peer that it lost to silence, not one that was killed, so those that come back stay alone, or form a network of their own, for good | Fixed in `24abe54`: a stranger may displace a junior peer every 10 s |
 | 1591, 2219, 2688, 2763 | `742ddfb` | **A miss hides among wrong clocks.** The last of a backlog took 32 to 42 s. In all four, 5% to 23% of clients' clocks are wrong by 20 s or more, and the flood is weakened or the nodes' clocks are wrong too. Probably the miss shows only as one differing range among many. Seed 2157 at `f643915` was alike | `ad7edc4` searched harder. That made it rarer, but missed the cause: see *starved* below |
@@ -39,18 +40,17 @@ Asking for steadier lateness also notices real overload a little later. In `tide
 --outbound 6 --seed 1 --rate 140 --set network.dial_only_mbit=0.94 --set network.listener_mbit=2.4`, p99 went from 20.1 s to
 23.7 s, against a limit of 30 s.
 
-For the slow heals I blamed chance: ranges were drawn at random, so the last one should take long to come up. I made the
-search a sweep, and nothing changed. A trace of one node's exchanges then showed 60 sketches a second, nearly all in the same 50
+For the slow heals I blamed chance: ranges were drawn at random, so the last one should take long to come up. I had the ranges searched in order, and nothing changed. A trace of one node's reconciliations then showed 60 sketches a second, nearly all in the same 50
 busy ranges. Ten seeds of a 12 s partition of three nodes, at 3,800 tx/s with 30% of clocks wrong by up to 58 s, healed in:
 
 | | Fastest | Median | Slowest |
 |---|---|---|---|
 | Before | 9.5 s | 39 s | 54 s |
-| The sweep alone | 27 s | 44 s | 54 s |
+| In order, and nothing else | 27 s | 44 s | 54 s |
 | No preference for narrow ranges | 5.9 s | 7.8 s | 11.5 s |
 | **Both** | 5.4 s | 7.9 s | 9.2 s |
 
-The sweep stays for the tail, on thin evidence: without it, seed 5455 took 31.5 s, and with it 19.7 s.
+Searching in order stayed for the tail, on thin evidence: without it, seed 5455 took 31.5 s, and with it 19.7 s.
 
 ### `busy` after a short cut
 
@@ -64,10 +64,9 @@ A thin uplink is noticed that much later. `tidewire-lab sim scenarios/thin-uplin
 ### `busy` beside a peer that defers
 
 Seed 51, which passed at `7b1c108` and `f50217b`, fails at `e98a9a2`. In the trace of an earlier build that failed it by the same 0.79%, one link answered steadily 400 to 480 ms late, beside the round trip,
-which is how long a peer defers announcements that are beyond their sender's credit. But a link that is backed up clears only below 350 ms, so it
-never did. That limit is now 550 ms (`884f270`), and seeds 0 to 299 pass.
+which is how long a peer defers announcements that are beyond their sender's credit. But a link stopped counting as congested only below 350 ms, so that one never did. That limit is now 550 ms (`884f270`), and seeds 0 to 299 pass.
 
-The risk was that a link behind a really thin uplink would clear too soon. This is the p99 of delivery, in seconds, from
+The risk was that a link behind a really thin uplink would count as sound too soon. This is the p99 of delivery, in seconds, from
 `tidewire-lab sim scenarios/thin-uplink.toml --seed N`:
 
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |

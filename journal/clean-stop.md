@@ -28,7 +28,7 @@ More receipts would not have done. They cover the last few seconds of one run, a
 offers the peer what it lacks. The price is that a node waits for transactions that are not its own, and that the last node of a network to stop waits 4 s for a peer, and warns.
 
 **No one comparison would do either.** Under load the newest two seconds are never equal, and with clients whose clocks are wrong, neither are the minutes around them. But once the node accepts nothing more, a slice that a peer has
-been seen to hold stays handed on, whatever arrives in it later. So the node keeps for each peer the ranges that are still in doubt, and each comparison can only shrink them. The 2.3 s are the time until the last slice has left the flood.
+been seen to hold stays handed on, whatever arrives in it later. So the node keeps for each peer the ranges that it has not yet seen there, and each comparison can only shrink them. The 2.3 s are the time until the newest slice is old enough to be compared.
 
 "Sent" only means that the kernel has it. If a peer then writes to a process that has exited, the kernel resets the connection
 and drops the rest. So the node ends its half of each connection, and waits for the peer to end the other. One frozen peer makes

@@ -21,7 +21,7 @@ submission ends unconfirmed. And if the only node that answers is fast, a duplic
 
 ## Where to go on from, on another node
 
-[Portable cursors](failover.md) have since replaced this.
+> This part is gone. [Portable cursors](failover.md) have replaced it.
 
 A cursor is a place in one node's log. Three ways to carry it over:
 

@@ -1,11 +1,9 @@
 # What the data folder says about its node
 
-The folder recorded too little and too much. It did not say which network its pool belonged to, so one start with `--ttl 2s`
-deleted 200 of 200 payments, and a staging pool could pour into the live network. It did hold the node's key, so two nodes cloned from
-one image kept evicting each other at a listener: 57 links in 20 s, and never both at once.
-
-Now it records the network's settings, and a node refuses others unless `tidewire adopt` has checked the pool against them.
-The key is drawn anew at each start, and the clones make two links and keep them.
+**The problem.** The folder did not say which network its pool belonged to, so one start with `--ttl 2s` deleted 200 of 200 payments, and a staging pool could pour into the live network.
+It did hold the node's key, so two nodes cloned from one image kept evicting each other at a listener.
+**The choice.** The folder records the network's settings, and a node refuses others until `tidewire adopt` has checked the pool against them. The key is drawn anew at each start.
+**The number.** The clones made 57 links in 20 s, and never held both at once. Now they make two, and keep them.
 
 ## The settings
 
@@ -28,12 +26,12 @@ now [names a key file](pins-and-bans.md).
 
 - **Keep it, and tie it to the machine or the folder's inode.** A cloned disk image has the same inodes, and often the same machine ID.
   Not built.
-- **Keep it, and add a number for each run to the greeting.** Peers would go by that number, and the key would do nothing.
+- **Keep it, and add a number for each run to the Hello.** Peers would go by that number, and the key would do nothing.
   Not built.
 - **Draw it at each start**, as BIP 324 does for each connection. Chosen. It also removes the only secret that a node had to keep,
   and a rename that was never synced.
 
-A lasting key did one thing: a node that died without closing its links could take its own old place at a listener. On real
+A lasting key did one thing: a node that died without closing its links could take its own old slot at a listener. On real
 processes, with the first frozen and a second started from its folder, one run each:
 
 | Linked again after | Lasting key | New key |

@@ -1,15 +1,15 @@
-# Passing addresses on
+# Passing addresses on without letting an attacker choose a node's peers
 
-**The problem.** 10,000 nodes that know three seeds must all find 32 links, when there are only 9 slots for every 8. An attacker must get little more than its share of them, and it must cost next to nothing.
-**The choice.** Addresses travel only in the greeting. A node asks only its outbound peers, counts netgroups and not addresses, and follows a full listener's referral.
-**The number.** 4,000 nodes have all their links in 18.5 s. An attacker with 30% of the listeners gets 47% of a node's links, where the first version gave it 68%.
+**The problem.** A node that knows three seeds must learn of enough listeners for 32 links. An attacker must get little more than its share of them, and it must cost next to no bytes.
+**The choice.** Addresses travel only in the handshake. A node asks only its outbound peers for them, and counts netgroups and not addresses.
+**The number.** An attacker with 30% of the listeners gets 47% of a node's links, where the first version gave it 68%.
 
-[docs/discovery.md](../docs/discovery.md) has the rules and the final figures.
+[docs/discovery.md](../docs/discovery.md) has the rules and the final figures, and [another entry](referrals.md) tells how the last free slots are found.
 
-## Addresses only in the greeting
+## Addresses only in the handshake
 
 Three seeds have 360 slots, so a *full* listener has to point the way. It used to hang up before it had read anything. Now
-the dialler greets first, and the listener answers with addresses, a greeting, or both. That costs no round trip, and
+the dialler sends its Hello first, and the listener answers with addresses, its own Hello, or both. That costs no round trip, and
 cured something else: a second address of one peer used to make the listener drop the good link as stale.
 
 A request on open links, and gossip that pushes new addresses onward, were only reasoned about. The first needs its own
@@ -46,72 +46,5 @@ them, and no longer asked the honest seeds, which were full. Now one dial in eig
 
 ## A lost peer may only take its own slot back
 
-A peer that came back used to displace the most junior link. So an attacker could hang up, let his stand-in be drawn, come
-back only if that was honest, and otherwise keep his claim for the next honest link that was replaced. Slots now have
+A peer that came back used to displace the most junior link. So an attacker could hang up, let his replacement be drawn, come back only if that was honest, and otherwise keep his right to return for the next honest link that was replaced. Slots now have
 numbers. I found this by thinking and did not measure it; `stories/discovery.rs` has the case.
-
-## The last links are slow to find
-
-Kestrel has 9 slots for every 8 links. When all start at once, the listeners that were known first fill first, and they
-are what everyone's book holds. The first run of 10,000 nodes lacked 3,797 links after 25 s, and was making 15,000 vain
-dials a second: nodes went round the same full listeners, and since their slots were all *being dialled* they never
-thought themselves short of addresses.
-
-`tidewire-lab sim scenarios/sim-discovery.toml --seed 1 --set network.nodes=2000 --set 'warm_up="14s"'`, single runs:
-
-| | Missing of 64,000 after 25 s | Links refused or displaced in the last 5 s | All links at p50, p90 |
-|---|---|---|---|
-| Asking for more when all that is known is full (`4fdb4ed`) | 69 | 1,745 | 6.3 s, 14.5 s |
-| And displacing a peer only for a dialler that insists (`7ca5d39`) | 137 | 1,993 | 6.3 s, 18.3 s |
-| Instead, untried addresses strictly before refused ones (`26438cb`) | 42 | 1,126 | 5.3 s, 12.8 s |
-| Both (`7dec39f`) | 85 | 1,187 | 5.5 s, 15.8 s |
-| And naming the listeners among the inbound peers (`633f70c`) | 50 | 800 | 8.3 s, 17.0 s |
-
-I took each step for the cure, and none was. The tail is a search in which a dial takes half a second and most listeners
-are full. Insisting does not speed it; I kept it because without it a vacancy wanders, and costs a full node a link at
-each step. The third row is as fast as the last and simpler, so that is a close call. Several dials for each vacancy would
-be faster, but whoever answers first would win, and that is the attacker.
-
-The load stayed uneven in every row: half the listeners full, and a tenth with about 60 links or fewer. Nothing moves a link
-that works. Listeners could say how much room they have, but an attacker would always say the most.
-
-The scenario was bent to fit meanwhile, which was wrong. As it failed, its warm-up went from 14 s to 29, 69 and 109 s. Its
-rate also went from 20 to 2. Even then 10,000 nodes lacked 9 links after 115 s, and took 51 s at p99.
-
-## The book was stale
-
-The uneven load looked like the cause, but half the listeners had room, so a fair draw would have needed two dials. The draw
-was not fair. A node asks for addresses only when fewer than 64 are untried, so with one vacancy it works through a queue of
-64 that is most of a minute old, and was made of the best known listeners to begin with. I reasoned this from the code and
-from the tail's slope, and did not count the dials. The test was the cure: use what the full listener says *now*.
-
-The same command as above, single runs. The warm-up is 14 s again; the rate is still 2.
-
-| | Nodes | Missing after 25 s | All links at p50, p90, p99, the most |
-|---|---|---|---|
-| Before | 2,000 | 51 | 7.8 s, 17 s, never, never |
-| A full listener refers the dialler on (`f0eb0c3`) | 2,000 | 0 | 5.3 s, 9.8 s, 14 s, 21.5 s |
-| | 4,000 | 1 | 5.5 s, 10.3 s, 16.3 s, 25.5 s |
-| And its inbound peers are no longer named first (`af43d2d`) | 2,000 | 0 | 4.3 s, 7.5 s, 11.5 s, 15.8 s |
-| | 4,000 | 0 | 4.5 s, 7.8 s, 11.8 s, 17.3 s |
-| And a referral counts only if unasked, and into a netgroup not heard of (kept) | 2,000 | 0 | 4 s, 7.5 s, 12.3 s, 17.3 s |
-| | 4,000 | 0 | 4.3 s, 8 s, 12.5 s, 18.5 s |
-
-Naming the inbound peers, the last step of the table before, did harm: those of a full listener came early, and are full too.
-The load is as uneven as ever. Addresses cost 0.00 B a transaction in the last 5 s, where they cost 7.57, as the search is over.
-
-Nobody says how much room he has, so there is nothing to lie about, and a hostile listener can only pass on a slot that he
-could have taken. I thought that this made referrals harmless, and `eclipse` showed otherwise. An honest listener's answer is
-a sample of *addresses*, so it gave a few crowded netgroups a second chance beside the draw. Hence the last row.
-
-| His share of a new node's 8 links (`eclipse` arguments) | Before | `f0eb0c3` | Kept |
-|---|---|---|---|
-| 90% of the addresses in 16 netgroups (none) | 52% | 72% | 52% |
-| 10% in many netgroups, half the honest listeners full (`300 0.5 0`) | 28% | 18% | 18% |
-| The same, and one hostile seed in three (`300 0.5 1`) | 75% | 47% | 55% |
-
-The last two improve because a slot that an honest listener refused used to go back to the book, where the attacker never
-refuses, and whose untried entries were more and more his.
-
-Only reasoned about: listeners with room that introduce themselves more often, and answers that name the newest or least
-named first. Each rewards whoever dials most or has the freshest addresses, and that is the attacker.

@@ -69,4 +69,19 @@ has a small part of the clients. What it saves there was not measured.
 - The load began 8 s after the start, and 10,000 simulated nodes took up to 7.5 s to link. It now waits 12.
 - Three slow machines were still in one run when the rest began the next, and poured its transactions in. Each run now has a network name of its own. Without it, a test breaks `bodies` 460 times.
 
-<a id="what-132-machines-taught"></a><a id="what-218-machines-taught"></a>What the runs on 16 to 218 machines showed has [its own entry](fleet-runs.md).
+## The first trials of the tools
+
+These ran on one busy machine as four hosts, mostly with 24 nodes at 1,000 tx/s. They say nothing about speed, and the limit on overhead is meant for 7,000 tx/s.
+
+| Hosts | Scenario | Outcome | Figures |
+|---|---|---|---|
+| Playbook, loopback | `fleet-peak`, 6 links | fail: `overhead` | Listeners 17.0 B, all 11.8; `testnet` gave 16.3 and 11.1. A try before it failed to find Python |
+| Playbook, loopback | `default` | overloaded | No verdict broken |
+| One of 500 | `fleet-peak`, 10,000 nodes | incomplete | 499 machines missing, as they were |
+| Namespaces | `fleet-outage`, 6 links | overloaded | Nothing lost; p99 20.8 s and 72% `busy`, with the harness up to 0.9 s late |
+| Namespaces | `fleet-peak`, 8 links | overloaded | p99 5.4 s; listeners 17.7 B |
+| Namespaces | `fleet-peak`, 32 links, a kill | fail: `overhead` | p99 1.05 s; listeners 16.8 B, all 11.6, and 30.9 B of headers |
+| Namespaces | `fleet-partition` | pass | Healed in 8.5 s; 1.039 bytes for each gained |
+| Namespaces | `fleet-outage` | overloaded | No verdict broken. Caught up 4.0 s after the outage, and 9.2 s after the real cut |
+
+What the runs on 16 to 218 machines showed has [its own entry](fleet-runs.md).

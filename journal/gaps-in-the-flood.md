@@ -22,7 +22,7 @@ A patch that starts a node every 0.3 s showed it at once, and with 64 nodes on a
 | Change upstream peer after | p99, seeds 1 to 3: all listen | 30% listen |
 |---|---|---|
 | Never | 6.36, 6.57, 5.19 | 4.81, 4.33, 4.13 |
-| Three spells of 2 s with 1% missed | 4.53, 6.08, 4.90 | |
+| Three periods of 2 s with 1% missed | 4.53, 6.08, 4.90 | |
 | **Three seconds, not far apart, with 0.2% missed** | 1.99, 2.26, 2.32 | 1.93, 1.74, 1.80 |
 | Two such seconds | 2.44, 2.38, 2.24 | 1.75, 1.92, 1.78 |
 

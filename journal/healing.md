@@ -25,7 +25,7 @@ every probe walked all orphans, every answer sorted thousands of differing range
 | `36ae465` | 28.9 s | 14.0 s | 14,517 | 1.130 | 19,400 |
 | Running totals of orphans, less sorting, fairer turns in the event loop, and no backlog from upstream peers | 24.2 s | 8.0 s | 0 | 1.089 | 19,600 |
 | And no hashing of slices that are filling, and a lower floor for the window | 20.1, 17.0 s | 6.2, 5.3 s | 0 | 1.104, 1.085 | 23,100 |
-| And one doubtful range at a time | 17.6 s | 5.5 s | 0 | 1.065 | 13,200 |
+| And one range at a time among those where only the hashes differ | 17.6 s | 5.5 s | 0 | 1.065 | 13,200 |
 
 At full size the heal took 31.4, 24.9 and 20.0 s before, and 23.7, 17.8 and 16.0 s after (`35c03b8`). The machine grew quieter meanwhile, so that gain is not established.
 New transactions did go from 8.9–12.8 s to 3.2–4.8, and `busy` from 1.9–4.5% to none.
@@ -72,6 +72,6 @@ Five remedies were simulated on 30 nodes, with a 45 s partition and half the cli
 | A, and B: the ranges likeliest to hide something go first | 22.2, 22.5, 17.9 |
 | C: a peer serves no backlog from a second that it is still filling | 22.8, 21.4, 21.6 |
 | A, B and C | 22.8, 21.9, 18.8 |
-| A and B, with three doubtful ranges at a time | 23.2, 22.7, 19.4 |
+| A and B, with three such ranges at a time | 23.2, 22.7, 19.4 |
 
 That model may have a tail of another kind. But late stamps do matter in it: 60 nodes healed 90 s in 13.7 and 13.3 s without them, and in 21.7 and 18.9 with.

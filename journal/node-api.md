@@ -1,4 +1,4 @@
-# What the API does when it runs short
+# What the API does when it runs short of memory
 
 **The problem.** Any client can send 4 MiB less a byte and stop, or open a stream and never read it. A few of those could take all of the API's memory.
 **The choice.** Memory is lent as bytes really move. When it runs out, the node hangs up on whoever has sat on theirs for over a second.
@@ -11,10 +11,10 @@ address mean nothing behind a proxy. Those three were only reasoned about.
 
 A new connection always gets in, and the quietest one goes, [unless it waits for the node](retry-storms.md). Unfinished handshakes with peers are treated alike.
 
-The check, on a node with 150,000 transactions: open each crowd in turn, wait 1.2 s, then submit a batch and read
+The check, on a node with 150,000 transactions: open each kind of hostile client in turn, wait 1.2 s, then submit a batch and read
 `/v1/admissions?follow=false&sample=1000`. One run each; memory is the peak so far.
 
-| The crowd | First version: read, memory | Now |
+| Hostile clients | First version: read, memory | Now |
 |---|---|---|
 | 5,000 idle connections | 0.13 s, 52 MB | 0.12 s, 53 MB |
 | 3,000 unfinished 30 kB heads | 0.11 s, 122 MB | 0.11 s, 61 MB |
@@ -27,7 +27,7 @@ Now a stream that finds no room goes on in chunks of 16 kB. Heads were also cut 
 
 ## Clients that hang up
 
-I had thought only of clients that stay. A client's loans ended with its connection, but two kinds of work went on without
+I had thought only of clients that stay. The memory charged to a client was released with its connection, but two kinds of work went on without
 it, and so were counted nowhere. Both were found by reading, and then tried with a throwaway script that sends one request on
 each of 40 connections, waits 20 ms and closes them, for 8 s. One run each, in the dev profile, on a loaded machine:
 
@@ -36,37 +36,10 @@ each of 40 connections, waits 20 ms and closes them, for 8 s. One run each, in t
 | A batch of 999 stale transactions and one orphan, which keeps all their verdicts open for 8 s | **317 MB** resident | 23 MB |
 | `/v1/digest` of 60,000 transactions, whose first step stayed in the runtime's queue | The next read took **42 s** | 0.09 s |
 
-Now whoever does the work holds what it costs: the driver a batch's loan, and a blocking read its place in the queue.
+Now whoever does the work holds what it costs: the driver a batch's memory, and a blocking read its permit.
 Cancelling reads instead would not do, since a cancelled one still sits in the queue while the disk is stalled (only reasoned about).
 
 That left a hundred such batches using up the memory for submissions, so that everyone heard `busy` for 8 s. I had let it stand,
 since whoever can do that can also fill the pool. But a wallet can do it by mistake. Now the batches that wait may have a third of
 the memory, and beyond that the largest is answered at once, with `busy` for its children. Only reasoned about: cutting the oldest
 short, by which a stream of large batches would rob single children of their wait; and a quota for each client, who all look alike behind a proxy.
-
-## A disk whose syncs hang
-
-The store notices a backlog of bytes, but at a low rate a hung sync would take minutes to build one. So a client waits
-900 ms for its sync and is then told `busy`, and while any sync is 700 ms late, newcomers are told at once. A repeat of what is
-already on the disk is still `accepted`. Both were 2 s at first; [testnet-faults.md](testnet-faults.md) says why they fell.
-
-## Three smaller rules
-
-### Readiness without peers
-
-A node is ready when it has a peer, has caught up and has room. There is one exception: a node with no seed and no
-`--listen` can never have a peer, so it is ready whenever it has room, and warns at the start that it stands alone. The first version
-had no exception, and failed the acceptance check in which a lone node fills up, empties by expiry, and must be ready again.
-
-### Denying nothing after a start
-
-A wiped node answered 404 for what it had once accepted, gave a part of the pool as the whole, and told a wallet that repeated a
-payment to stamp it anew. Now it refuses those answers until it has first caught up. It does not go back to refusing when it
-falls behind later, or whoever could keep a node from being ready could also take its reads away. The price: a node that
-restarts cut off from its peers says `busy` to every old stamp until it is linked again.
-
-### Web pages
-
-Loopback does not keep out a page in a browser on the same machine. Asking for `application/octet-stream` would stop a plain
-cross-origin post, but would break `curl --data-binary`, and does nothing against DNS rebinding. So a node without a token refuses any
-`Origin`, and on loopback any `Host` that a stranger could own. Names of one label pass, since nobody can register them and containers use them.

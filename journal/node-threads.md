@@ -39,15 +39,14 @@ A lone node, on a real disk, three runs of `cargo run --release --example intake
 | `8 1000 100000 5` | 100,100 | 5.8, 5.6, 6.4 | 3.3 to 3.5 |
 | `8 1000 400000 3` | 399,000 | 16.7, 15.6, 15.4 | 3.6 to 3.8 |
 
-That example has since become `tidewire-lab scale intake`: see [results-scale.md](../results/archive/scale.md).
+That example has since become `tidewire-lab scale intake`: see [the archived figures](../results/archive/scale.md).
 A single request costs 35 times what a member of a batch does. It wakes three threads, and I did not look further.
 
 ## Smaller things
 
 - All links read into one buffer, and a link's other buffers live only while it has a frame under way. The largest of
   100 nodes with 32 outbound links each peaked at 25 MB.
-- Followers of `/v1/admissions` look every 20 ms ([now 50](cpu.md#the-second-round)) instead of being woken. Reasoned about only: being woken would cost the
+- Followers of `/v1/admissions` look every 20 ms ([now 50](cpu.md#on-the-evidence-of-the-profile-alone)) instead of being woken. Reasoned about only: being woken would cost the
   relay's thread a system call for each batch, and the follower would still have to pause to gather lines.
 - I expected `mimalloc` to be a clear win, since libc is 9 to 14% of the relay's profile. In the 60-node runs it gave 8.58 and
-  6.59 µs, which shows nothing but the noise, and 34 to 37 MB resident instead of 21. Not adopted. It is worth another
-  try on a quiet machine.
+  6.59 µs, which shows nothing but the noise, and 34 to 37 MB resident instead of 21. [Later tries](allocator.md) did no better.

@@ -19,6 +19,8 @@ Four listeners on loopback, dev profile, on a machine that was busy with other w
 | Wrong clock | libfaketime, three hours each way | See below |
 | TLS | The guide's nginx block | The token, a batch of 4 MiB and the live stream all passed |
 
+## The three faults
+
 **Progress was wrong.** Catching up on 125,001 transactions, the status ended at "54%, 125,001 of 227,324". The backlog is
 what the last probes showed, up to 4 s earlier, so all that had come since was counted twice. Now what has been fetched
 since each probe is taken off its figure. Readiness still waits for a probe.
@@ -30,11 +32,11 @@ last try failed: a refused connection, or another `ttl`.
 ready, and its peers would not take the payment. Three hours behind, the payment never arrived, and was gone once the clock
 was put right. A client that stamps by the node's clock does not notice. The status, the log and an alert now tell of it.
 Refusing clients is the cure, but at first seemed to let lying peers switch a node off. It does not if it takes *all* the
-outbound peers to say so, and that is now the rule.
+outbound peers to say so, which became the rule, until [a vote](trusting-the-clock.md#who-votes) replaced it.
 
-## Smaller decisions
+## What the drills led to
 
-**One limit on the log, in its formatter.** The driver had a throttle for each of three warnings; the store and the
+**One limit on the log, in its formatter.** The driver had a rate limit for each of three warnings; the store and the
 sockets had none, and every new warning would have had to remember one. Now each place in the code has five lines and then
 one a minute. One limit for the whole log was the other option, only reasoned about: a noisy peer would use it up, and
 hide the line about the disk.
@@ -46,8 +48,8 @@ but would then take seconds, and could not know how far catching up had come bef
 filed under its name without `_total`, and `promtool check metrics` in Debian reads only the older format. We were
 already copying plain integers into the library for each scrape, so dropping it lost nothing.
 
-**Alerts are tried on ailing nodes.** A rule's unit test feeds it series that the same person made up, so it passes with a
-misspelled name. `deploy/tests/check.py` starts a node for each ailment, and takes 28 s on two cores. Nine of the twelve
+**Alerts are tried on nodes that have the fault.** A rule's unit test feeds it series that the same person made up, so it passes with a
+misspelled name. `deploy/tests/check.py` starts a node for each fault, and takes 28 s on two cores. Nine of the twelve
 alerts are raised that way. The other three need many minutes or heavy traffic, and have unit tests, with their series
 looked up in the real Prometheus.
 

@@ -1,8 +1,8 @@
-# Origins: three carriers, and what spies learn from them
+# How many peers a new transaction is first sent to
 
-An origin sends each batch to a few carriers and asks for a receipt, which tells them that it is the origin. Fewer carriers tell less, and take longer.
-We kept three. Spies that hold 5% of the listeners then name **23% of origins, against 24% under flooding**. With 30% they name **70%, against 66%**,
-which is slightly worse. `--first-hops 2` brings that to 57%, for 0.08 s.
+**The problem.** The node that accepts a transaction sends it to a few *first-hop peers* and asks for a receipt, which tells them that it is the origin. Fewer peers learn less, and delivery takes longer.
+**The choice.** Three, with `--first-hops` for a node that cares more about privacy.
+**The number.** Spies that hold 5% of the listeners name 23% of origins, against 24% under flooding. With 30% they name **70%, against 66%**, which is slightly worse. Two peers bring that to 57%, for 0.08 s.
 
 ## The figures
 
@@ -22,11 +22,11 @@ Spies relay honestly and pool what they hear. The share is of their best guess, 
 
 ## Why three
 
-Flooding hides an origin only by random delay. At our speed it hides nothing, and it needs three times our time to draw level. Two carriers would beat even that,
+Flooding hides an origin only by random delay. At our speed it hides nothing, and it must take three times as long as we do to hide as much. Two carriers would beat even that,
 but [60,000 nodes](mesh.md) have no 0.08 s to spare, and the choice is each origin's own: a node that cares sets the flag, and slows only its own clients.
 
 ## What this does not show
 
-- **A receipt leaves no doubt,** where flooding's spies never know which of their guesses are right.
-- **These spies are lazy.** Ones that also claim to have room, or answer late to stand at an uncommon distance, become carriers more often. An origin keeps its
+- **A request for a receipt makes a spy certain,** where flooding's spies never know which of their guesses are right.
+- **These spies are passive.** Ones that also claim to have room, or answer late to stand at an uncommon distance, become carriers more often. An origin keeps its
   carriers while they are prompt, so a spy that is one sees all that the node submits.

@@ -5,7 +5,7 @@
 **The problem.** An accepted transaction must reach everyone, so an overloaded network can shed load only by telling clients `busy`. But the full links are elsewhere: the node that takes a submission may be idle.
 **The choice.** Each node tells its peers whether bodies reach it late. A node refuses clients while most outbound peers say so, and reopens by degrees.
 **The number.** At five times capacity, delivery went from never to 19 s at p99.
-**The lesson.** Every 100 ms of hesitation admits half a second of work. Yet a cut, a thin uplink and a hostile peer all look like lateness, and each needed rules of its own.
+**The lesson.** At five times capacity, each 100 ms before clients are refused lets in half a second of work. Yet a cut, a thin uplink and a hostile peer all look like lateness, and each needed rules of its own.
 
 All figures are single simulated runs with seed 1, unless they say otherwise.
 
@@ -107,7 +107,7 @@ The scenario passed on only one seed of eight, because the thin node's links too
 | 3 alone | 9.1 | 16.9 | 13.8 | 10.4 | 13.4 | 17.9 | 13.2 | 15.6 |
 | **1 alone** (`9419104`) | 9.1 | 14.6 | 9.5 | 6.1 | 9.4 | 10.1 | 13.2 | 15.6 |
 
-The second was a mistake. Peers that never answer back up every link, and the node then refused its one honest peer: [a reviewer showed](audit-of-promises.md#what-the-reading-found) submissions taking a minute in place of 6 s.
+The second was a mistake. Peers that never answer back up every link, and the node then refused its one honest peer: [a reviewer showed](changed-tests.md#rules-for-thin-uplinks-and-slow-nodes) submissions taking a minute in place of 6 s.
 The first three also made `overload.toml` resume in 11 to 14 s, from 8 to 12. I had not asked who could raise the suspicion. The last three passed no more seeds, and the sixth gave up [a defence against liars](hostile-peers.md#one-honest-link).
 
 ## <a id="still-open"></a>What it never solved

@@ -2,7 +2,7 @@
 
 **The problem.** Perfect reconciliation heals nothing if the two sides never link again. TCP backs off for minutes, each side refills its slots from among itself,
 and by the end of the partition the listeners are full.
-**The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces its stand-in. Listeners remember whom they lost, and make room.
+**The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces the peer that replaced it. Listeners remember whom they lost, and make room.
 **The number.** Those rules healed from the first version. The hard part was the partition's *start*, where giving dead links up after 3 s took the worst p99 from 10.3 s to 4.1.
 
 The rules are in `crates/protocol/src/links`. The figures are from the first design, at `d40050c` and before.
@@ -36,4 +36,4 @@ This is the slowest transaction of `partition-uneven.toml`, simulated with 20 s 
 | When no peer at all answers | 8.6 | 12.5 |
 | **When three in four are silent** | 7.8 | 10.5 |
 
-I had guessed at nodes with no link at all. The trouble was islands: two listeners and a few nodes, each content with its one live link.
+I had guessed at nodes with no link at all. The trouble was islands: two listeners and a few nodes, each of which had one live link, and so dialled no others.

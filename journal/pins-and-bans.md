@@ -1,10 +1,8 @@
 # Letting an operator choose peers
 
-An operator could give a node seeds, and nothing else. There was no way to keep a link to one's own second node, to be sure who answered
-there, or to throw a peer out without a firewall rule. SIGHUP killed the process.
-
-Now there are pins, drops and bans, after Bitcoin Core's `addnode`, `disconnectnode` and `setban`, with CometBFT's `KEY@HOST:PORT`. A key lasts
-only on a node that names a `key-file`. No measurement settled these choices; each follows from a failure that we had seen or could name.
+**The problem.** An operator could give a node seeds, and nothing else. There was no way to keep a link to one's own second node, to be sure who answered there, or to throw a peer out without a firewall rule.
+**The choice.** Pins, drops and bans, after Bitcoin Core's `addnode`, `disconnectnode` and `setban`, with CometBFT's `KEY@HOST:PORT`. A key lasts only on a node that names a `key-file`. SIGHUP, which used to kill the process, reloads them.
+**The evidence.** No measurement settled these. Each follows from a failure that we had seen or could name.
 
 ## Keys
 
@@ -27,8 +25,8 @@ A ban beats a pin. Bitcoin Core lets a manual connection through, but an operato
 
 ## A name with many addresses
 
-They could all have become seeds. But seeds are never forgotten and may share a range, so whoever answered for the name could have filled every slot
-from one subnet. They enter the book as if one listener had named them, under its quota and the rule of one link for each range. They are
+They could all have become seeds. But seeds are never forgotten and may share a netgroup, so whoever answered for the name could have filled every slot
+from one subnet. They enter the address book as if one listener had named them, under its quota and the rule of one link for each netgroup. They are
 learnt whenever the name is dialled, so there is no timer. A name with six addresses, with discovery off, gave six links within 3 s.
 
 ## Who may do it

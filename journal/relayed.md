@@ -23,4 +23,4 @@ A receipt costs nothing to forge, and `a_peer_can_lie` shows one that makes `rel
 and would never be true on a node with one peer. A peer that sent back the bytes would prove that it has them, but not that it will pass them on. So no rule at one node can prove more, and
 [the reference](../docs/api.md#untilrelayed) says so. Proof is to see the transaction at a second node that the payer trusts, and `wait=` makes that one request.
 
-A client that waits for a receipt gives up its submitter's seat for a waiter's. Otherwise 1,536 of them would make a node that is cut off `busy`, which it must not be.
+A client that waits for a receipt no longer counts against the limit on submitters, but against that on waiters. Otherwise 1,536 of them would make a node that is cut off `busy`, which it must not be.

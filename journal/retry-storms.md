@@ -1,9 +1,8 @@
 # A storm of retries that never ended
 
-After a two-second stall, clients that send one transaction a request took a node past its 2,048 connections, and it never
-recovered: each newcomer evicted a client that was waiting for its answer, and that client came back as a newcomer.
-Now a client that waits for the node keeps its connection, and beyond 1,536 of those the next is told `busy`.
-Of 5,000 tx/s offered, the node had gone on accepting 100 to 700 a second; now it has cleared the backlog within 3 s.
+**The problem.** After a two-second stall, clients that send one transaction a request took a node past its 2,048 connections, and it never recovered. Each new connection evicted a client that was waiting for its answer, and that client connected again.
+**The choice.** A client that waits for the node keeps its connection. Beyond 1,536 of those, the next is told `busy`.
+**The number.** Of 5,000 tx/s offered, the node had gone on accepting 100 to 700 a second. Now it clears the backlog within 3 s.
 
 ## How we knew
 
@@ -23,10 +22,10 @@ One run each, of 10 and 8 s, in the dev profile on a busy machine.
 | | Full: answered a second | Full: no reply, a second | Beside idlers: accepted a second, and p99 in the last |
 |---|---|---|---|
 | Before | 1,300 | 10,600 | 500, 46 ms |
-| A waiting client keeps its seat | 18,500 | 1,050 | 500, 57 ms |
+| A waiting client keeps its connection | 18,500 | 1,050 | 500, 57 ms |
 | **And connections get a turn between any two accepts** | 20,600 | 1.2 | 500, 4 ms |
 | And when crowded, each answer closes its connection | 25,800 | 0 | 500, 59 ms |
-| Closing so, and newcomers wait until a seat has been idle for 1 s (`7937208`) | 21,000 | 0 | **126, 5.2 s** |
+| Closing so, and newcomers wait until a connection has been idle for 1 s (`7937208`) | 21,000 | 0 | **126, 5.2 s** |
 
 I expected the last to win, since it never closes a connection that has done nothing wrong. But the queue only moves into the
 kernel's backlog, where idlers and clients look alike, and 2,048 evictions a second cannot drain it.
@@ -37,7 +36,7 @@ Closing after each answer removes the last request in 17,000, but lets idle conn
 is a request crossing with a close, which every HTTP client has to retry anyway. So the simpler rule stayed.
 On a machine with three times more work than cores, it left 66 requests unanswered in one second of a recovery, and none after.
 
-Children that wait for a parent could now have held every reserved seat for 8 s, so they may have two thirds of them.
+Children that wait for a parent could now have held all 1,536 connections for 8 s, so they may have two thirds of them.
 
 ## A refusal that shed no load
 

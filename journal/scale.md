@@ -6,11 +6,11 @@
 
 ## Two hours in five minutes
 
-The figures are in [results-scale](../results/archive/scale.md). Sealed segments
+The figures are in [the archive](../results/archive/scale.md). Sealed segments
 are never written again, so three nodes share one copy by hard links. The price is that they share a page cache too, and that only
 the last to delete a segment frees it. The tool keeps its own digests of what it made, so a fast but wrong node fails.
 
-Full and empty pools run at the same time, because [runs one after another mislead](cpu.md#measuring).
+Full and empty pools run at the same time, because [runs one after another mislead](measuring-cpu.md).
 
 ## A late node's disk: 1.6 times the bodies
 

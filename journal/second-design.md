@@ -1,35 +1,32 @@
-# The second design
+# Why the first control layer was replaced
 
-**Decision:** replace everything between the wire and the pool that decides *whom to ask, and how much*. The first design's
-last commit is `d40050c`, and the second's first is `794c62e`. The store, the transport and the API stayed.
+**The problem.** The first design guessed whose fault a delay was, and penalised or replaced the late peer. But a node that is slow itself finds every peer late. So each such rule needed another to excuse the peers, and attackers could claim each excuse.
+In [the sweep](sweep.md), 89 of 244 runs failed, nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
+**The choice.** Replace all that decides *whom to ask, and how much*. Judge nobody, and keep little outstanding with any one peer, so that a wrong choice is cheap. The store, the transport and the API stayed.
+**The number.** With long paths, p99 fell from 23 s to under 5, and under a mild overload from 44 s or more to 14 or less. **At first it passed hardly more of the sweep:** 160 of 240 runs, against 155 of 244.
 
-## The problem
-
-The first design was cheap when all was well, and guessed whose fault it was when things were slow. A late peer was marked,
-demoted or raced. But a node that is slow itself finds every peer late, so each such rule needed another to excuse the peers,
-and each excuse could be claimed by an attacker. [The sweep](sweep.md) put a figure on it: 155 of 244 runs passed, and the
-failures were nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
+The first design's last commit is `d40050c`, and the second's first is `794c62e`.
 
 ## What replaced it
 
-One measurement, in place of the verdicts: **a peer may owe twice the first copies that it has delivered lately**, and a small
+One measurement took the place of the peer scores: **a peer may owe twice the first copies that it has delivered lately**, and a small
 floor. Whoever is slow, little waits on that link, so a wrong choice of peer is cheap and need not be explained.
 
 | Concern | First design | Second | Entry |
 |---|---|---|---|
-| How much to ask of a peer | Fixed limits, and marks for letting the node down | A window | [windows](windows.md) |
+| How much to ask of a peer | Fixed limits, and penalties | A window | [windows](windows.md) |
 | Bodies | Always announced, then requested | Pushed on credit where no duplicate can result | below |
 | A collision of short IDs | Left to the repair | Solved on the spot, by a checksum | below |
-| Finding a miss | Exchanges, each with its own state | Probe, split, claim, pull; the responder keeps nothing | below |
+| Finding a miss | Reconciliation sessions, with state at both ends | Compare fingerprints, split the range, and pull; the responder keeps nothing | below |
 | Being late | Several notions | One: the lag behind the promptest upstream peer | [saying-busy](saying-busy.md) |
 | A thin uplink | Inferred from queues | Receipts from the first hop | [thin-uplinks](thin-uplinks.md) |
 
-**Pushes.** [The first try](push.md) dropped them, since a node with two feeds got everything twice. A dial-only node now has
+**Pushes.** [The first try](push.md) dropped them, since a node with two upstream peers got everything twice. A dial-only node now has
 one upstream peer, so a push to it cannot be a duplicate, and needs no short ID and no request. Listeners have several
 neighbours, and are announced to. At the peak, in the simulator, dial-only nodes pay 1.6 B and listeners 9.3 B.
 
 **Collisions.** An announcement carries the XOR of its members' long IDs. If one short ID was matched with the wrong
-transaction, the difference shows which, and that one is requested after all. So a ground twin delays nothing.
+transaction, the difference shows which, and that one is requested after all. So even a collision that an attacker has ground delays nothing.
 
 **Sketches are salted, and made when they are needed.** The alternative was one unsalted 64-bit sketch for each slice, kept
 up to date and shared by all links. But sketches are linear: anyone who can choose
@@ -59,19 +56,19 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **"Do not race a late flood"** (`654d426`). When a slice differed and the flood was known to be late, the repair waited. It
   then pulled just as the flood arrived, and duplicates rose to 110 to 150 B for each transaction. What works is mutual exclusion:
   the flood and the repair keep out of the slices in which the other is owed something.
-- **Overdue claims first.** Pulling a claim as soon as its patience ran out cost 36 to 67 B of duplicates in a heal, since the
-  slice was usually on its way. It is now pulled once its peer has nothing else to send.
-- **Any backed-up link means congestion.** One slow reader then had a node refuse pulls to all the others.
-- **Keeping to the tree while catching up** (`98124a0`). What a catch-up passes on looks like late stamps, so every probe sums two minutes of keys:
+- **Hedging at once.** Pulling a slice from a second peer as soon as its timeout ran out cost 36 to 67 B of duplicates in a heal, since the
+  slice was usually on its way. It is now pulled once that peer has nothing else to send.
+- **Taking any backed-up link for congestion.** One slow reader then had a node refuse pulls to all the others.
+- **Comparing only by the hash tree while catching up** (`98124a0`). What a catch-up passes on looks like late stamps, so every probe sums two minutes of keys:
   a quarter of a healing node's processor time. Without sums, a 40 s partition of 16 real nodes cost 15.4 µs for each transaction in place of 17.0, in one run each.
   But misses among wrong clocks then healed too late, so it was taken out. Telling a catch-up's own late stamps from those of clients should give both.
 - **Waiting 10 s to call a link dead.** With four links, a partition can leave one side in pieces until the dead links are replaced. `default.toml` broke
   **meanwhile** on at least 12 of 96 seeds. A node that is left with fewer than four peers that answer now gives up the others after 3 s, and none of 128 fails.
-  It does not while it is catching up: giving up a slow witness made it ready too soon.
-- **A witness that answers a pull with nothing is a liar.** An outside audit had the only holder's disk fail for 10 s, and three
-  wiped nodes became ready while they lacked 31,160 of 36,392. Such a witness is now compared with again.
+  It does not while it is catching up: giving up a slow peer that held what it lacked made it ready too soon.
+- **Taking a peer that answers a pull with nothing for a liar.** An outside audit had the only holder's disk fail for 10 s, and three
+  wiped nodes became ready while they lacked 31,160 of 36,392. Such a peer is now compared with again.
 
-## As it was first finished
+## What it did not gain
 
 What follows is of `37263ed`. Later entries mend [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](overtaking.md), and say [what each rule buys](ablations.md).
 
@@ -86,7 +83,7 @@ that lingers:
 **A heal is short of processor time.** On 60 real nodes that shared 32 cores, at the peak and with 8 links, the last node healed a 90 s partition in 32.6 s, with the
 cores full. Twenty nodes healed one of 60 s in 13 s.
 
-No scenario has had its twenty seeds, and no rule has been taken out again to see whether it earns its place.
+[The results](../docs/results.md) have the sweep of the present code.
 
 ## Tests that ask less
 

@@ -88,7 +88,7 @@ The second remedy needed no evidence: a node that is catching up simply waits lo
 | As it was, beside the next | 4.0 (1.8 to 6.5) | 1.18 (1.11 to 1.26) | 21.1 |
 | 1.5 s more for outbound peers, in the flood only (`5b411fa`) | 1.5 (0.7 to 3.1) | 1.12 (1.07 to 1.16) | 20.8 |
 
-The gain was real, and sixteen simulated sieges showed no harm. [A reviewer ran thirty](audit-of-promises.md#attackers-can-use-that-patience), of which six broke the 10 s, where one had. So that went too.
+The gain was real, and sixteen simulated sieges showed no harm. [A reviewer ran thirty](changed-tests.md#longer-timeouts-while-catching-up), of which six broke the 10 s, where one had. So that went too.
 
 ## Not explained
 

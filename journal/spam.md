@@ -1,9 +1,8 @@
 # A limit for each payer, on which all nodes agree
 
-The first example rule demanded a payer's signature of the payload. With no key at all, anyone could wrap one overheard
-payment in new stamps until every pool was full. Now the payer signs the whole transaction, and a **sponsor** that knows the
-payer counts it and signs it again. Nodes check both signatures and count nothing. The obvious alternative, in which each node
-counts, is far worse than no limit: **80 transactions from one payer took a network of eight nodes from 56 links to none.**
+**The problem.** The first example rule demanded only a payer's signature of the payload. With no key at all, anyone could wrap one overheard payment in new stamps until every pool was full.
+**The choice.** The payer signs the whole transaction, and a *sponsor* that knows the payer counts it and signs it again. Nodes check both signatures, and count nothing.
+**The number.** The obvious alternative, in which each node counts, is far worse than no limit: 80 transactions from one payer took a network of eight nodes from 56 links to none.
 
 ## Three holes, not one
 
@@ -47,7 +46,7 @@ These four were reasoned about, and not built:
 **A sponsor counts and signs** (chosen). A payments network already has someone who knows each payer. The verdict stays a function of
 the bytes, so the protocol and its promises are untouched, and `Validator::check` needed no change. What was missing was a way to
 give a rule the network's keys, which is now `--rule-file`. Their hash goes in the rule's name, so that two nodes with different
-lists are turned away at the greeting and do not find out by refusing each other's transactions.
+lists are turned away at the handshake and do not find out by refusing each other's transactions.
 
 A real node answered `invalid` to 60,000 of 60,000 restamped copies. In `crates/payments/tests/network.rs` a peer that relays such
 copies loses its link, and a payer who tries 30 payments over three nodes gets the limit, with the same pool at all three.

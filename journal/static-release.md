@@ -1,8 +1,8 @@
 # The static release, and its allocator
 
-A release should be one file that runs on any Linux, and in an empty container. The usual way is to link with musl, but with musl's own
-allocator a node took 17 to 23% more CPU. With mimalloc it takes 2 to 4% more than the ordinary build, and 9 MB more memory. That is what
-`deploy/build-static` makes.
+**The problem.** A release should be one file that runs on any Linux, and in an empty container. The usual way is to link with musl, whose allocator is slow.
+**The choice.** `deploy/build-static` links with musl and mimalloc.
+**The number.** With musl's own allocator a node took 17 to 23% more CPU than the ordinary build. With mimalloc it takes 2 to 4% more, and 9 MB more memory.
 
 ## What was measured
 
@@ -26,7 +26,7 @@ Static glibc is the best on both counts, which I had not expected to have to arg
 `nsswitch.conf` lists, and those belong to the host's glibc. So it is static only on machines like the one that built it. It is also under the LGPL, which a network
 that links in a rule of its own would have to honour. Neither is worth 3% of a tenth of a core.
 
-The ordinary build keeps glibc's allocator, since [mimalloc bought it nothing](cpu.md) for the memory. The bounds on memory under attack were measured with that build,
+The ordinary build keeps glibc's allocator, since [mimalloc bought it nothing](allocator.md) for the memory. The bounds on memory under attack were measured with that build,
 and not with this one.
 
 ## The image

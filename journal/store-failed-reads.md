@@ -1,11 +1,10 @@
-# Reads that fail, and files that vanish
+# "Cannot read" is not "not held"
 
-The store had two answers, held and not held, so a disk that was away for 5 s made a node store its pool twice, and publish
-a digest of a tenth of it. And nothing said which segments there should be, so one that was emptied passed as sound. Now a failed
-read is an error that every caller must handle, and a manifest of empty files lists each finished segment with its count.
-Under 5,000 tx/s with reads failing for 5 s, a node answers `busy` meanwhile, and 2 s after the load holds each of the 88,000 accepted once.
+**The problem.** The store had two answers, held and not held. So a disk that was away for 5 s made a node store its pool twice, and publish a digest of a tenth of it. And nothing said which segments there should be, so one that was emptied passed as sound.
+**The choice.** A failed read is an error that every caller must handle, and a manifest of empty files lists each finished segment with its count.
+**The number.** Under 5,000 tx/s with reads failing for 5 s, a node answers `busy` meanwhile, and 2 s after the load holds each of the 88,000 accepted once.
 
-The options that lost were reasoned about, not built. The last figure is from two real processes, one with `audit/shim.c`.
+That figure is from two real processes, one with `audit/shim.c`. The options that lost were reasoned about, not built.
 
 ## A third answer
 
@@ -21,7 +20,7 @@ index was built anew from more failed reads, and the empty result was cached.
   The hash tree caches nothing on an error, so it needs no telling afterwards.
 
 The store also has no room until the read works again. The protocol already knew how to wait for room and then catch up, so
-it needed no new state. The compactor (`janitor.rs`) repeats the very read that failed before it rewrites anything: otherwise each
+it needed no new state. The compactor repeats the very read that failed before it rewrites anything: otherwise each
 hiccup would copy every segment that it had touched, and raise the alert for damage.
 
 Looking for siblings found two. A failed read of the watermark made damage look like a torn write, and cut the log there. And

@@ -43,7 +43,7 @@ planted 16 defects, one at a time: each sync left out, the gap rule turned eithe
 secret in the checksum, positions reused, a stale summary trusted, a failure forgotten.
 
 The tests caught 14, one of them only by the random test. They missed the folder's sync after a rewrite, and a successful
-write clearing a failure that the compactor (`janitor.rs`) had met. I added tests for those three (`b74737b`), and all 16 are caught now.
+write clearing a failure that the compactor had met. I added tests for those three (`b74737b`), and all 16 are caught now.
 
 Two bugs were found by reading, before the tests existed. A summary counted as current whenever its count matched, so
 losing one transaction and gaining another revived an old one. And a rewritten segment that had lost its index forgot

@@ -1,9 +1,8 @@
 # A slice that lies in every segment
 
-Peers take stamps up to two hours ahead. With 43 tiny transactions a second, an attacker can put a little of some future
-minute into each of 300 segments, and when that minute comes every look-up reads 300 indexes. A node then took 825 of
-7,000 tx/s. Now a slice whose look-ups waste reads gets an in-memory *locator*, and slices in many segments share a small
-block cache. The same node takes all 7,000, on 1.3 times its usual CPU and 1.6 times its usual memory.
+**The problem.** Peers take stamps up to two hours ahead. With 43 tiny transactions a second, an attacker can put a little of some future minute into each of the store's 300 segments. When that minute comes, every look-up reads 300 indexes.
+**The choice.** A slice whose look-ups waste reads gets a *locator* in memory, which says in which segment each transaction is. Slices in many segments share a small block cache.
+**The number.** The node had taken 825 of 7,000 tx/s. Now it takes all, on 1.3 times its usual CPU and 1.6 times its usual memory.
 
 ## How it was measured
 
@@ -13,7 +12,7 @@ Two linked nodes start on a pool of 300 segments with the minute prepared, and t
 gets 7,000 tx/s for that minute, of which `SHARE` is stamped up to two minutes ahead. These are builds of the dev profile, one run each,
 on a machine with a load of 70 to 160 on 32 cores. A node with one peer is a hard yardstick, since it does little else.
 
-Percent of a core at the node that relays, and in brackets at its twin with an empty pool:
+Percent of a core at the node that relays, and in brackets at the same node with an empty pool:
 
 | | None ahead | 5% ahead | 50% ahead | Peak MB, none ahead |
 |---|---|---|---|---|
@@ -66,6 +65,6 @@ They lose only where every clock is wrong, and there summaries take another 16 Â
 ## What is left
 
 Each late transaction in such a slice has it summed up again, from 300 cached blocks. With 43 of those a second
-(`--far-ahead 0.025`) the two nodes used 1.7 and 2.1 times the CPU of their twins. Three prepared minutes overflow the cache: with 5% ahead,
+(`--far-ahead 0.025`) the two nodes used 1.7 and 2.1 times the CPU of nodes with empty pools. Three prepared minutes overflow the cache: with 5% ahead,
 and at `6ea19cb`, they used 2.4 and 2.9 times the CPU and 1.9 times the memory, and answered `busy` to 700 of 1,260,000 submissions.
 Beyond that, only merging on disk would help.

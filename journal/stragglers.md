@@ -5,8 +5,8 @@
 **The problem.** From 640 real nodes to 5,280, sketches went from 0.09 B to 0.51, upstream peers were replaced twelve times as often, and p99 was 5.7 s.
 The simulator predicted none of it. Children were still in flight when their slices were first compared, so every comparison differed.
 **The choice.** Reconcile each second of recent stamps whole, every 2 s, and do not chase each difference down to its slice.
-**The number.** Listeners' overhead went from 9.39 B to 8.00, with a seventh of the exchanges, and misses were found no later.
-**The lesson.** No waiting time makes a slice final. A comparison has to bear transactions in flight, and a simulator needs slow processors.
+**The number.** Listeners' overhead went from 9.39 B to 8.00, with a seventh of the reconciliations, and misses were found no later.
+**The lesson.** No waiting time makes a slice final. A comparison has to tolerate transactions in flight, and a simulator needs slow processors.
 
 ## The cause
 
@@ -48,7 +48,7 @@ The second and third rows include the run's first seconds, which lowers their me
 
 ## Wrong guesses
 
-- **That ranges where the peer counts more were the expense.** Three exchanges in four were for ranges where only the hashes differed.
+- **That ranges where the peer counts more were the expense.** Three reconciliations in four were for ranges where only the hashes differed.
 - **That no network need wait for the flood's tail** (`95d0255`). Then no probe agreed at the peak, and a restarted node was [not ready](readiness.md) until the load stopped.
   No scenario limited that time. Of nineteen others, `collisions` went from 9.8 B to 7.5, the slowest of `wrong-clocks` from 23 s to 5, and `overload` from 14.0 s to 16.7, for no reason that I found.
 - **That a real gap is filled by the same few peers.** Late transactions from 11 overloaded nodes still caused 93 changes of peer in 25 s among 209 healthy ones.

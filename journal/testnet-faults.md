@@ -32,7 +32,7 @@ tidewire-lab testnet --nodes 5 --rate 1000 --duration 15s --warm-up 1s --seed 1 
 These were faults of the first design. All had `--nodes 20 --outbound 6 --seed 1`, on a machine that was busy with other work.
 
 - **A woken node was ready at once**, lacking 1,785 transactions (`coming-back.toml --rate 700`, one node for each fault).
-  It went by probes from before its pause. It now forgets them, and ignores new ones until the end of the pause has settled.
+  It went by probes from before its pause. It now forgets them, and ignores new ones until the stamps from the end of the pause are old enough to be compared.
 - **A restarted node was ready after 0.2 s**, lacking up to 85 (`durability.toml --rate 700`), in 35 of 72 restarts. My guess
   was a false alarm, since the checker asked for what most nodes held when the node was ready, which includes other faults'
   backlogs as they spread. It now asks for what most held when the node came back. That is fairer, and changed nothing: 34

@@ -9,7 +9,7 @@ The ID has had this form since the first commit (`d709b1c`), and no alternative 
 
 ## What it buys
 
-Transactions go missing together: in a partition, a restart or a dead link, a node misses a stretch of time. The order of time keeps such a difference in a few ranges, and the order of hashes scatters it over all.
+Transactions go missing together: in a partition, a restart or a dead link, a node misses a range of time. The order of time keeps such a difference in a few ranges, and the order of hashes scatters it over all.
 This is [range-based reconciliation](reconcilers.md) of 50.4 million, sixteen ways at each step. Every case took 4 round trips.
 
 | The node lacks | In the order of time | In the order of hashes |

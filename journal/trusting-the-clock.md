@@ -1,19 +1,15 @@
-# Trusting the clock
+# Peers may refute a node's clock, but not set it
 
-Expiry goes by the wall clock, so a wrong clock could lose accepted payments. A node that started eight hours ahead deleted
-all 248 transactions of its full pool, and one that was three hours behind said OK to 200 that no peer would take. Peers
-could confirm a clock, but hardly refute one.
-
-Now a node has a second clock of its own, *dead reckoning*: the last time that it had reason to believe, carried forward
-and kept in its folder. When the two differ, peers choose between them, and until they have, the node takes whichever cannot
-lose a transaction. The same two nodes keep 248 of 248, and accept 0 of 200. Peers cannot move the time beyond the node's
-own two clocks, so even if all of them lie, a right clock expires nothing early.
+**The problem.** Expiry goes by the wall clock, so a wrong clock could lose accepted payments. A node that started eight hours ahead deleted all 248 transactions of its full pool, and one that was three hours behind said OK to 200 that no peer would take.
+**The choice.** A node has a second clock, *dead reckoning*: the last time that it had reason to believe, carried forward and kept in its folder. When the two differ, peers choose between them, and until then the node takes whichever cannot
+lose a transaction. Peers cannot move the time beyond those two, so even if all of them lie, a right clock expires nothing early.
+**The number.** The same two nodes keep 248 of 248, and accept 0 of 200.
 
 ## What was wrong
 
 The old clock had three rules, each made for one failure. A jump forward was ignored for a lifetime. After a start nothing was
 deleted until peers confirmed the time, unless the pool was full or a write had failed. And a node was `busy` if all its
-outbound peers, two at the least, were a whole lifetime away. An outside audit walked through the gaps between them.
+outbound peers, two at the least, were a whole lifetime away. An outside audit found cases that none of the three covered.
 
 These are real processes, with the clock and the failed write from `audit/shim.c`, one run each, before and after:
 

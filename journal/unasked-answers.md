@@ -2,7 +2,7 @@
 
 > **The figures are of the first design** (`d40050c`). The remedies remain: see [the last section](#in-the-second-design).
 
-**The problem.** An answer to an unknown exchange was taken for a late one, and dropped after it had been decoded. Each zero byte of it became a fingerprint of 16 B, so every link could hold 4 MB, for free.
+**The problem.** An answer to an unknown reconciliation was taken for a late one, and dropped after it had been decoded. Each zero byte of it became a fingerprint of 16 B, so every link could hold 4 MB, for free.
 **The choice.** A node counts the answers that it is still owed, and closes a link that sends more. Every list has a limit, and nothing is decoded until the protocol has room for it.
 **The number.** Under 114 such links a node took 383 MB and all of a core, and stopped relaying. Now it takes 41 MB and 6.1 s of CPU in the run, against 38 MB and 3.9 s without the attack.
 
@@ -10,12 +10,12 @@ That is `tidewire-lab testnet scenarios/unasked-answers.toml --seed 1`, one run 
 
 ## Why three
 
-- **Limits alone leave the processor.** A well-formed list of 12,288 short IDs can be 1.5 kB on the wire and 200 kB in memory.
-- **Closing alone leaves the first message**, of which every new link may send one.
-- **Those two leave the siblings.** An announcement swells in the same way, and anyone may send one. Each link used to decode a message and then wait for the driver with it. Now it waits first.
+- **Limits alone still cost CPU.** A well-formed list of 12,288 short IDs can be 1.5 kB on the wire and 200 kB in memory.
+- **Closing alone lets the first message through**, of which every new link may send one.
+- **Those two leave other messages.** An announcement grows on decoding in the same way, and anyone may send one. Each link used to decode a message and then wait for the driver with it. Now it waits first.
   A batch of the smallest transactions swelled too, so it holds at most 2,048.
 
-An honest answer can come after the asker has given up. Remembering which exchanges had timed out would need a table with a bound, and a count for each link does as well.
+An honest answer can come after the asker has given up. Remembering which questions had timed out would need a table with a bound, and a count for each link does as well.
 
 ## What is left
 

@@ -15,7 +15,7 @@ Only the last was built. The others were reasoned about, from the costs below.
 - **As a state of the protocol**: an output that asks for a check, and an input with the verdict. Then a transaction can
   be neither on its way nor held, which downloads, orphans and the repair would all have to know, with a queue to bound.
 - **Before the protocol**, in the task that read it. The link waits for the verdict, so messages keep their order, TCP is
-  the queue, and to the protocol a slow rule is a slow network, which it already knows how to bear. It learns one new
+  the queue, and to the protocol a slow rule is a slow network, which it already handles. It learns one new
   input, `Refused`. The price: a link's probes wait behind its bodies, and a duplicate is checked before it is known to be
   one. Single submissions are not gathered into batches either, which would save at most half of their cost.
 

@@ -2,7 +2,7 @@
 
 **The problem.** A payee wants one payment out of 7,000 a second. It may know the ID, or only its own account.
 **The choice.** One task on the API's thread reads the end of the log every 10 ms, and wakes whoever is listed under an admission's ID or key.
-Those who are behind it search the log, and leave filters of the keys in each stretch for the others.
+Those who are behind it search the log, and leave filters of the keys in each part of it for the others.
 **The number.** With 10,000 waiting, the slowest of 60,000 answers came 36 ms after its admission, and relay through the node took as long as with none.
 
 ## How it was measured
@@ -38,7 +38,7 @@ Keys are not stored. An index on disk would change the format and cost every nod
 ## Coming back
 
 We first thought of a reconnection as a short search. But a restart brings all 10,000 at once, and two threads cannot read the log 10,000 times as fast as it grows.
-So whoever reads a stretch leaves a sorted list of 32-bit salted hashes of its keys, up to 16 MB in all, which is ten minutes of the peak.
+So whoever reads a part of the log leaves a sorted list of 32-bit salted hashes of its keys, up to 16 MB in all, which is ten minutes of the peak.
 
 | After a kill, all resume from 10 s back, and each has a payment there | Until the last has it |
 |---|---|
@@ -50,13 +50,13 @@ Heartbeats carry a cursor so that a quiet payee's is never more than 10 s old.
 
 ## Readers starved submitters
 
-Waiters have seats of their own, and readers on the API's thread take turns, so we expected submitters to be safe. Then we put 300 clients beside the 10,000, each
+Waiters have a limit on connections of their own, and readers on the API's thread take turns, so we expected submitters to be safe. Then we put 300 clients beside the 10,000, each
 reading or searching the whole log over and over.
 
 | | OKs, p50 | p99 | Waiters, p99 |
 |---|---|---|---|
 | At first | 37 s | 56 s | 258 ms |
-| All that feeds read from the disk goes through two places, not 32 (`96510d4`) | 20 to 21 ms | 0.8 to 1.8 s | 77 to 90 ms |
+| Streams may have two reads of the disk under way, not 32 (`96510d4`) | 20 to 21 ms | 0.8 to 1.8 s | 77 to 90 ms |
 | **And connections are accepted 16 at a time** | 23 to 25 ms | 122 to 263 ms | 87 to 100 ms |
 
 Up to 32 reads came back in each turn of the thread, and each was then written out as JSON. And the thread accepted [one connection a turn](retry-storms.md), so a

@@ -1,12 +1,8 @@
 # How much a peer may owe
 
-**Decision:** twice the first copies that it has delivered in the last quarter of a second, plus a third of the path's *least*
-round trip, and a floor. Pulls count only as far as they were prompt. The code is `measure/window.rs`.
-
-## The problem
-
-A fixed limit is too small for a long path and too large for a thin line. Over the thin line, requests queue until they look
-stalled, are asked of another peer, and then both copies come, which makes the line thinner still.
+**The problem.** A fixed limit on open requests is too small for a long path and too large for a thin line. On the thin line requests queue until they time out and are sent to another peer. Then both copies come, which fills the line further.
+**The choice.** A window for each peer: twice the first copies that it has delivered lately, and a small floor. *Lately* is a quarter of a second, plus a third of the path's least round trip. The code is `measure/window.rs`.
+**The number.** With 600 ms more on every path, p99 went from 23 s to under 5, along with the rest of [the second design](second-design.md). Going by the smoothed round trip instead gave twice the duplicates that a test allows.
 
 ## What was tried
 
@@ -14,7 +10,7 @@ stalled, are asked of another peer, and then both copies come, which makes the l
 trip, and argued that a third was too little for a queue to feed on. It was not. In the story of a node whose line carries 80%
 of the load, its round trips climbed from 0.1 to 1 s, it came to be owed two seconds of traffic, and those requests stalled.
 
-| The memory grows with | Duplicates, where the limit is 120 kB |
+| *Lately* grows with | Duplicates, where the limit is 120 kB |
 |---|---|
 | The smoothed round trip | 231 kB |
 | The same, with twice the allowance for queues before a request stalls | 192 kB |
@@ -25,7 +21,7 @@ BBR sizes its window by the least round trip for the same reason.
 
 **Pulls arrive in one piece.** A pull's answer comes all at once, so the count of recent deliveries jumps by the whole window,
 and the window doubles however long the answer took. In `overload.toml` at 32 links, that cost 117 B of duplicates for each
-transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 24 s. That is still the worst figure that we have.
+transaction, and 31 s. Weighting a pull by its promptness gave 53 to 57 B, and 24 s. That was the worst figure of the time.
 We blamed the floors of 32 windows on one full line, but four fifths of it are [overdue claims](saying-busy.md#what-it-does-not-do).
 
 **Oldest first can chase the edge of expiry.** In the search over seeds, wiped nodes on long paths stood still for 40 s with a backlog of 72,000.

@@ -12,7 +12,7 @@ use std::path::Path;
 use groups::{GROUPS, Group};
 use measurement::{Content, Measurement};
 
-const INTRODUCTION: &str = include_str!("results/introduction.md");
+const INTRODUCTION: &str = include_str!("results/introduction.txt");
 
 /// Writes them anew, in the repository at `root`.
 pub fn write_results(root: &Path) -> Result<()> {

@@ -1,0 +1,181 @@
+# Reviewing every change to a test
+
+**The problem.** Whoever must make a failing test pass is tempted to change the test, and seldom notices doing so.
+**The choice.** After each round, someone who wrote none of it reads every change to a test, a scenario or the checker, and asks whether a defect could now pass. Some also break the code on purpose, and try attacks of their own.
+**The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
+**The lesson.** Reviewers who attacked a change found more than those who read its tests: three rules were withdrawn on their evidence.
+
+Changes that only add tests or reword code are left out. All but the last section are of the first design (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
+
+## A scenario that was bent to fit
+
+From `26d6844` to `1d7bf38`. **`sim-discovery.toml`** demands that no link is missing at the end. As that proved slow to come, its warm-up went from 14 s to 29, 69 and 109 s, and its rate from 20 to 2.
+At 14 s, [50 of 64,000 links were missing](referrals.md#the-last-links-are-slow-to-find) among 2,000 nodes. The cause [was then found](referrals.md#the-book-was-stale), and the warm-up and the rate are as they were.
+
+The other changes were sound. The three `fleet-*.toml` drain for 16 s, where it was 12 or 15, which [no failure prompted](fleet.md#mistakes). **links** is not judged among attackers, whom no earlier scenario had.
+The checker's excuses for a stopped origin and for orphans of a wiped node were narrowed, and four changes that undo a part of that each fail one or two of its tests.
+
+## Replacing a check that was wrong
+
+From `1d7bf38` to `9bef0e1`, by reading alone.
+
+| Change | As strict? |
+|---|---|
+| `5224721`: a story forbids sketch rounds, where it had demanded that nothing count as repaired | Yes, for what it is meant to show. That count also takes in what a second announcer sends. Without those or parents, only an announcement can bring a transaction, and the 600 ms are unchanged |
+| `57cb002`: the audit's proxy has a process of its own | Yes. The same links are cut in the same way |
+| `57cb002`: no digests are compared on a node that `submit` writes to | **No, it checks less**, though the old check was wrong. Five of the eight restarts in `commands` lose it, and with it the checks of a resumed cursor, a sample and the count. The cursor's could have been kept, by comparing only the start of the list. The other trials lose nothing, and compared digests 387 times in one run |
+| `a06a6ef`, `d534483`: restarts in `storm` overlap | Yes: the same faults, checks and limits, with more at once. But it changes the timing of a trial that had run out of time, and the audit's own account had left it out |
+| `8d6f4e7`: `--patience` | The default is the old 235 s, and the audit ran with it |
+| `6080cdd`: a clock error of 5 s in `short-ttl`, where it was 1 s | The same for the disk, which is what it measures: the lifetime, the load and the last comparison are unchanged. **Looser in one way**: a submission held up for 1 to 5 s used to end the run with `clock`, and no longer does. So it is no evidence against stalls |
+| `9bef0e1`: `tenfold-stall.toml` pauses 6 nodes for 5 s, where it was 3 for 3 s, and loses `fresh_p99 = "3s"` | Yes. The fault is harder, and that limit was never applied, since **fresh** judges only partitions. But see below |
+| `sim-discovery.toml` warms up for 14 s; `sim-hostile.toml` judges overhead, at five times the rate | Stricter |
+| The `eclipse` example's full listeners name others unasked | It follows the protocol |
+| `96b17f5`, and the tests of the address book and of a congested uplink | Yes. Every assertion is kept |
+
+`tenfold-stall.toml` says that the flood must come back within the 16 s for which the load goes on, but was held only to the usual 30 s. Simulated with seed 1 it healed in 9.8 s, and an earlier build in 31.2 s. Its limit is now 15 s.
+New transactions took 3.65 s at p99 during that heal, and 3.00 s in the scenario's first form, so the 3 s that were dropped are not a figure to rely on.
+
+## Five changes that let defects through
+
+From `36ae465` to `efe1ccf`, by reading alone.
+
+| Change | Could a defect now pass? | What would close that |
+|---|---|---|
+| `a_node_is_not_ready_before_what_it_just_missed…` moved to `readiness.rs` | **Yes.** The newcomer had 15 s to be ready, and the shared helper gives it 60. No reason is given | The 15 s again |
+| With `--gates`, a listener over its cap does not make a run overloaded | **Yes.** The old rule was wrong there, since counters include what is in buffers (101.4%). But now any excess passes, so a gate that leaks would too | A limit of 105% with gates |
+| `healed` goes by where each log ended, not by a digest | **Yes**, though it is stricter about misdated transactions. The end is found by a listing that runs until it has caught up, so what a node admits during that counts as in time, however long it takes. The timed sample is not affected | Stop at the first line admitted after the time allowed |
+| A listing after a restart is judged by its end | **Yes, on a starved machine.** The old rule was wrong: it demanded what had rightly expired. But a listing may take any time, and in `durability.toml` one of 25 s excuses every OK without a word. Under 2 s, and in the simulator, nothing has changed | No pass if a listing outlasts `ttl` |
+| The stories of the slow announcer and of the one good upstream peer (`efe1ccf`), both new | **Yes**, though the old forms passed without their fixes. The first now counts what is requested, and no longer that transactions come in time. The second allows 10 s where it allowed 8 | Keep the old assertion beside the new; 8 s |
+| A digest that fits no list is no lie if the node has gained since | Hardly. A digest is no snapshot, so the old rule was wrong. Such a node is judged by its own list, up to the count that it gave, and breaks `complete` if what it gained later was owed | |
+| A fleet that lost a machine's counts gives the costs of the rest | No. If costs are limited, it still cannot pass | |
+| A fleet's nodes get 12 s to link, not 8, and buffers between machines are 256 kB, not 64 | Both are kinder. No limit is on either, and neither followed a failed verdict. Results from before and after are not quite comparable | |
+| `a_batch_that_waits_for_a_parent_counts_against_memory…` | No. It had demanded that other submitters be starved, which was the defect. It still fails if a batch ceases to count among those that wait when its client goes | |
+| The search leaves out `ready` | No. The simulator did not judge it at all before | |
+| `standing.rs` expects no second loan; `never_announce` sends an empty full-ID announcement; the attackers answer those by bitmap; late answers are tried on four seeds | No. They follow the protocol, or ask for more | |
+
+One new test also lacked its control: the defect of being ready too soon was planted in a scenario that the sound relay was never shown to pass. A third person closed all six:
+
+| Test | Now |
+|---|---|
+| The newcomer's readiness | Within 15 s again, and the 100 ms between two looks |
+| A listener's cap with `--gates` | 105% |
+| `healed` in a fleet | The log's end is its last line admitted in the time allowed |
+| A listing after a restart | Fails the run if it takes as long as `ttl` |
+| The slow announcer | Again, nothing made in a round's first 0.5 s may be missing at 1.2 s. The new assertions stay |
+| The one good upstream peer | A bad one is replaced within 8 s |
+| Ready too soon | The sound relay passes the same scenario |
+
+The stories and the control passed at the first try. The three rules of the test network got tests of their own only two reviews later (`b9b5f74`).
+
+The same reading led to changes of code, which were reasoned about and not measured:
+
+- The protocol's version was raised, since a request had changed its meaning, and old and new nodes would have accused each other.
+- A node that had once had a good upstream peer went on noticing a congested uplink after that link was lost. In return, peers that answered late could make it `busy`. No test showed either side of this.
+- A node paused for at most 150 ms between reconciliations, where strangers could make it 0.58 s.
+- Each link kept a total of its deferred announcements, since an empty announcement could have had them added up for all links.
+- Among peers that did not read their bodies, the lowest in rank was closed first, and none while the node's own uplink was congested.
+- The second read of a slice in a sketch round stayed uncharged, since honest heals could not afford it.
+
+## Two rounds with nothing eased
+
+From `607f10f` to `3be815a`, every change was as strict as before, or stricter. From `7b1c108` to `200343f`:
+
+| Change | As strict? |
+|---|---|
+| The rule about a listing as long as `ttl` moved into the checker | Yes. The bound and the verdict are the same, and the listing is now judged too. The tests that changed with it keep their values |
+| `breaks_cap`, `end_at`, the packing of holdings, and three helpers of tests | Yes. They compute what they did. The old cases of a congested uplink run with a round trip of zero, which gives the old grace |
+| The wait before reconciling, among a few wrong clocks, is 2.7 s, where it was 2.8 | Yes. It is still an equality, and follows from the new rule |
+| `a_node_that_comes_back_is_ready_while_families_are_still_straggling_in`, whose draft failed with 33 s against a limit of 25, now counts from 10 s later | Yes, and the draft was wrong. `resume_slowly` lets nothing new reach the node for those 10 s, even after a restart. I ran the story with a prompt resumption instead, counting from that: 24 s, and 23 with a restart. So the draft's limit holds without the allowance, though narrowly |
+
+The list of promises had lost its admission that runs have broken **ready**, which was put back.
+
+## Attacking the changes
+
+From `d04bba8` to `5b411fa`, no scenario or judge changed, and every old test kept its assertions. But reviewers wrote attacks on each new rule, as stories that were not committed. None lost data or gave a wrong answer.
+
+### Rules for thin uplinks and slow nodes
+
+- **Peers that never answer could keep a node's submissions from its one honest peer.** They made it suspect its own uplink, and it then refused to reconcile with its upstream peers and all but one other.
+  With 8 to 32 links and 100 submissions a second, p99 was 57 to 73 s, where `d04bba8` took about 6, and no client got `busy`. It did not happen if the honest peer had been a good upstream peer.
+- **One inbound stranger could convince a node that it was overloaded**, with two small transactions. A hostile upstream peer was then never replaced. One that crept up to 4.3 s of delay gave a median age of 4.5 s, against 0.3 s without the stranger.
+- **On a congested uplink, a transaction could leave the unbroadcast set without having been sent.** With the repair kept out, 36 of 190 never reached a sound peer.
+
+The new test with slow senders allowed 20 s, and so did not check the promise of 10. These defects were planted at `723a555`:
+
+| Taken out or broken | Caught? |
+|---|---|
+| Rebroadcasting; heeding a Cancel; heeding a dead link; the 30 s; the answer to a full-ID announcement; the limit of eight; a peer that needs nothing counts as a failure | Yes, each by one or more stories of the unbroadcast set |
+| Noticing its own overload; excusing every peer meanwhile | Yes, by the test with starved nodes and the one with slow senders |
+| The limit of 32,768; that of 256; letting go for a peer that needs nothing; waiting for the parcel to leave | Not by the stories of the unbroadcast set |
+| The choice of `152db60` over judging all by pace; giving up a stale request that another peer offers | Not by those two tests |
+| All three changes for thin uplinks at once | By no test of the protocol or the simulator |
+
+The rule for overloaded nodes [was then removed](slow-nodes.md#why-it-went), and the attacks tried again:
+
+| | `d04bba8` | `9419104` | `2ea222c` |
+|---|---|---|---|
+| Two upstream peers answer 3 to 3.7 s late and leave bodies out, after a stranger has faked an overload: the worst p99 | 2.5 s | 17.2 s | 2.5 s |
+| They answer 0.35 s late, and leave one body in twenty out | 3.1 s | 3.1 s | 3.1 s |
+| Runs with a false `busy`, of 210 with one to six peers that never answer and a line that keeps stalling | 48 | | 51 |
+
+So that `busy` was no new weakness, though the list of promises had not admitted it. Two of the 51 had stalls 9 and 13 s apart, and the rest 4 to 7 s.
+
+One test went with the rule. It had allowed starved nodes 1 B of duplicates, and they now took 2.0 B. Its replacement at first looked at no verdict, and one of its four seeds broke **delivery**, with 11.9 s.
+It then asked for every verdict but that one. These were planted at `2ea222c`:
+
+| Put back or broken | Caught by |
+|---|---|
+| No repair; or no node is starved | `…fall_behind_and_lose_nothing`, either way |
+| An overloaded node excuses its upstream peers for ever (`082d95d`) | The story of upstream peers that fall behind |
+| It excuses everything (`cbc380b`) | The test with slow senders |
+| A node that suspects its uplink reconciles with one peer, and leaves rebroadcast bodies out (`152db60`) | Both stories of the one honest peer, and that of rebroadcasts on a congested uplink |
+| Not waiting for the parcel to leave; a limit of 32,769 | One story each |
+| Any send queue that drains is taken to show that the uplink is not the bottleneck | `a_thin_uplink_is_found_though_its_links_take_turns` |
+| An overloaded node excuses each request for 4 s (`9419104`) | **Not by the story of upstream peers that fall behind.** Only the uncommitted one above showed it |
+
+### Longer timeouts while catching up
+
+`5b411fa` waited 1.5 s longer for outbound peers during a catch-up. **Attackers used that to break the 10 s,** because every hostile peer that is asked in turn adds the 1.5 s again.
+
+The sieges are `siege.toml` cut to 8 nodes, half of them listening, at 4,000 tx/s and a pace of 1, for 10 s after 10, with seeds 1 to 30. In the other rows, all of a node's outbound peers but one relay well at 20 tx/s, and then send no more bodies;
+p99 is over the 20 s after they turn. One inbound stranger keeps the node catching up, with 100 or 300 old transactions a second.
+
+| Runs over 10 s at p99, and the worst | `2ea222c` | `5b411fa` |
+|---|---|---|
+| Siege by `withholding` | 1 of 30, 10.7 s | **6 of 30, 21.6 s** |
+| Siege by `trickling` | 15 of 30; in two, p99 was never reached | 13 of 30, 22.4 s |
+| 7 of 8 peers turn, with the stranger | 0 of 60, 6.1 s | **6 of 60, 19.8 s** |
+| 15 of 16, with the stranger | 4 of 60, 16.3 s | **19 of 60, 17.8 s** |
+| 31 of 32, with no stranger | 9 of 12; in two, p99 was over 30 s | The same |
+
+With only the later hedging of that commit left, the third and fourth rows are 0 and 5 of 60, and no story noticed if that was taken out. Honest cases cost little: upstream peers that were cut off or paused gave at most 1.4 s on both commits,
+and two that talked but sent no bodies gave 3.1 to 4.3 s, from 1.6 to 1.7. The change was taken back. **The first column was a finding too,** since the list of promises admitted only slow senders, and only 13 s. It led to [the second design](second-design.md).
+
+## The second design
+
+It lists [the stories that ask less of it](second-design.md#tests-that-ask-less). The audit itself changed too:
+
+| Change to the audit since `b743d6d` | As strict? |
+|---|---|
+| `db02f98`: `busy` from a stopping node is counted apart | Nearly. Nothing bounded the stop but a wait of 20 s. The stop and the excuse now end after 7 s |
+| `d90c543`: `partial=true`, and `not_ready` for the expired | No. Every listing and digest asked for a part, and a node whose readiness nobody polled was excused for ever. Both now end once it has been ready |
+| `93cbfa7`: the key is no longer compared | That promise was withdrawn. Its successor, that cloned folders both keep their links, is now checked |
+
+And from `9624f89` to `99054ae`:
+
+| Change | As strict? |
+|---|---|
+| The audit has no exceptions, and excuses a child in a partial listing if the trial destroyed its parent | Stricter. That check could not fail before |
+| The store's `drain` and `faults.rs` wait through a stream that is held up | Yes. They must still reach its end. They no longer notice a hold-up that passes |
+| The store's torn end has a real old watermark, where it had an empty one | Yes. An empty one is now damage, and has a test of its own |
+| The fleet's five tests pass `--emulate` | Yes. That was the default |
+| `arbitrary_messages` | Yes. It sends three more things, and `Strain` half as often |
+| A push without credit has five transactions, where it had one | **No**, by design: a newcomer has credit for four |
+| Three stories turn pushes off: links that die after the requests, no news, and expiry on the way | The same of announcements, but **no longer of the default settings** |
+| A submission must be unbroadcast after 40 ms, where it was 100 | Slightly less. The half second stands |
+| The rate of admission after an overload was to be 50 to 150% of the old one | **Gone** with that design. The new test bounds its share of the time |
+| The tests of [two rules that bought nothing](ablations.md#gone) | **Gone** with them. `a_backlog_does_not_queue_ahead_of_the_flood` is unchanged |
+| A peer cannot write a long line of the log | **Gone**, [on purpose](log-formats.md) |
+| `sim-kestrel.toml` warms up for 6 s at 100 tx/s, and allows 1.5 s, not 4 | A tighter limit on an easier load: a cold start is no longer judged |
+| `fleet-partition.toml` and `fleet-peak.toml` have families, and other times | Stricter |
+| The checker's sets, and the real times of a cut | Yes. It does not time *distant* nodes, which only the new `sim-uneven.toml` has |
