@@ -4,21 +4,21 @@ One entry for each decision that shaped Tidewire. Each opens with the problem, t
 the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our few terms.
 
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
-[docs/results.md](../results/archive/real.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
+[docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
 7,000 tx/s to 120 processes at 13.0 B of overhead. The protocol's control layer was later replaced, and the first design ends at `d40050c`.
 
 ## Ten to read first
 
 1. [time-in-the-id](time-in-the-id.md): the idea that the rest follows from.
 2. [baselines](baselines.md): what flooding and Erlay cost at their best.
-3. [mesh](mesh.md): how a few neighbours each reach the last of 60,000 nodes, and where the time goes.
+3. [mesh](mesh.md): how a few links for each node reach the last of 60,000 nodes, and where the time goes.
 4. [short-ids](short-ids.md): how 20 bits are enough.
 5. [reconcilers](reconcilers.md): PinSketch against rateless IBLTs and ranges, and where it loses.
 6. [salts](salts.md): what can be forged without them.
-7. [slow-nodes](slow-nodes.md): why timeouts could not be mended.
+7. [slow-nodes](slow-nodes.md): why timeouts could not be fixed.
 8. [second-design](second-design.md): what replaced them, and what that did and did not gain.
 9. [windows](windows.md): the one rule at its centre.
-10. [audit-of-promises](audit-of-promises.md): what an outsider found, and which tests had been eased.
+10. [audit-of-promises](audit-of-promises.md): what an outsider found by recording real nodes under faults.
 
 ## All entries
 
@@ -41,7 +41,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md) | When a node may say that it has caught up |
 | [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
-| [discovery](discovery.md), [partitions](partitions.md) | Finding peers, and finding them again |
+| [discovery](discovery.md), [referrals](referrals.md), [partitions](partitions.md) | Finding peers, finding the last free slots, and finding peers again |
 
 | Code that is gone | Its lesson |
 |---|---|
@@ -64,6 +64,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [store-time-bomb](store-time-bomb.md) | A minute that an attacker has spread over every segment |
 | [audit-of-durability](audit-of-durability.md) | Destroy nothing on evidence that may pass |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
+| [api-refusals](api-refusals.md) | Three cases in which the API refuses rather than mislead |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](clean-stop.md) | What a stopping node waits for, and what that proves against liars |
 | [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
@@ -81,14 +82,18 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [spam](spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
 | [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
-| [cpu](cpu.md) | Where the time goes |
-| [cold-caches](cold-caches.md) | A parcel enters the store at once: 15% less CPU, and why not more |
+| [cpu](cpu.md) | Where the time goes, and which savings are worth their price |
+| [allocator](allocator.md), [profiled-builds](profiled-builds.md) | What other allocators did not gain, and what the compiler did |
+| [cold-caches](cold-caches.md) | A body batch enters the store at once: 15% less CPU, and why not more |
 | [scale](scale.md) | A full pool and ten times the peak, on real nodes |
 
 | Testing | |
 |---|---|
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
-| [audit-of-promises](audit-of-promises.md) | An outsider's recorder, what it found, and which tests had been eased |
+| [audit-of-promises](audit-of-promises.md) | An outsider's recorder, and what it found |
+| [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
+| [measuring-cpu](measuring-cpu.md) | Why two builds must run at the same time |
+| [one-page-of-results](one-page-of-results.md) | A page that a script writes, and that tells a promise from an aim |
 | [fleet](fleet.md), [fleet-runs](fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [fleet-real-network](fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |

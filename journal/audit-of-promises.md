@@ -19,7 +19,7 @@ An [earlier audit](audit-of-durability.md) looked only at durability, with a rec
 | That holder was killed | The wiped nodes said 404 after 0.06 s, and went on with that, a partial digest and `clock` for a repeat after it was back. With a healthy holder killed during their catch-up, 404 came after 2.6 s, and lasted for 6 s after its return | Since `99054ae` a node stays unverified for 30 s after that link is lost |
 | That remedy made ready nodes refuse a listing | In rolling restarts a peer dies after showing transactions that others then deliver, and the node stayed unverified for the 30 s all the same | `1d99688` |
 
-Until `a75c4fd` each run also met exceptions that the documents made: after damage, a listing gave children before a parent, and a node said OK without a grandparent. [Both are gone](parents-after-damage.md).
+The runs up to `5e1ee0e` also met exceptions that the documents made: after damage, a listing gave children before a parent, and a node said OK without a grandparent. [Both are gone](parents-after-damage.md).
 A third, that a node with no seed is ready with no peer, is intended.
 
 Reading the driver's wait for a sync, the validator, the hash tree, the clock, the store and the client found no bug. It did find limits that nothing stated, which the list of promises now has.
@@ -46,7 +46,7 @@ Each is one run of `audit/run` with its default limits, by someone who had writt
 - **Too much `busy`** is more than one answer in 1,000. It also struck three trials of the earliest runs, and one of `scrub`. The bursts came in the same seconds in four to six unconnected networks, and every recorded reason blamed the disk,
   which compilers shared. The nodes did as they should, and the limit stands.
 - **Four earlier whole runs did not finish**, on a machine with a load of 45 to 150 on 32 cores: `storm` ran out of its 235 s in all, and `discovery` in two. Alone, on `3d1c359`, `storm` took 183 s and broke nothing, with 94,475 OKs.
-  In three of those runs a 90 s partition healed in 3.6 to 4.8 s, though the only seed was dead and each side had filled its links.
+  In three runs of that time a 90 s partition healed in 3.6 to 4.8 s, though the only seed was dead and each side had filled its links.
 - A pass here did not prevent [a wrong **ready** in `churn.toml`](../results/archive/real.md#the-other-faults) on `cb70f8b`, since the audit saw only 20 returns to readiness. Nor did it prevent
   [the failure among 10,028 nodes](../results/archive/real.md#ten-thousand-nodes-at-the-full-rate) on `200343f`.
 

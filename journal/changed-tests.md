@@ -106,7 +106,7 @@ The new test with slow senders allowed 20 s, and so did not check the promise of
 |---|---|
 | Rebroadcasting; heeding a Cancel; heeding a dead link; the 30 s; the answer to a full-ID announcement; the limit of eight; a peer that needs nothing counts as a failure | Yes, each by one or more stories of the unbroadcast set |
 | Noticing its own overload; excusing every peer meanwhile | Yes, by the test with starved nodes and the one with slow senders |
-| The limit of 32,768; that of 256; letting go for a peer that needs nothing; waiting for the parcel to leave | Not by the stories of the unbroadcast set |
+| The limit of 32,768; that of 256; letting go for a peer that needs nothing; waiting for the body batch to leave | Not by the stories of the unbroadcast set |
 | The choice of `152db60` over judging all by pace; giving up a stale request that another peer offers | Not by those two tests |
 | All three changes for thin uplinks at once | By no test of the protocol or the simulator |
 
@@ -129,7 +129,7 @@ It then asked for every verdict but that one. These were planted at `2ea222c`:
 | An overloaded node excuses its upstream peers for ever (`082d95d`) | The story of upstream peers that fall behind |
 | It excuses everything (`cbc380b`) | The test with slow senders |
 | A node that suspects its uplink reconciles with one peer, and leaves rebroadcast bodies out (`152db60`) | Both stories of the one honest peer, and that of rebroadcasts on a congested uplink |
-| Not waiting for the parcel to leave; a limit of 32,769 | One story each |
+| Not waiting for the body batch to leave; a limit of 32,769 | One story each |
 | Any send queue that drains is taken to show that the uplink is not the bottleneck | `a_thin_uplink_is_found_though_its_links_take_turns` |
 | An overloaded node excuses each request for 4 s (`9419104`) | **Not by the story of upstream peers that fall behind.** Only the uncommitted one above showed it |
 

@@ -45,7 +45,7 @@ These five took off 12 to 16% together. The first two were not measured apart. S
 - **An open segment has a list and a small hash table for each slice**, not one tree. [One large table](store-index.md)
   had lost to the tree, since it paused to grow and was slow to sort. Small ones do not pause, and are sorted as plain
   numbers. The first version (`e86d220`) shared one list among all slices, and missed the cache gathering a slice's rows.
-  Lists of their own mended that, but lose about as much in copying as they grow: I could not tell the two apart.
+  Lists of their own fixed that, but lose about as much in copying as they grow: I could not tell the two apart.
   The price is memory when slices are nearly empty: by reckoning some 200 B for a slice with one row, against 80.
 - **Bodies read for a peer share the buffer that they were read into.** `e86d220` also stopped hashing them, and with both
   the `reader` threads' samples in user space fell from 489 to 210. I had reasoned that the peer hashes them anyway. A review

@@ -54,4 +54,4 @@ That partition broke its limit of 1.1 bytes received for each gained, both befor
 - Preferring good peers kept choosing the same four that had just failed.
 - A congested node dropped some requested bodies, and took the peer's silence for delivery: 54 of 1,390 reached nobody.
 
-Never mended: the set did not survive a kill, and a peer that requested a transaction and withheld it counted as delivery.
+Never fixed: the set did not survive a kill, and a peer that requested a transaction and withheld it counted as delivery.

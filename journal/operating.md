@@ -53,7 +53,7 @@ misspelled name. `deploy/tests/check.py` starts a node for each fault, and takes
 alerts are raised that way. The other three need many minutes or heavy traffic, and have unit tests, with their series
 looked up in the real Prometheus.
 
-**`verify` changes nothing.** A `--repair` would be a second way to rewrite segments, and a running node already mends
+**`verify` changes nothing.** A `--repair` would be a second way to rewrite segments, and a running node already fixes
 whatever it reads. So the runbook has it read everything.
 
 **Licences** are checked by cargo-deny, which took 201 s of CPU to build without optimising. Its first run found an MPL

@@ -12,7 +12,7 @@ Spies relay honestly and pool what they hear. The share is of their best guess, 
 
 | | 5% spies | For certain | 30% spies | For certain | p99 to the last node |
 |---|---|---|---|---|---|
-| **Three carriers** | 23% | 19% | 70% | 66% | 0.97 s |
+| **Three first-hop peers** | 23% | 19% | 70% | 66% | 0.97 s |
 | Two (`--set node.first_hops=2`) | 17% | 13% | 57% | 51% | 1.05 s |
 | One | 10% | 6% | 39% | 28% | 1.28 s |
 | Flooding, in batches of about 4 s (`--baseline flood`) | 24% | | 66% | | 3.2 s |
@@ -22,11 +22,11 @@ Spies relay honestly and pool what they hear. The share is of their best guess, 
 
 ## Why three
 
-Flooding hides an origin only by random delay. At our speed it hides nothing, and it must take three times as long as we do to hide as much. Two carriers would beat even that,
+Flooding hides an origin only by random delay. At our speed it hides nothing, and it must take three times as long as we do to hide as much. Two first-hop peers would beat even that,
 but [60,000 nodes](mesh.md) have no 0.08 s to spare, and the choice is each origin's own: a node that cares sets the flag, and slows only its own clients.
 
 ## What this does not show
 
 - **A request for a receipt makes a spy certain,** where flooding's spies never know which of their guesses are right.
-- **These spies are passive.** Ones that also claim to have room, or answer late to stand at an uncommon distance, become carriers more often. An origin keeps its
-  carriers while they are prompt, so a spy that is one sees all that the node submits.
+- **These spies are passive.** Ones that also claim to have room, or answer late to stand at an uncommon distance, become first-hop peers more often. An origin keeps its
+  first-hop peers while they are prompt, so a spy that is one sees all that the node submits.

@@ -16,7 +16,7 @@ Only the last was built. The others fail on a case, and not on a number.
 | | |
 |---|---|
 | Give what comes back its old position | It needs no search, but it needs the IDs that were lost. They are in the segment's own index, which a removed file takes along, and which a segment that was never sealed does not have |
-| Refuse children until the node has caught up with its peers | That mends no listing. And a node that stands alone, or whose peers lack the parent too, has caught up at once |
+| Refuse children until the node has caught up with its peers | That fixes no listing. And a node that stands alone, or whose peers lack the parent too, has caught up at once |
 | Hold each descendant back until its parent has been listed | Descendants can be most of the pool, and each stream would have to remember them, across a cursor too |
 | Keep the set of descendants, and refuse only their children | The same size. It would spare unrelated payments a wait that is over in seconds whenever a peer has a copy |
 | **List the parent ahead of its first child** | The table is no larger than what was lost, all streams share it, and the children say what belongs in it, however the parent was lost |

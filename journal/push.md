@@ -14,7 +14,7 @@
 | Nobody | 7.5 B | 1.39 s | |
 | One of a node's two upstream peers | 133 B | 0.59 s | What the other announced first was requested, and then pushed as well |
 | The origin | 7.4 B | 1.20 s | Any peer could send bodies unasked. [Credit](../docs/protocol.md#pushing) has since bounded that |
-| That, and a dial-only node's one upstream peer | 4.1 B | 0.88 s | With pauses, 2.75 s against 1.96. Replacing a silent peer at once, and having the next one replay its last 2 s, has since mended that |
+| That, and a dial-only node's one upstream peer | 4.1 B | 0.88 s | With pauses, 2.75 s against 1.96. Replacing a silent peer at once, and having the next one replay its last 2 s, has since fixed that |
 | Everyone, along one spanning tree | 2.3 B | 0.37 s | 1.4 to 2.5 times the flood's p99 once a node was killed, paused, slow or hostile |
 | The tree, with the flood 0.7 s behind it | 6.6 B | 0.35 s | See below |
 

@@ -70,7 +70,7 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 
 ## What it did not gain
 
-What follows is of `37263ed`. Later entries mend [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](overtaking.md), and say [what each rule buys](ablations.md).
+What follows is of `37263ed`. Later entries fix [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](overtaking.md), and say [what each rule buys](ablations.md).
 
 **Over the whole sweep it passes hardly more runs than the first design did**: 160 of the 240 that finished, against 155 of 244, on the same two seeds. The
 failures have moved. The first design's were mostly in time, and some never healed. The second's are mostly in bytes, and in `busy`

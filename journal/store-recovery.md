@@ -27,7 +27,7 @@ that, but would need a list of epochs. Each run starts a new segment with a much
 
 **Survivors are rewritten in place**, and each record carries the offset that it first had. Appending them to the log
 again would put parents after their children. Punching holes keeps offsets, but at 4 kB for each survivor and only on
-some file systems. Rewriting also mends damage, so there is one mechanism. With a lifetime of a minute, the disk
+some file systems. Rewriting also fixes damage, so there is one mechanism. With a lifetime of a minute, the disk
 peaked at 1.33 times the bodies both with survivors and on a node that joined late:
 
     cargo run --release -p tidewire-store --example fill -- /dev/shm/pool --count 1050000 --ttl-s 60 --paced --far-ahead 0.001

@@ -11,7 +11,7 @@ Only the last was built.
 - *Network namespaces with `tc`, or TUN devices.* Real TCP, headers included, but it needs root and Linux.
 - *Delays inside the node.* Cheap, but then the thing measured is not the thing shipped, and it counts its own bytes.
 - *One forwarding port per listener.* No change to the node, but every dial comes from 127.0.0.1, so the source is unknown
-  and neither a round trip nor a partition can be chosen. A port per pair of nodes mends that until nodes tell each other addresses.
+  and neither a round trip nor a partition can be chosen. A port per pair of nodes fixes that until nodes tell each other addresses.
 - *A SOCKS5 port per node.* Chosen. The port names the source and the request names the destination, addresses mean the
   same to everyone, and `--proxy` is something operators want anyway.
 

@@ -29,7 +29,7 @@ The last row stays, because such a node has no evidence at all, and a node that 
 
 ## The options
 
-**Go by the peers' median**, as Bitcoin Core did until version 27, within 70 minutes of its own clock. It mends a wrong clock
+**Go by the peers' median**, as Bitcoin Core did until version 27, within 70 minutes of its own clock. It fixes a wrong clock
 instead of refusing to work with it. But whoever has most of a node's links could then expire its pool, and a limit on
 the adjustment only limits how early. I did not build it: no measurement would have made that acceptable.
 

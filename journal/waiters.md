@@ -22,7 +22,7 @@ profile, on a machine with a load average of about 60 on 32 cores. Each cell has
 A waiter takes about 22 kB, most of it for its connection.
 
 **The last row misses the 100 ms.** An answer costs the API's thread 16 to 26 µs, and a profile has no one place to blame. So about 5,000 can be answered
-within 100 ms, where the peak admits 700 in that time. With all 10,000 waiting for the same ID, the last heard after 230 to 280 ms. We expected more threads for the API to mend that. But in one round each, the last heard after
+within 100 ms, where the peak admits 700 in that time. With all 10,000 waiting for the same ID, the last heard after 230 to 280 ms. We expected more threads for the API to fix that. But in one round each, the last heard after
 342 ms with four and 396 ms with one, so it keeps one. The measuring program reads all 10,000 answers on the same crowded machine, and may be part of the limit.
 
 ## Who reads the log

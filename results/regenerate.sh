@@ -78,7 +78,7 @@ group_faults() {
 
 group_clocks() { each_real wrong-clocks odd-clocks-clients; }
 
-group_attacks() { each_real hostile siege-turn-withholding; }
+group_attacks() { each_real hostile siege; }
 
 group_tenfold() {
     for rate in 70000 120000; do real "rate-$rate" scenarios/tenfold.toml --rate $rate --duration 20s; done

@@ -79,6 +79,7 @@ fn section(group: &Group, measurements: &[Measurement]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewire_scenario::report::{Report, Verdict};
 
     const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -92,13 +93,16 @@ mod tests {
 
     #[test]
     fn a_run_that_missed_an_aim_is_told_from_one_that_broke_a_promise() {
-        let fleet = measurement::read_all(&Path::new(ROOT).join("results/archive/fleet")).unwrap();
-        let score = |name: &str| {
-            let at = fleet.iter().position(|it| it.name == name).unwrap();
-            tables::score(&fleet[at..=at])
+        let run: Report = serde_json::from_str(include_str!("../../../results/archive/heal/partition.json")).unwrap();
+        let healed_in = |seconds: u32| {
+            let detail = format!("{seconds}.00 s until the backlog was everywhere (limit 15.00 s)");
+            let verdicts = vec![Verdict { promise: "heal".into(), kept: seconds <= 15, detail }];
+            let content = Content::Runs(vec![Report { verdicts, ..run.clone() }]);
+            Measurement { name: "heal".into(), commit: "0".into(), command: None, content }
         };
-        // Two runs, of which the second grew by 20.5% and cost 12.4 B. And a heal of 42.7 s.
-        assert_eq!(score("10000-peak-3000"), ["2", "0", "1"]);
-        assert_eq!(score("10032-partition-2000"), ["1", "**1**", "0"]);
+        let measurements = [9, 20, 25, 31].map(healed_in);
+        assert_eq!(tables::score(&measurements), ["4", "**1**", "2"]);
+        let table = tables::runs(&measurements, &[]);
+        assert!(table.contains("| Missed an aim: `heal`, 25") && table.contains("| **Broke a promise:** `heal`, 31"));
     }
 }

@@ -53,7 +53,7 @@ pub(super) const GROUPS: &[Group] = &[
         "5% of the clients' clocks, or all of them, are wrong by up to 90 s. The aims: 1.2 and 1.6 times the CPU of \
          [the peak](#real-the-peak), and 10 s for the slowest."),
     group("attacks", "Real: attackers", HARD,
-        "Three listeners in ten attack in a mix of [ways](threat-model.md#the-attacks), or 31 of one node's 32 outbound peers turn on it."),
+        "Three listeners in ten attack in a mix of [ways](threat-model.md#the-attacks), or all of one node's peers do but a single outbound one."),
     group("tenfold", "Real: ten times the peak and more", &[DELIVERY, BUSY, DUPLICATES, CPU, MEMORY],
         "The aim is 120,000 tx/s with every promise kept."),
     group("gossipsub", "Real: beside GossipSub", &[FROM_MAKING, DELIVERY, OVERHEAD, CPU, MEMORY],
