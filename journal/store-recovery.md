@@ -27,7 +27,7 @@ that, but would need a list of epochs. Each run starts a new segment with a much
 
 **Survivors are rewritten in place**, and each record carries the offset that it first had. Appending them to the log
 again would put parents after their children. Punching holes keeps offsets, but at 4 kB for each survivor and only on
-some file systems. Rewriting also mends damage, so there is one mechanism. With a lifetime of a minute, the disk
+some file systems. Rewriting also fixes damage, so there is one mechanism. With a lifetime of a minute, the disk
 peaked at 1.33 times the bodies both with survivors and on a node that joined late:
 
     cargo run --release -p tidewire-store --example fill -- /dev/shm/pool --count 1050000 --ttl-s 60 --paced --far-ahead 0.001
@@ -43,7 +43,7 @@ planted 16 defects, one at a time: each sync left out, the gap rule turned eithe
 secret in the checksum, positions reused, a stale summary trusted, a failure forgotten.
 
 The tests caught 14, one of them only by the random test. They missed the folder's sync after a rewrite, and a successful
-write clearing a failure that the compactor (`janitor.rs`) had met. I added tests for those three (`b74737b`), and all 16 are caught now.
+write clearing a failure that the compactor had met. I added tests for those three (`b74737b`), and all 16 are caught now.
 
 Two bugs were found by reading, before the tests existed. A summary counted as current whenever its count matched, so
 losing one transaction and gaining another revived an old one. And a rewritten segment that had lost its index forgot
