@@ -10,6 +10,7 @@ const SMOOTHED_MAX: Duration = Duration::from_millis(1500);
 const LEAST_LIFE: Duration = Duration::from_secs(10);
 /// Time for TCP to notice a lost packet and send it again, and for either process to wait for a core.
 const TIMEOUT_BASE: Duration = Duration::from_millis(500);
+const STANDING_QUEUE_FROM: Duration = Duration::from_millis(50);
 
 /// After RFC 6298 and RFC 9002, but measured above TCP, so that it includes the queues at both ends.
 #[derive(Debug, Clone, Copy)]
@@ -48,6 +49,11 @@ impl RoundTrip {
     /// How long the last answer spent in queues.
     pub fn queue(&self) -> Duration {
         self.latest.saturating_sub(self.least)
+    }
+
+    /// Whether its last few answers have waited for longer than two idle nodes take to wake up.
+    pub fn has_standing_queue(&self) -> bool {
+        self.smoothed > self.least + STANDING_QUEUE_FROM
     }
 
     /// After so long, an answer is late.

@@ -13,6 +13,7 @@ use crate::Instant;
 /// How long deliveries are remembered on a short path. A third of the least round trip is added, which lets the window
 /// open on paths of up to 1.5 s. The usual round trip would not do: a standing queue lengthens that, and would feed itself.
 const MEMORY_BASE: Duration = Duration::from_millis(250);
+const PULL_QUEUE_TARGET: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Window {
@@ -31,8 +32,9 @@ impl Window {
     }
 
     /// The same for a pull, which comes all at once. Counted in full, that would double the window however long it took.
+    /// So it counts the less, the longer it has queued. A backlog thus leaves room for the flood, as LEDBAT does for TCP.
     pub fn pulled(&mut self, now: Instant, first_copies: usize, round_trip: &RoundTrip, took: Duration) {
-        let promptness = (2 * memory(round_trip)).div_duration_f64(took).min(1.0);
+        let promptness = (round_trip.least() * 3 / 2 + PULL_QUEUE_TARGET).div_duration_f64(took).min(1.0);
         self.delivered(now, (first_copies as f64 * promptness.powi(2)).ceil() as usize, round_trip);
     }
 

@@ -65,8 +65,8 @@ impl Prospect {
     pub fn size(self) -> usize {
         match self {
             Self::Nothing => 0,
-            Self::Doubtful { .. } => 2,
-            Self::Surplus(count) | Self::Unlike(count) => (count + count / 8 + 2) as usize,
+            Self::Doubtful { .. } => 1,
+            Self::Surplus(count) | Self::Unlike(count) => (count + count / 8) as usize,
         }
     }
 }

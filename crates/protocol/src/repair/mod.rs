@@ -35,7 +35,7 @@ use tidewire_transaction::Slice;
 
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
-use crate::links::Links;
+use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::pace::Pace;
 use crate::uploads::{Purpose, Uploads};
@@ -52,12 +52,9 @@ use responder::Responder;
 pub(crate) use zones::FLOOD_TIME;
 use zones::{Depth, Zones};
 
-/// What a node's outbound peers may owe between them, at the least, while it is behind. It then competes for their
-/// uplinks with their downstream peers, whose windows have as large a floor.
-const FLOORS_WHILE_BEHIND: usize = 256;
-/// Once pulls bring so many a second, all peers together may owe so many seconds of that in whole slices.
-const SHARED_FROM: f64 = 500.0;
-const SHARED_SECONDS: f64 = 0.75;
+/// What a node's outbound peers may owe between them before they have delivered anything: a sixth of a second of its
+/// traffic, and at least so many. They compete for their uplinks with their downstream peers, whose floor is as large.
+const FLOORS_MIN: usize = 256;
 
 pub(crate) struct Repair {
     zones: Zones,
@@ -149,18 +146,20 @@ impl Repair {
         is_owed_in: impl Fn(Slice) -> bool,
     ) {
         let Parties { context, links, holdings } = parties;
-        let outbound_count = links.outbound_count().max(1);
-        let (rate, owed) = (self.backlog.rate(context.now), links.iter().map(|(_, peer)| peer.repair.owed).sum());
-        let shared_room = (rate > SHARED_FROM).then(|| ((rate * SHARED_SECONDS) as usize).saturating_sub(owed));
-        let Some(peer) = links.get_mut(link).filter(|_| !holdings.is_full() && self.work.allows(link, context.now))
-        else {
+        let now = context.now;
+        let Some(peer) = links.get(link).filter(|_| !holdings.is_full() && self.work.allows(link, now)) else { return };
+        let is_catching_up = self.phase == Phase::CatchingUp && self.backlog.is_real(now);
+        // Inbound peers are seldom probed, so nothing shows that they are prompt.
+        let is_congested = is_catching_up && (!peer.is_outbound() || peer.round_trip().has_standing_queue());
+        let is_better = |other: &Peer| other.repair.owed > 0 && other.repair.earned(now) > peer.repair.earned(now);
+        if is_congested && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
             return;
-        };
-        // With all its peers at their floor, a node still owes itself only a fraction of a second.
-        let floor = (conditions.rate as usize / 200).clamp(8, 64);
-        let is_competing = conditions.has_arrears && peer.is_outbound();
-        let floor = if is_competing { floor.max(FLOORS_WHILE_BEHIND / outbound_count) } else { floor };
-        let terms = Terms { floor, shared_room, pace: conditions.pace, live: self.zones.live(), is_owed_in };
+        }
+        let sharers = if peer.is_outbound() { links.outbound_count() } else { 32 };
+        let floor = ((conditions.rate as usize / 6).max(FLOORS_MIN) / sharers).clamp(8, 64);
+        let (pace, live) = (conditions.pace, self.zones.live());
+        let terms = Terms { floor, is_catching_up, is_congested, sharers, pace, live, is_owed_in };
+        let Some(peer) = links.get_mut(link) else { return };
         holdings.limit_work(self.work.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.work.charge(link, context.now, holdings.take_work());

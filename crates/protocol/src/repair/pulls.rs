@@ -8,10 +8,14 @@
 //!    could deliver each just before, and keep the honest peer's window shut. What the flood has just missed waits
 //!    that long only for a pull that is delivering.
 //! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
-//!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window, if
-//!    all together owe little, and otherwise waits. That does not hold up what the flood has missed, or what is overdue.
+//!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window.
+//!    That is not for what the flood has just missed, or what is overdue, which another peer may be sending too.
 //! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
-//!    something new may cost a kilobyte a second, and less in a catch-up, when nearly every peer has fewer of something.
+//!    something new may cost a kilobyte a second.
+//! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
+//!    which makes more to pull. So a peer whose answers wait is asked nothing on a doubt, and nothing at all while
+//!    [`SUPPLIERS_MAX`] that deliver more are being pulled from. Others cannot make a peer's answers wait, short of
+//!    overloading the node.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
 //! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
@@ -22,6 +26,7 @@
 //!
 //! [window]: crate::measure::Window
 
+mod draft;
 mod source;
 
 use std::cmp::Reverse;
@@ -41,6 +46,7 @@ use crate::wire::{Outcome, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use source::{Open, Source};
 
+pub(super) const SUPPLIERS_MAX: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
@@ -68,8 +74,12 @@ pub(super) struct Pulls {
 pub(super) struct Terms<F> {
     /// What a peer may owe that has delivered nothing.
     pub floor: usize,
-    /// In a catch-up that is under way, how much more all peers together may owe.
-    pub shared_room: Option<usize>,
+    /// Pulls are bringing more than a liar could make up for nothing.
+    pub is_catching_up: bool,
+    /// In such a catch-up, this peer's answers wait in a queue, at either end.
+    pub is_congested: bool,
+    /// Among how many peers what is granted unearned is shared.
+    pub sharers: usize,
     pub pace: Pace,
     /// The slices that are the flood's.
     pub live: SliceRange,
@@ -136,7 +146,7 @@ impl Pulls {
         if terms.pace != Pace::Behind {
             candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
-        let Some((pull, open)) = source.compose(context, holdings, peer, candidates, (room, terms.shared_room)) else {
+        let Some((pull, open)) = source.compose(context, holdings, peer, candidates, (room, terms)) else {
             return;
         };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
@@ -193,7 +203,6 @@ impl Pulls {
     /// Runs down the patience of the claims that wait. Returns the peers that have any, the best first.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
-        let outbound_count = links.outbound_count();
         self.progress.tick(now);
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         for (&link, source) in &mut self.sources {
@@ -204,7 +213,6 @@ impl Pulls {
                     source.failed_at = open.is_promising.then_some(now).or(source.failed_at);
                 }
             }
-            source.outbound_count = outbound_count;
             source.claims.retain(|&slice, claim| {
                 if self.busy.contains_key(&slice) || is_owed_in(slice) {
                     claim.waited += elapsed;

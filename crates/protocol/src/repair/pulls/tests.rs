@@ -31,7 +31,15 @@ impl Node {
     /// Returns the ages of the slices that a peer is now asked for.
     fn pull(&mut self, link: LinkId) -> Vec<u64> {
         let live = SliceRange::of_slice(slice_before(0));
-        let terms = Terms { floor: FLOOR, shared_room: None, pace: self.pace, live, is_owed_in: |_| false };
+        let terms = Terms {
+            floor: FLOOR,
+            is_catching_up: false,
+            is_congested: false,
+            sharers: 32,
+            pace: self.pace,
+            live,
+            is_owed_in: |_| false,
+        };
         let Bench { context, links, holdings } = &mut self.bench;
         self.pulls.advance(context, holdings, (link, links.get_mut(link).unwrap()), &terms);
         let slices = self.bench.sent().into_iter().flat_map(|(_, message)| match message {

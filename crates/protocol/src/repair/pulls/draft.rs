@@ -1,0 +1,56 @@
+//! A pull that is being put together.
+
+use tidewire_transaction::Slice;
+
+use crate::Salt;
+use crate::repair::claim::{Claim, STUFFED_LIMIT};
+use crate::wire::{Description, Held, MESSAGE_SIZE_MAX, Pull};
+
+/// What a pull may bring beyond what is expected. Allowed for each slice, it would keep a window from opening on a
+/// backlog that is spread thin, since only what comes earns any.
+const SLACK: usize = 2;
+
+pub(super) struct Draft {
+    pub salt: Salt,
+    /// How many transactions its slices are expected to bring.
+    pub expected: usize,
+    pub has_stuffed: bool,
+    insists: bool,
+    bytes: usize,
+    slices: Vec<(Held, Claim)>,
+}
+
+impl Draft {
+    pub fn new(salt: Salt) -> Self {
+        Self { salt, expected: 0, has_stuffed: false, insists: false, bytes: 0, slices: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slices.is_empty()
+    }
+
+    /// Whether a claim can share this pull. One that is stuffed, or half way through its pages, goes alone.
+    pub fn takes(&self, claim: &Claim, is_stuffed: bool) -> bool {
+        let goes_alone = is_stuffed || self.has_stuffed || claim.paging.is_some();
+        let has_room = self.slices.len() < Pull::SLICES_MAX && self.bytes <= MESSAGE_SIZE_MAX / 2;
+        self.is_empty() || has_room && !goes_alone && claim.was_refused == self.insists
+    }
+
+    pub fn add(&mut self, held: Held, claim: Claim, is_stuffed: bool) {
+        let (Description::Sketch(words) | Description::Filter(_, words)) = &held.description;
+        self.bytes += 8 + 4 * words.len();
+        self.expected += claim.gain as usize;
+        (self.insists, self.has_stuffed) = (claim.was_refused, is_stuffed);
+        self.slices.push((held, claim));
+    }
+
+    /// The pull, for at most `room` transactions, and its claims in the same order.
+    pub fn finish(mut self, room: usize) -> Option<(Pull, Vec<(Slice, Claim)>)> {
+        let limit = room.min(self.expected + SLACK).max(if self.has_stuffed { STUFFED_LIMIT } else { 0 });
+        self.slices.sort_unstable_by_key(|(held, _)| held.slice);
+        let pair = |(held, claim): (Held, Claim)| ((held.slice, claim), held);
+        let (claims, slices): (Vec<_>, _) = self.slices.into_iter().map(pair).unzip();
+        let pull = Pull { limit: limit as u64, insists: self.insists, salt: self.salt, slices };
+        (!claims.is_empty()).then_some((pull, claims))
+    }
+}
