@@ -24,7 +24,8 @@ const TWINS_MAX: usize = 4;
 /// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
 /// Ten times the peak stays below it.
 const CROWDED_FROM: usize = 8192;
-/// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much.
+/// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
+/// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
 const ROWS_PER_RECORD_MAX: usize = 8;
 
 /// One arrival of a transaction.
@@ -185,7 +186,7 @@ impl Seen {
         *count -= 1;
         if *count == 0 {
             entry.remove();
-        } else if rows.len() > ROWS_PER_RECORD_MAX * *count {
+        } else if rows.len() > (ROWS_PER_RECORD_MAX * *count).min(CROWDED_FROM + *count * 3 / 2) {
             rows.retain(|(_, number)| (number.wrapping_sub(self.first) as usize) < self.records.len());
             rows.shrink_to_fit(|(tag, _)| self.hasher.hash_one(tag));
         }

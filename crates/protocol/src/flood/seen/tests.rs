@@ -92,3 +92,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_table_of_a_slice_that_is_stuffed_without_end_stays_small() {
+    let (mut seen, per_second) = (Seen::new(NAMING, FixedState::with_seed(1)), 4000u64);
+    for number in 0..100 * per_second {
+        let mut id = TransactionId { created_ms: 0, hash: [0; 32] };
+        id.hash[..8].copy_from_slice(&number.to_le_bytes());
+        seen.add(&id, Holder::default());
+        if number % per_second == 0 {
+            seen.tick(at(1000 * number / per_second));
+        }
+        assert!(seen.tables[&Slice(0)].rows.len() <= CROWDED_FROM + 2 * seen.records.len());
+    }
+}
