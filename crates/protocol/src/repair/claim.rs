@@ -2,7 +2,8 @@
 //!
 //! The difference is estimated from the two counts and one sampled transaction. If the sample is held, the difference
 //! is about the gap between the counts, and a sketch of that size finds it. If not, the sets have little in common, and a
-//! filter is cheaper. A sketch that does not decode is followed by a filter, which cannot fail.
+//! filter is cheaper. A sketch that does not decode is followed by a filter, which cannot fail. In a large slice a
+//! filter takes kilobytes, so sketches of growing size are tried first.
 //!
 //! A stuffed slice is different, since every pull reads all of it, and a filter takes a pull for each page. So it gets a
 //! generous sketch, and then the largest there is, before it comes to that.
@@ -17,7 +18,10 @@ use crate::wire::{Description, Outcome, Page, SliceFingerprint};
 use crate::{Instant, Key, Pool, Salt, Unreadable};
 
 /// Syndromes beyond the gap between the counts: for two more differences on each side, and one to spare.
-const SYNDROMES_EXTRA: u64 = 5;
+const SYNDROMES_EXTRA: usize = 5;
+/// In a slice of more than this, which the peak does not fill, a sketch is worth trying at a third of a filter's bytes.
+const LARGE_FROM: usize = 768;
+pub(super) const MEMBERS_PER_SYNDROME_MIN: usize = 4;
 /// The differences that each part of a stuffed slice's sketch is meant for. Chance deals some parts more.
 const DIFFERENCES_PER_PART: usize = Description::SYNDROMES_MAX / 2;
 const PARTS_EXTRA: usize = 4;
@@ -191,9 +195,17 @@ impl Claim {
 
     /// How many syndromes to send, or `None` for a filter.
     fn capacity(&self, prospect: Prospect, held: usize) -> Option<usize> {
-        let (Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap }) = prospect else { return None };
-        let capacity = (gap + gap / 8 + SYNDROMES_EXTRA) as usize;
-        (self.failed_sketches == 0 && capacity <= Description::SYNDROMES_MAX.min(held * 2 / 3)).then_some(capacity)
+        let (gap, is_estimated) = match prospect {
+            Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } => (gap as usize, true),
+            _ => (held.abs_diff(self.theirs.whole.count as usize), false),
+        };
+        let fitting = gap.saturating_add(gap / 8 + SYNDROMES_EXTRA);
+        if is_estimated && self.failed_sketches == 0 && fitting <= Description::SYNDROMES_MAX.min(held * 2 / 3) {
+            return Some(fitting);
+        }
+        let parts = (gap / DIFFERENCES_PER_PART + 1).saturating_mul(1 << (2 * self.failed_sketches.saturating_sub(1)));
+        let capacity = parts.saturating_mul(Description::SYNDROMES_MAX);
+        (held > LARGE_FROM && capacity <= held / MEMBERS_PER_SYNDROME_MIN).then_some(capacity)
     }
 
     fn stuffed_capacity(&self, prospect: Prospect) -> Option<usize> {

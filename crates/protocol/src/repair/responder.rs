@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
+use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::sketcher::Sketcher;
 use super::zones::Zones;
 use crate::context::Context;
@@ -103,11 +104,7 @@ fn lacking(
             let is_lacking = |element| page.contains(element) && held.binary_search(&element).is_err();
             earliest(holdings, slice, count, |entry| is_lacking(element(entry))).map(Some)
         }
-        Description::Sketch(syndromes)
-            if syndromes.len() > Description::SYNDROMES_MAX && !holdings.is_stuffed(slice) =>
-        {
-            Ok(None)
-        }
+        Description::Sketch(syndromes) if syndromes.len() > syndromes_max(holdings, slice) => Ok(None),
         Description::Sketch(syndromes) => {
             holdings.add_work(price::SYNDROME * syndromes.len() as u64);
             let mut sketcher = Sketcher::new(syndromes);
@@ -116,6 +113,12 @@ fn lacking(
             earliest(holdings, slice, count, |entry| difference.binary_search(&element(entry)).is_ok()).map(Some)
         }
     }
+}
+
+/// The largest sketch that is worth decoding. The sender may hold twice as much.
+fn syndromes_max(holdings: &mut Holdings<impl Pool>, slice: Slice) -> usize {
+    let fitting = 2 * holdings.pool.count(slice) as usize / MEMBERS_PER_SYNDROME_MIN;
+    if holdings.is_stuffed(slice) { usize::MAX } else { fitting.max(Description::SYNDROMES_MAX) }
 }
 
 /// Of a slice's entries that are wanted, the `count` that were admitted first, so that parents go before their children.

@@ -40,6 +40,16 @@ fn a_small_gap_is_sketched_and_a_sketch_that_fails_is_followed_by_one_filter() {
 }
 
 #[test]
+fn a_large_slice_gets_larger_sketches_for_as_long_as_those_are_much_cheaper_than_a_filter() {
+    let (mut claim, mut ours, mut sizes) = (claim_of(0..3003), holding(0..3000), Vec::new());
+    while let Description::Sketch(syndromes) = describe(&mut claim, &mut ours, Prospect::Surplus(3)) {
+        sizes.push(syndromes.len());
+        assert!(claim.conclude(Outcome::Undecodable, at(0)));
+    }
+    assert_eq!(sizes, [8, 64, 256]);
+}
+
+#[test]
 fn a_refusal_is_tried_once_more_and_later() {
     let mut claim = claim_of(0..1);
     assert!(claim.conclude(Outcome::Refused, at(7)) && claim.was_refused && claim.ripe_at == at(7));
