@@ -132,7 +132,7 @@ impl Pulls {
         let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
         let Some(source) = self.sources.get_mut(&link) else { return };
         if terms.pace != Pace::Behind {
-            candidates.sort_by_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
+            candidates.sort_by_cached_key(|slice| !source.claims[slice].is_newest || self.busy.contains_key(slice));
         }
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, (room, terms.shared_room)) else {
             return;
