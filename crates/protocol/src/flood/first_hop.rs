@@ -7,6 +7,7 @@
 //!    While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
+//!    The links that were given much are closed, and what they were carrying is divided among the rest.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
 //!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
 
@@ -65,9 +66,10 @@ struct Sent {
     receipt: Receipt,
     batch: Batch,
     at: Instant,
+    /// The same time, on the [uplink's clock](Uplink::heard_for).
+    heard_for: Duration,
     told: Vec<(LinkId, Instant)>,
     is_piece: bool,
-    has_left: bool,
     is_confirmed: bool,
 }
 
@@ -111,9 +113,9 @@ impl FirstHop {
                 receipt,
                 batch,
                 at: now,
+                heard_for: self.uplink.heard_for,
                 told: Vec::new(),
                 is_piece: pieces > 1,
-                has_left: false,
                 is_confirmed: false,
             };
             dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
@@ -129,15 +131,11 @@ impl FirstHop {
         let at = usize::from(receipt.0.wrapping_sub(first.0));
         let Some(sent) = self.batches.get_mut(at) else { return };
         let Some(&(_, told_at)) = sent.told.iter().find(|(told, _)| *told == link) else { return };
-        sent.is_confirmed = true;
-        let flowed_at = if sent.is_piece { self.uplink.flowed_at } else { self.uplink.flowed_at.max(sent.at) };
-        // A link keeps its order, so what went before is not waiting for the uplink either, even if it gets no receipt.
-        let is_ahead = |&(told, at): &(LinkId, Instant)| told == link && at <= told_at;
-        for sent in self.batches.range_mut(..=at).filter(|sent| !sent.has_left && sent.told.iter().any(is_ahead)) {
-            sent.has_left = true;
+        if !std::mem::replace(&mut sent.is_confirmed, true) {
             self.uplink.queued -= size_of(&sent.batch);
             self.uplink.left.add(now, size_of(&sent.batch));
         }
+        let flowed_at = if sent.is_piece { self.uplink.flowed_at } else { self.uplink.flowed_at.max(sent.at) };
         if now - told_at <= patience(peer) {
             (self.unanswered_since, self.uplink.flowed_at) = (None, flowed_at);
             let is_searching = self.carriers.len() <= 1;
@@ -173,12 +171,12 @@ impl FirstHop {
         fanout: usize,
     ) -> Vec<Dispatch> {
         let is_limited = self.uplink.is_limited(now);
-        let is_queued = |sent: &Sent| is_limited && !sent.has_left;
+        let is_queued = |sent: &Sent| is_limited && !sent.is_confirmed;
         while let Some(old) =
             self.batches.pop_front_if(|sent| now - sent.at > if is_queued(sent) { QUEUED_FOR } else { REBROADCAST_FOR })
         {
-            self.uplink.queued -= if old.has_left { 0 } else { size_of(&old.batch) };
             if !old.is_confirmed {
+                self.uplink.queued -= size_of(&old.batch);
                 (self.stranded, self.stranded_at) = (self.stranded + old.batch.len(), now);
             }
         }
@@ -192,21 +190,28 @@ impl FirstHop {
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
                 links.get(link).is_none_or(|peer| {
-                    now - at > QUEUED_FOR / 2 || may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now))
+                    now - at > QUEUED_FOR / 4 || may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now))
                 })
             };
             !sent.is_confirmed && sent.told.iter().all(is_lost)
         };
-        if !self.batches.iter().any(is_due) {
-            return Vec::new();
+        let due: Vec<_> = (0..self.batches.len()).filter(|&at| is_due(&self.batches[at])).collect();
+        let repeat = |at: usize| {
+            self.choose_carriers(now, links, upstream, fanout);
+            let sent = &mut self.batches[at];
+            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link))?;
+            Some(sent.tell(other, now, true))
+        };
+        due.into_iter().filter_map(repeat).collect()
+    }
+
+    /// Whether the uplink has just been found thin. If so, what is sent next goes to each peer in turn.
+    pub(super) fn take_alarm(&mut self) -> bool {
+        let is_alarmed = std::mem::take(&mut self.uplink.is_newly_limited);
+        if is_alarmed {
+            self.unanswered_since = Some(Instant::default());
         }
-        self.choose_carriers(now, links, upstream, fanout);
-        let mut dispatches = Vec::new();
-        for sent in self.batches.iter_mut().filter(|sent| is_due(sent)) {
-            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link));
-            dispatches.extend(other.map(|carrier| sent.tell(carrier, now, true)));
-        }
-        dispatches
+        is_alarmed
     }
 
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.
@@ -229,8 +234,11 @@ impl FirstHop {
     /// If what was sent since the uplink last flowed is overdue, how long the oldest has waited, and how large it all is.
     fn stall(&self, now: Instant, links: &Links) -> Option<(Duration, usize)> {
         let since = self.batches.iter().rev().take_while(|sent| sent.at > self.uplink.flowed_at);
-        let since = since.filter(|sent| !sent.told.is_empty());
-        let waited = Some(now - since.clone().last()?.at).filter(|&waited| is_long(waited, links))?;
+        // What first went only to peers that have since fallen silent says nothing of the uplink.
+        let is_alive = |&(link, at): &(LinkId, Instant)| links.get(link).is_some_and(|peer| !peer.is_silent(at, now));
+        let since = since.filter(|sent| sent.told.iter().filter(|(_, at)| *at == sent.at).any(is_alive));
+        let waited =
+            Some(self.uplink.heard_for - since.clone().last()?.heard_for).filter(|&waited| is_long(waited, links))?;
         Some((waited, since.map(|sent| size_of(&sent.batch)).sum()))
     }
 
@@ -257,7 +265,9 @@ impl FirstHop {
                 .is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
         };
         let failed: Vec<_> = self.carriers.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
-        let fanout = if is_late || self.uplink.is_limited(now) { fanout.min(1) } else { fanout };
+        // With a single copy, the link to the upstream peer is better kept clear for the node's own requests.
+        let (fanout, upstream) =
+            if is_late || self.uplink.is_limited(now) { (fanout.min(1), None) } else { (fanout, upstream) };
         self.carriers.truncate(fanout);
         while self.carriers.len() < fanout {
             let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);
@@ -269,7 +279,7 @@ impl FirstHop {
             self.tried = outbound.min_by_key(|&link| (Some(link) <= self.tried, link)).or(self.tried);
             let next = self.tried.filter(|link| is_late && is_new(link) && links.get(*link).is_some());
             let choice = upstream
-                .filter(|&link| !is_late && is_new(&link) && links.get(link).is_none_or(is_fit))
+                .filter(|&link| is_new(&link) && links.get(link).is_none_or(is_fit))
                 .or(next)
                 .or(latest.map(|(link, _)| link));
             let Some(link) =

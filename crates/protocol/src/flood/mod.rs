@@ -54,8 +54,6 @@ pub(crate) struct Flood {
     outbox: Outbox,
     requests: Requests,
     credit: Credit,
-    /// The neighbours that were last sent a batch.
-    streamed_to: Vec<LinkId>,
     /// Peers that have broken a rule by not reading, for the owner to take and close.
     pub violators: Vec<(LinkId, Violation)>,
 }
@@ -69,10 +67,10 @@ pub(crate) struct Sender<'a> {
 
 impl Flood {
     pub fn new(context: &mut Context, naming: Naming) -> Self {
-        let (downstream, stream, first_hop, outbox, credit, streamed_to, violators) = Default::default();
+        let (downstream, stream, first_hop, outbox, credit, violators) = Default::default();
         let seen = Seen::new(naming, context.new_hasher());
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
-        Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, streamed_to, violators }
+        Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, violators }
     }
 
     // What comes in.
@@ -174,7 +172,8 @@ impl Flood {
         number: u16,
         selection: &Selection,
     ) -> Result<(), Violation> {
-        sender.uploads.add(sender.context, link, Purpose::Request, self.outbox.requested(link, number, selection))
+        let entries = self.outbox.requested(sender.context.now, link, number, selection);
+        sender.uploads.add(sender.context, link, Purpose::Request, entries)
     }
 
     pub fn reannounce(&mut self, sender: &mut Sender, link: LinkId, number: u16) {
@@ -211,9 +210,11 @@ impl Flood {
         self.seen.untrack(link);
     }
 
-    /// The links that may have much of the flood queued on them. Only closing them takes back what TCP has been given.
-    pub fn take_back(&mut self) -> Vec<LinkId> {
-        std::mem::take(&mut self.streamed_to)
+    /// The links to close if the uplink has just been found thin, since nothing else takes back what TCP has been given.
+    /// It is never all of them.
+    pub fn take_back(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
+        let most = if self.first_hop.take_alarm() { links.iter().count().saturating_sub(1) } else { 0 };
+        self.outbox.loaded(now).take(most).collect()
     }
 
     pub fn dismiss_downstream(&mut self, context: &mut Context) {
@@ -352,8 +353,7 @@ impl Flood {
         let batches = self.stream.flush(now);
         // On a thin uplink, the node's own submissions are all that it can afford to send.
         if !self.first_hop.uplink.is_limited(now) {
-            self.streamed_to = self.downstream.links().chain(self.upstream.links()).collect();
-            for link in self.streamed_to.clone() {
+            for link in self.downstream.links().chain(self.upstream.links()).collect::<Vec<_>>() {
                 batches.iter().for_each(|batch| self.stream_to(sender, link, batch, true));
             }
         }

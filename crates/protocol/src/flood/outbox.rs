@@ -7,6 +7,7 @@ use tidewire_transaction::{Entry, Slice};
 
 use super::Sighting;
 use crate::context::{Context, Violation};
+use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message, ShortId};
@@ -16,6 +17,9 @@ use crate::{Instant, LinkId, Message, ShortId};
 const ANNOUNCED_FOR: Duration = Duration::from_secs(6);
 /// Far fewer than the 16 bits of a request can tell apart.
 const ANNOUNCEMENTS_MAX: usize = 4096;
+/// A link is loaded if it has been given so much in the time that it takes to find an uplink thin.
+const LOADED_BYTES: f64 = 32_000.0;
+const LOADED_FOR: Duration = Duration::from_secs(4);
 
 /// Transactions that are passed on together, in the order of their admission. All links share one copy.
 pub(super) type Batch = Arc<[Item]>;
@@ -46,13 +50,14 @@ pub(super) struct Outbox {
     links: BTreeMap<LinkId, Outlet>,
 }
 
-#[derive(Default)]
 struct Outlet {
     announced: VecDeque<Announced>,
     /// The number of the first of those.
     first: u16,
     pushed: u64,
     credit: u64,
+    /// The bytes of the bodies that it has been given.
+    given: Rate,
 }
 
 struct Announced {
@@ -80,6 +85,7 @@ impl Outbox {
             let entries: Vec<_> = pushed.map(|at| batch[usize::from(at)].entry).collect();
             outlet.pushed += entries.len() as u64;
             if !entries.is_empty() {
+                outlet.give(context.now, &entries);
                 uploads.add(context, link, Purpose::Push(receipt), entries)?;
             }
         }
@@ -91,11 +97,18 @@ impl Outbox {
     }
 
     /// What a peer has asked for. That is nothing if it asks too late.
-    pub fn requested(&mut self, link: LinkId, number: u16, selection: &Selection) -> Vec<Entry> {
-        let announced = self.links.get_mut(&link).and_then(|outlet| outlet.find(number));
-        let Some(Announced { batch, places, .. }) = announced else { return Vec::new() };
+    pub fn requested(&mut self, now: Instant, link: LinkId, number: u16, selection: &Selection) -> Vec<Entry> {
+        let Some(outlet) = self.links.get_mut(&link) else { return Vec::new() };
+        let Some(Announced { batch, places, .. }) = outlet.find(number) else { return Vec::new() };
         let taken = selection.apply(places.iter_mut()).map(|at| std::mem::replace(at, TAKEN));
-        taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect()
+        let entries: Vec<_> = taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect();
+        outlet.give(now, &entries);
+        entries
+    }
+
+    /// The links on which, if the uplink is thin, TCP may have seconds of the flood queued.
+    pub fn loaded(&self, now: Instant) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(move |(_, outlet)| outlet.given.count(now) > LOADED_BYTES).map(|(&link, _)| link)
     }
 
     /// Replaces what is left of an announcement by one with wide tags. That one is not replaced in its turn.
@@ -128,7 +141,17 @@ impl Outbox {
     }
 }
 
+impl Default for Outlet {
+    fn default() -> Self {
+        Self { announced: VecDeque::new(), first: 0, pushed: 0, credit: 0, given: Rate::new(LOADED_FOR) }
+    }
+}
+
 impl Outlet {
+    fn give(&mut self, now: Instant, entries: &[Entry]) {
+        self.given.add(now, entries.iter().map(|entry| entry.size as usize).sum());
+    }
+
     fn announce(
         &mut self,
         context: &mut Context,

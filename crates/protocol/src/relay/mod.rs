@@ -258,8 +258,8 @@ impl<P: Pool> Relay<P> {
         if let Some(strain) = self.admission.tick(&mut self.context, &self.links, self.pace.is_strained(load), load) {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
         }
-        if self.flood.first_hop().uplink.is_limited(now) {
-            self.flood.take_back().into_iter().for_each(|link| self.close(link, Some(CloseReason::Congested)));
+        for link in self.flood.take_back(now, &self.links) {
+            self.close(link, Some(CloseReason::Congested));
         }
         if !self.is_available() {
             self.flood.dismiss_downstream(&mut self.context);

@@ -109,3 +109,20 @@ fn clients_are_turned_away_only_if_peers_answer_and_none_gives_receipts() {
     assert!(!turns_clients_away(true, |_| false));
     assert!(!turns_clients_away(false, |link| link == ALICE));
 }
+
+#[test]
+fn no_cut_passes_for_a_thin_uplink_however_long_the_last_answers_take_or_short_it_is() {
+    let cuts: [fn(u32) -> bool; 2] = [|step| step >= 5, |step| step % 10 != 0];
+    for is_cut in cuts {
+        let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+        for step in 0..30 {
+            submit(&bench, &mut first_hop, 100_000);
+            if !is_cut(step) {
+                first_hop.uplink.answered(bench.now());
+            }
+            bench.pass(STEP);
+            tick(&bench, &mut first_hop);
+            assert!(!first_hop.uplink.is_limited(bench.now()), "at step {step}");
+        }
+    }
+}

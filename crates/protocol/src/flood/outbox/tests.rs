@@ -40,9 +40,9 @@ fn a_selection_follows_the_order_of_the_short_ids_and_brings_nothing_twice() {
     let Announcement { short_ids, checksum, .. } = send(&mut outbox, &batch, None).1.unwrap();
     assert!(short_ids.is_sorted());
     assert_eq!(checksum, batch.iter().fold(0, |sum, item| sum ^ NAMING.long_id(&item.entry.id)));
-    let asked = outbox.requested(ALICE, 0, &Selection::of_places(&[2, 7], 10));
+    let asked = outbox.requested(Instant::default(), ALICE, 0, &Selection::of_places(&[2, 7], 10));
     assert_eq!(asked.iter().map(|it| NAMING.short_id(&it.id)).collect::<Vec<_>>(), [short_ids[2], short_ids[7]]);
-    assert_eq!([(); 2].map(|()| outbox.requested(ALICE, 0, &ALL).len()), [8, 0]);
+    assert_eq!([(); 2].map(|()| outbox.requested(Instant::default(), ALICE, 0, &ALL).len()), [8, 0]);
 }
 
 #[test]
@@ -52,16 +52,19 @@ fn numbers_go_on_across_what_is_forgotten_and_wrap() {
     send(&mut outbox, &batch, None);
     outbox.tick(Bench::new(0).now() + 2 * ANNOUNCED_FOR, false);
     send(&mut outbox, &batch, None);
-    assert_eq!([u16::MAX, 1, 0].map(|number| outbox.requested(ALICE, number, &ALL).len()), [0, 0, 1]);
+    assert_eq!(
+        [u16::MAX, 1, 0].map(|number| outbox.requested(Instant::default(), ALICE, number, &ALL).len()),
+        [0, 0, 1]
+    );
 }
 
 #[test]
 fn the_rest_of_an_announcement_is_repeated_by_wide_tags_but_only_once() {
     let (mut bench, mut outbox, batch) = (Bench::new(1), Outbox::default(), items(10).into());
     send(&mut outbox, &batch, None);
-    outbox.requested(ALICE, 0, &Selection::of_places(&[2, 7], 10));
+    outbox.requested(Instant::default(), ALICE, 0, &Selection::of_places(&[2, 7], 10));
     [0, 0, 1].into_iter().for_each(|number| outbox.reannounce(&mut bench.context, ALICE, NAMING, number));
     let [(_, Message::Announce(repeat))] = &bench.sent()[..] else { panic!("one announcement is due") };
     assert!(repeat.short_ids.iter().all(|it| Naming::is_wide(it.tag)));
-    assert_eq!([0, 1].map(|number| outbox.requested(ALICE, number, &ALL).len()), [0, 8]);
+    assert_eq!([0, 1].map(|number| outbox.requested(Instant::default(), ALICE, number, &ALL).len()), [0, 8]);
 }
