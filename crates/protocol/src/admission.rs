@@ -6,12 +6,13 @@
 //! 1. A node that cannot keep up with the flood tells its peers that it **is behind**.
 //! 2. A listener tells its peers that it **sees overload** if it is behind itself, or from when a third of the netgroups
 //!    that have dialled it are until few are. Those are strangers, so something must bear them out: the flood has surged,
-//!    they are pulling, or the listener's own line or processor has a standing queue.
-//! 3. A node **shuts its door** while three in four of its outbound peers see overload, if it has lately seen some sign of
-//!    that itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind. One vote is
+//!    or they are pulling.
+//! 3. A node **shuts its door** while three in four of its outbound peers see overload, if it has lately had some [`Symptom`]
+//!    itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind. One vote is
 //!    never enough: a lone peer that is slow shuts the [first hop's](crate::flood) window.
-//! 4. It reopens for a share of the time, which is the smaller the longer it was shut, and soon doubles. That is TCP's
-//!    slow start, on a share and not a rate, so nothing depends on how many nodes there are or on which have clients.
+//! 4. It reopens for a share of the time, which is the smaller the longer it was shut, and then keeps doubling. That is
+//!    TCP's slow start. The share moves against the number of submissions, so a node with many clients holds a rate, and
+//!    opens as soon as they relent. One with few holds a share, so nothing depends on how many nodes there are.
 //!
 //! The thresholds are sticky so that all doors shut and open together. Clients that are turned away try elsewhere, so
 //! a few doors that stayed open would let in the whole load.
@@ -24,14 +25,14 @@ use crate::Instant;
 use crate::context::Context;
 use crate::links::Links;
 use crate::measure::Rate;
+use crate::pace::{Load, Symptom};
 use crate::wire::Strain;
 
 /// The flood has surged if it is this much above its average over this time.
 const SURGE: f64 = 1.2;
 const AVERAGED_OVER: Duration = Duration::from_secs(5);
-/// Peers are pulling, or the flood is failing this node, if pulls are this share of what it admits.
+/// Peers are pulling if they take this share of what the node admits.
 const SERVED_SHARE: f64 = 0.05;
-const PULLED_SHARE: f64 = 0.25;
 /// One in so many diallers that are behind start a listener's alarm, and keep it going.
 const ALARM_FROM_ONE_IN: usize = 3;
 const ALARM_UNTIL_ONE_IN: usize = 6;
@@ -39,8 +40,10 @@ const ALARM_UNTIL_ONE_IN: usize = 6;
 const SIGN_LIFE: Duration = Duration::from_secs(20);
 /// The door's share halves in so long while it is shut, and doubles in so long afterwards.
 const HALVES_IN: Duration = Duration::from_millis(2800);
-const DOUBLES_IN: Duration = Duration::from_millis(1200);
+const DOUBLES_IN: Duration = Duration::from_millis(2500);
 const SHARE_MIN: f64 = 1.0 / 256.0;
+/// Submissions a second that are added to those counted, since fewer say nothing of the load.
+const DEMAND_MIN: f64 = 1.0;
 
 pub(crate) struct Admission {
     /// What the node last told its peers.
@@ -58,40 +61,27 @@ struct Door {
     /// The seconds for which it has been shut beyond its share.
     owed: f64,
     moved_at: Instant,
-}
-
-/// How the node itself is doing.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Load {
-    /// In transactions a second: what it admits, the part of that which pulls bring, and what peers pull from it.
-    pub admitted: f64,
-    pub pulled: f64,
-    pub served: f64,
-    pub is_lagging: bool,
-}
-
-impl Load {
-    pub fn is_catching_up(&self) -> bool {
-        self.pulled > PULLED_SHARE * self.admitted
-    }
+    /// What clients submit, accepted or not, and how many a second that was when it last moved.
+    submitted: Rate,
+    demand: f64,
 }
 
 impl Admission {
     pub fn new() -> Self {
-        let (strain, concurs_until, moved_at) = Default::default();
-        let door = Door { share: 1.0, is_open: true, owed: 0.0, moved_at };
+        let (strain, concurs_until, moved_at, submitted) = Default::default();
+        let door = Door { share: 1.0, is_open: true, owed: 0.0, moved_at, submitted, demand: DEMAND_MIN };
         Self { strain, admitted: Rate::new(AVERAGED_OVER), concurs_until, door }
     }
 
     /// Returns what to tell the peers, if that has changed.
-    pub fn tick(&mut self, context: &mut Context, links: &Links, is_behind: bool, load: Load) -> Option<Strain> {
-        let (now, has_queue) = (context.now, links.has_standing_queue());
+    pub fn tick(&mut self, context: &mut Context, links: &Links, symptom: Symptom, load: Load) -> Option<Strain> {
+        let (now, is_behind) = (context.now, symptom == Symptom::Severe);
         let has_surged = load.admitted > SURGE * self.admitted.per_second(now);
-        let is_borne_out = has_surged || has_queue || load.served > SERVED_SHARE * load.admitted;
+        let is_borne_out = has_surged || load.served > SERVED_SHARE * load.admitted;
         let one_in = if self.strain.sees_overload { ALARM_UNTIL_ONE_IN } else { ALARM_FROM_ONE_IN };
         let strain =
             Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links, one_in) };
-        if strain.sees_overload || has_queue || load.is_lagging || load.is_catching_up() {
+        if strain.sees_overload || symptom != Symptom::None {
             self.concurs_until = now + SIGN_LIFE;
         }
         let votes = links.outbound().filter(|(_, peer)| peer.strain.sees_overload).count();
@@ -103,6 +93,11 @@ impl Admission {
         self.door.is_open
     }
 
+    /// A client has submitted a transaction, whatever the answer.
+    pub fn submitted(&mut self, now: Instant) {
+        self.door.submitted.add(now, 1);
+    }
+
     /// So many have entered the pool, from any source.
     pub fn admitted(&mut self, now: Instant, count: usize) {
         self.admitted.add(now, count);
@@ -112,6 +107,11 @@ impl Admission {
 impl Door {
     fn swing(&mut self, context: &mut Context, is_overloaded: bool) {
         let elapsed = context.now - std::mem::replace(&mut self.moved_at, context.now);
+        let demand = DEMAND_MIN + self.submitted.per_second(context.now);
+        let demand_before = std::mem::replace(&mut self.demand, demand);
+        if self.share < 1.0 {
+            self.share = (self.share * demand_before / demand).clamp(SHARE_MIN, 1.0);
+        }
         if is_overloaded {
             self.share = (self.share / elapsed.div_duration_f64(HALVES_IN).exp2()).max(SHARE_MIN);
             // Nodes reopen together, and must not go on in step.
@@ -148,18 +148,28 @@ mod tests {
         let (mut bench, mut admission) = (Bench::new(peers), Admission::new());
         let voters: Vec<LinkId> = bench.links.iter().map(|(link, _)| link).take(votes as usize).collect();
         voters.into_iter().for_each(|link| bench.peer(link).strain.sees_overload = true);
-        admission.tick(&mut bench.context, &bench.links, is_behind, Load::default());
+        let symptom = if is_behind { Symptom::Severe } else { Symptom::None };
+        admission.tick(&mut bench.context, &bench.links, symptom, Load::default());
         admission.is_open()
     }
 
-    /// For how many of the 20 ticks in each of so many seconds the door is open.
-    fn run(bench: &mut Bench, door: &mut Door, is_overloaded: bool, seconds: usize) -> Vec<usize> {
+    /// For how many of the 20 ticks in each of so many seconds the door is open, while so many are submitted in each tick.
+    fn run(bench: &mut Bench, door: &mut Door, is_overloaded: bool, seconds: usize, submitted: usize) -> Vec<usize> {
         let mut tick = || {
             bench.pass(ms(50));
+            door.submitted.add(bench.now(), submitted);
             door.swing(&mut bench.context, is_overloaded);
             usize::from(door.is_open)
         };
         (0..seconds).map(|_| (0..20).map(|_| tick()).sum()).collect()
+    }
+
+    /// The same after it was shut for so long, with 100 submissions in each tick until then.
+    fn reopening(seconds: usize, submitted: usize) -> Vec<usize> {
+        let (mut bench, mut door) = (Bench::new(0), Admission::new().door);
+        run(&mut bench, &mut door, false, 10, 100);
+        assert_eq!(run(&mut bench, &mut door, true, seconds, 100), vec![0; seconds]);
+        run(&mut bench, &mut door, false, 22, submitted)
     }
 
     #[test]
@@ -170,15 +180,21 @@ mod tests {
 
     #[test]
     fn the_longer_it_was_shut_the_slower_it_reopens_but_it_always_does() {
-        let shares_after = |seconds| {
-            let (mut bench, mut door) = (Bench::new(0), Admission::new().door);
-            run(&mut bench, &mut door, false, 1);
-            assert_eq!(run(&mut bench, &mut door, true, seconds), vec![0; seconds]);
-            run(&mut bench, &mut door, false, 11)
-        };
-        let [brief, long, endless] = [1, 10, 1000].map(shares_after);
+        let [brief, long, endless] = [1, 10, 1000].map(|seconds| reopening(seconds, 100));
         assert!(brief[0] > 15 && brief[1] == 20, "{brief:?}");
-        assert!(long[0] <= 3 && long[5] == 20, "{long:?}");
-        assert!(endless[0] <= 1 && endless[10] == 20, "{endless:?}");
+        assert!(long[0] <= 3 && long[10] == 20, "{long:?}");
+        assert!(endless[0] <= 1 && endless[21] == 20, "{endless:?}");
+    }
+
+    #[test]
+    fn it_opens_sooner_once_the_clients_relent() {
+        let [long, endless] = [10, 1000].map(|seconds| reopening(seconds, 4));
+        assert!(long[3] == 20 && endless[10] == 20, "{long:?}, {endless:?}");
+    }
+
+    #[test]
+    fn more_clients_get_no_more_in() {
+        let [steady, tripled] = [100, 300].map(|each| each * reopening(5, each)[2..4].iter().sum::<usize>());
+        assert!(tripled < steady * 5 / 4, "{steady} and {tripled}");
     }
 }

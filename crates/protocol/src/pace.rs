@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
-use crate::admission::Load;
 use crate::context::Context;
 use crate::flood::ANNOUNCEMENT_LIFE;
 use crate::{Event, Instant};
 
 const LAGGING_FROM: Duration = Duration::from_millis(250);
-const STRAINED_FROM: Lag = Lag { waited: Duration::from_millis(600), to_clear: Duration::from_secs(1) };
+/// The node is on its way to being behind once announcements have waited so long, or would take so long to fetch.
+const STRAINED_FROM: Duration = Duration::from_millis(600);
+const TO_CLEAR_MAX: Duration = Duration::from_secs(1);
 const BEHIND_FROM: Duration = Duration::from_millis(1500);
 /// What the flood has missed takes this long to show as a backlog.
 const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
@@ -20,6 +21,8 @@ const BEHIND_FOR_MIN: Duration = Duration::from_secs(3);
 const BACKLOG_SECONDS_MAX: f64 = 1.0;
 /// A node that pulls so many times what the flood offers has room for both. It was a catch-up that put it behind.
 const SPARE_ROOM: f64 = 2.0;
+/// The node is catching up while pulls bring this share of what it admits.
+const PULLED_SHARE: f64 = 0.25;
 
 const _: () = assert!(BEHIND_FROM.as_millis() < ANNOUNCEMENT_LIFE.as_millis(), "or a lag could never grow to it");
 
@@ -34,6 +37,27 @@ pub(crate) enum Pace {
     Behind,
 }
 
+/// What the node can tell of an overload by itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Symptom {
+    None,
+    /// It could as well be a slow peer, a longer path or a catch-up. It is enough to believe peers that see overload.
+    Mild,
+    /// It is behind, or well on its way there, and says so.
+    Severe,
+}
+
+/// In transactions a second.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    /// What the node admits, and the part of that which pulls bring.
+    pub admitted: f64,
+    pub pulled: f64,
+    /// What its upstream peers announce, and what any peers pull from it.
+    pub offered: f64,
+    pub served: f64,
+}
+
 /// How far the node is behind a peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Lag {
@@ -42,11 +66,13 @@ pub(crate) struct Lag {
     /// How long they would take to fetch at the present rate. In a surge this grows far sooner, as PIE's estimate does
     /// than CoDel's.
     pub to_clear: Duration,
+    /// How long its last answer spent in queues. If its own uplink is full, the announcements wait there, unseen.
+    pub queued: Duration,
 }
 
 impl Lag {
     /// A wait that makes the node look for a better peer, and no more.
-    pub const BLAMELESS: Duration = STRAINED_FROM.waited;
+    pub const BLAMELESS: Duration = STRAINED_FROM;
 }
 
 #[derive(Default)]
@@ -54,19 +80,19 @@ pub(crate) struct PaceMeter {
     pub pace: Pace,
     /// It has been behind, and has not caught up since.
     pub has_arrears: bool,
-    lag: Lag,
     behind_since: Instant,
 }
 
 impl PaceMeter {
-    /// `backlog` is in transactions. `rate` is how many are admitted in a second, and `offered` how many are announced.
-    pub fn update(&mut self, context: &mut Context, lag: Lag, backlog: u64, rate: f64, offered: f64) {
+    /// `backlog` is in transactions.
+    pub fn update(&mut self, context: &mut Context, lag: Lag, backlog: u64, load: Load) -> Symptom {
         let now = context.now;
         let has_shown = now - self.behind_since >= BEHIND_FOR_MIN;
-        self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * rate;
-        self.lag = lag;
+        self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * load.admitted;
         self.pace = match self.pace {
-            Pace::Behind if self.has_arrears && !(has_shown && rate > SPARE_ROOM * offered) => Pace::Behind,
+            Pace::Behind if self.has_arrears && !(has_shown && load.admitted > SPARE_ROOM * load.offered) => {
+                Pace::Behind
+            }
             _ if lag.waited > BEHIND_FROM => {
                 context.count(Event::FellBehind, 1);
                 (self.behind_since, self.has_arrears) = (now, true);
@@ -75,13 +101,16 @@ impl PaceMeter {
             _ if lag.waited > LAGGING_FROM => Pace::Lagging,
             _ => Pace::Prompt,
         };
-    }
-
-    /// Whether it is behind, or well on its way there. A lag that a catch-up may be causing passes by itself.
-    pub fn is_strained(&self, load: Load) -> bool {
-        let Lag { waited, to_clear } = self.lag;
-        let is_falling_behind = waited > STRAINED_FROM.waited || to_clear > STRAINED_FROM.to_clear;
-        self.has_arrears || is_falling_behind && !load.is_catching_up()
+        // A lag that a catch-up may be causing passes by itself.
+        let is_catching_up = load.pulled > PULLED_SHARE * load.admitted;
+        let is_falling_behind = lag.waited > STRAINED_FROM || lag.to_clear > TO_CLEAR_MAX;
+        if self.has_arrears || is_falling_behind && !is_catching_up {
+            Symptom::Severe
+        } else if is_catching_up || lag.waited.max(lag.queued) > LAGGING_FROM {
+            Symptom::Mild
+        } else {
+            Symptom::None
+        }
     }
 }
 
@@ -90,10 +119,10 @@ mod tests {
     use super::*;
     use crate::testing::*;
 
-    const RATE: f64 = 1000.0;
+    const LOAD: Load = Load { admitted: 1000.0, pulled: 0.0, offered: 1000.0, served: 0.0 };
 
     fn update(bench: &mut Bench, meter: &mut PaceMeter, lag: Duration, backlog: u64) -> Pace {
-        meter.update(&mut bench.context, Lag { waited: lag, to_clear: lag }, backlog, RATE, RATE);
+        meter.update(&mut bench.context, Lag { waited: lag, to_clear: lag, queued: lag }, backlog, LOAD);
         meter.pace
     }
 
@@ -119,7 +148,16 @@ mod tests {
         let (mut bench, mut meter) = (Bench::new(0), PaceMeter::default());
         update(&mut bench, &mut meter, ANNOUNCEMENT_LIFE, 0);
         bench.pass(BEHIND_FOR_MIN);
-        meter.update(&mut bench.context, Lag::default(), 1 << 30, 3.0 * RATE, RATE);
-        assert!(meter.pace == Pace::Prompt && meter.is_strained(Load::default()));
+        let symptom = meter.update(&mut bench.context, Lag::default(), 1 << 30, Load { admitted: 3000.0, ..LOAD });
+        assert_eq!((meter.pace, symptom), (Pace::Prompt, Symptom::Severe));
+    }
+
+    #[test]
+    fn late_answers_are_only_a_mild_symptom_and_so_is_any_lag_in_a_catch_up() {
+        let (mut bench, mut meter, calm) = (Bench::new(0), PaceMeter::default(), Lag::default());
+        let (late, long) = (Lag { queued: BEHIND_FROM, ..calm }, Lag { to_clear: BEHIND_FROM, ..calm });
+        let cases = [(late, LOAD), (long, LOAD), (long, Load { pulled: 500.0, ..LOAD }), (calm, LOAD)];
+        let symptoms = cases.map(|(lag, load)| meter.update(&mut bench.context, lag, 0, load));
+        assert_eq!(symptoms, [Symptom::Mild, Symptom::Severe, Symptom::Mild, Symptom::None]);
     }
 }

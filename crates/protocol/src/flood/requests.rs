@@ -291,15 +291,16 @@ impl Requests {
         let Some(source) = self.links.get(&link) else { return Lag::default() };
         let due_at = source.open.front().map(|request| request.asked_at + peer.round_trip().timeout());
         let waited = due_at.into_iter().chain(source.starved_since).min().map_or(Duration::ZERO, |since| now - since);
+        let queued = peer.round_trip().queue();
         // A peer that sends nothing at all is cut off or hostile. That calls for another, but shows no want of room.
         if now - peer.supplied_at() > peer.round_trip().timeout() {
-            return Lag { waited: waited.min(Lag::BLAMELESS), to_clear: Duration::ZERO };
+            return Lag { waited: waited.min(Lag::BLAMELESS), to_clear: Duration::ZERO, queued };
         }
         // A window that is full but still opening is no sign of anything. Then answers come as fast as the path allows.
         let is_queued = |oldest: &Request| now - oldest.asked_at > peer.round_trip().least() + QUEUED_FROM;
         let is_stuck = source.starved_since.is_some() && source.open.front().is_some_and(is_queued);
         let lacking: usize = source.waiting.iter().filter(|_| is_stuck).map(|waiting| waiting.unmatched.len()).sum();
-        Lag { waited, to_clear: Duration::from_secs_f64(lacking as f64 / (1.0 + peer.flood.worth(now))) }
+        Lag { waited, to_clear: Duration::from_secs_f64(lacking as f64 / (1.0 + peer.flood.worth(now))), queued }
     }
 
     /// The transactions a second that a peer is announcing.

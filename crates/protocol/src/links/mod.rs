@@ -40,8 +40,6 @@ pub use remembered::{MalformedEntry, Remembered};
 /// Every link carries a probe and its echo more often than this.
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(10);
 
-/// More than an idle node takes to wake up and answer.
-const QUEUE_FROM: Duration = Duration::from_millis(30);
 /// How long a request, or a pull, keeps other peers from being asked.
 const HOLD: Duration = Duration::from_secs(3);
 
@@ -282,12 +280,6 @@ impl Links {
         let common = round_trips.get(round_trips.len() / 4).copied().unwrap_or_default();
         self.peers.values_mut().for_each(|peer| peer.link.round_trip.common = common);
         self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id).collect()
-    }
-
-    /// Whether the last answer of every outbound peer has waited, and so most likely in this node's own line or processor.
-    /// One prompt peer disproves it, so it cannot be staged.
-    pub fn has_standing_queue(&self) -> bool {
-        self.outbound().map(|(_, peer)| peer.round_trip().queue()).min().is_some_and(|least| least > QUEUE_FROM)
     }
 
     fn all(&self) -> impl Iterator<Item = (LinkId, &Link)> {

@@ -6,7 +6,7 @@ mod receive;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
-use crate::admission::{Admission, Load};
+use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::context::{Context, Violation};
 use crate::flood::{Flood, Item, Sender};
@@ -14,7 +14,7 @@ use crate::holdings::Holdings;
 use crate::intake::{self, Gate, Intake};
 use crate::links::Links;
 use crate::measure::Rate;
-use crate::pace::{Pace, PaceMeter};
+use crate::pace::{Load, Pace, PaceMeter};
 use crate::repair::{Conditions, FLOOD_TIME, Parties, Repair};
 use crate::uploads::Uploads;
 use crate::wire::{Naming, Report};
@@ -93,6 +93,7 @@ impl<P: Pool> Relay<P> {
         }
         match input {
             Input::Submitted { ticket, transaction } => {
+                self.admission.submitted(self.context.now);
                 let busy = self.busy();
                 let gate =
                     &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
@@ -240,24 +241,8 @@ impl<P: Pool> Relay<P> {
         let deaf = self.uploads.tick(&mut self.context).into_iter().map(|link| (link, CloseReason::Deaf));
         silent.chain(deaf).for_each(|(link, reason)| self.close(link, Some(reason)));
 
-        let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
-        self.pace.update(
-            &mut self.context,
-            lag,
-            backlog.unwrap_or(0),
-            self.rate.per_second(now),
-            self.flood.offered(now),
-        );
+        self.judge_load();
         let conditions @ Conditions { pace, rate, .. } = self.conditions();
-        let load = Load {
-            admitted: rate,
-            pulled: self.repair.rate(now),
-            served: self.repair.served(now),
-            is_lagging: pace != Pace::Prompt,
-        };
-        if let Some(strain) = self.admission.tick(&mut self.context, &self.links, self.pace.is_strained(load), load) {
-            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
-        }
         for link in self.flood.take_back(now, &self.links) {
             self.close(link, Some(CloseReason::Congested));
         }
@@ -275,6 +260,22 @@ impl<P: Pool> Relay<P> {
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
         self.repair.send_probes(parties, conditions, self.flood.first_hop().uplink.is_limited(now));
         claimants.into_iter().for_each(|link| self.pull(link));
+    }
+
+    /// Finds the node's pace, moves its door, and tells its peers of any change in its strain.
+    fn judge_load(&mut self) {
+        let now = self.context.now;
+        let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
+        let load = Load {
+            admitted: self.rate.per_second(now),
+            pulled: self.repair.rate(now),
+            offered: self.flood.offered(now),
+            served: self.repair.served(now),
+        };
+        let symptom = self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), load);
+        if let Some(strain) = self.admission.tick(&mut self.context, &self.links, symptom, load) {
+            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
+        }
     }
 
     fn flush(&mut self) {
