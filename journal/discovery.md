@@ -37,7 +37,7 @@ eclipses in 1,000 draws, when each of his addresses has its own netgroup.
 That is still more than his share *f*. Hostile peers name only their own and honest ones name a fair sample, which tends
 to 2*f* - *f*². I expect it to fall back towards *f* as the book comes to hold every listener, but have not run that long.
 
-The same program found that I had counted addresses in two slots where I should have counted netgroups: in choosing what to
+The same program found that I had counted addresses in two places where I should have counted netgroups: in choosing what to
 test, and in deciding that the book had enough. With 90% of the addresses in 16 netgroups, he got 71% of a new node's 8 links
 and 21% of an old one's. Counting netgroups made that 53% and 0.9%.
 

@@ -12,7 +12,7 @@ Only the chosen options were built. The others were reasoned about.
   out the same to the byte. A charting script would give tooltips, but shows nothing where scripts are blocked. Drawing by
   hand would scale better on a phone, and be a second copy of axes and ticks. Instead the page's charts are narrow, and
   their titles and legends are HTML, which wraps. That also keeps all of a report's text out of the SVG.
-- **Templates.** maud escapes everything unless told not to, which it is in two slots: the style sheet and the charts.
+- **Templates.** maud escapes everything unless told not to, which it is in two places: the style sheet and the charts.
 - **The distribution.** A histogram shows the bulk, and the promise is about the tail. So the axis is in nines (90%, 99%,
   99.9%), and the limit is a line that ends at 99%. The report keeps ten points for each nine, not every time.
 - **One function from reports to a page.** `--html` and `tidewire-lab report` call the same one, and a test demands the same
