@@ -14,7 +14,7 @@
   against 1.2 s with one drawn at random. On 3,000 nodes they lost nothing, so a large run alone would have hidden it.
 - **Each further source costs 2 B.** A third bought 0.2 s on 120 nodes, and next to nothing on 3,000.
 - **The length of a batch has no sharp optimum.** From 40 ms, halving it bought 0.1 s for 0.8 B, and doubling it saved 0.5 B for a quarter of a second.
-- **The repair must not race the flood.** Comparing slices that were 1 s old was slower and dearer than waiting for 2 s. Each second beyond that was a second
+- **The repair must not race the flood.** Comparing slices that were 1 s old was slower and costlier than waiting for 2 s. Each second beyond that was a second
   more for whatever the flood had missed.
 
 ## How it was measured

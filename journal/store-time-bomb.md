@@ -44,7 +44,7 @@ Only the last three were built.
 
 I expected the look-ups to be the whole cost. With them gone a node still used 2.3 times its CPU, since each slice's digest
 read 300 files too. I then counted every read alike, and expected whole rows to cut the excess to a third. They cut it by a
-third: the first read of each file, with cold processor caches, is the dear one. But a block of 64 rows serves 64 such slices,
+third: the first read of each file, with cold processor caches, is the costly one. But a block of 64 rows serves 64 such slices,
 which is what the cache uses.
 
 ## The filters went

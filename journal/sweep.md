@@ -45,7 +45,7 @@ network is as it was: 1.13 s at p99, before and after.
 ## TCP
 
 A link's window had been at least 64 KiB, and never closed for idleness, so a peer that was newly asked sent at full speed. Now it starts
-at ten packets and restarts after a pause. Events for each packet would have made a heal forty times as dear, so a frame is cut only
+at ten packets and restarts after a pause. Events for each packet would have made a heal forty times as costly, so a frame is cut only
 where the window ends, and acknowledged piece by piece. A loss is drawn for each piece, and delays it and all behind it. The peak on 100 nodes
 took 34 s of CPU to simulate with this and the processors, against 33.
 
