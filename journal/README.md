@@ -37,6 +37,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [overtaking](overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](siege.md) | A node with one honest peer among 32 |
+| [orphans](orphans.md) | One overdraft for all peers, so that no link can fill the room |
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md) | When a node may say that it has caught up |

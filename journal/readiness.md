@@ -1,12 +1,12 @@
 # When a node may say that it has caught up
 
-> **Mostly of the first design,** whose rules can be read at `d40050c`. The present ones head `repair/readiness.rs`, and [the last section](#in-the-second-design) tells how they were set.
-
-**The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying.
-After a pause at 70,000 tx/s, a node twice said so wrongly.
-**The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. Compare again whenever something old arrives.
-**The number.** In a harsh simulation, a node was ready too soon in 10 of 2,419 returns before, and 3 of 10,374 after, and took no longer.
+**The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
+and who may gain something old a moment after they have answered.
+**The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
+**The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in none of 5,983 after, and took no longer.
 **What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
+
+The present rules head `repair/readiness.rs`. The next four sections are of the first design, which can be read at `d40050c`.
 
 ## What was wrong
 
@@ -73,4 +73,27 @@ Its first rule gave up on a peer after 8 s, or as soon as a pull from it was 3 s
 | A node whose clock is a minute behind is paused | Ready without what it had missed | The end of its absence is reckoned on each peer's clock |
 | Nodes that were ready are dialled by the one that holds the pool | Still ready with 1,080 of 20,000 | Any peer can end readiness, once much has really come from it |
 
-There is no last look any more. Whatever arrives from before the return has every peer compared again 2 s later, which adds as much to each catch-up.
+Whatever arrives from before the return has every peer compared again 2 s later, which adds as much to each catch-up.
+
+## An answer expires
+
+With one last look at the peers whose answers were old, `churn.toml` still broke `ready` on one seed in ten, by one transaction. I suspected the checker of asking what no node could know.
+A trace of seed 3 (40 nodes, 8 links, 1,000 tx/s) showed otherwise. The origin came back at 597.8 s. The node's last look was over for all but one peer by 599.1 s, and that one answered at 600.4 s.
+Another node was offered the transaction's slice at 599.9 s. The node said that it was ready at 601.5 s, on answers that were up to 3 s old, and had time to ask again.
+
+So a last look is only last if nothing keeps the node waiting after it. In its place each answer expires after half a second, and the peers are asked again and again until all answers are good together.
+That removed a rule, a flag and the limit of four probes in a tick. Three details keep it from going on for ever:
+
+- A slow peer's answer lasts as much longer as it took to come. One allowance for all, set by the slowest, would let that peer make every other answer old.
+- Nobody is asked again while a claim is unmet, or once the node's 30 s are up. So a liar cannot have all peers probed four times a second for two hours.
+- Once a peer has been satisfied, what it marks as in flight does not count. Clients with wrong clocks would otherwise bring a new claim with each answer.
+
+| Seeds | Ready too soon | Ready after: median | p90 | Worst |
+|---|---|---|---|---|
+| One last look (`101e044`), 1 to 12 | 3 of 2,972 | 8.6 s | 22.2 s | 45.5 s |
+| **Answers expire (`2e8587e`), 1 to 24** | **0 of 5,983** | 7.7 s | 22.6 s | 45.4 s |
+
+    tidewire-lab sim scenarios/churn.toml --seed 1 --nodes 32 --outbound 8 --rate 100 \
+        --set 'fault.0.every="3s"' --set 'fault.2.every="7s"' --set 'fault.3.every="10s"'
+
+The times came from a line added to the checker, whose verdict is unchanged. A break now needs a transaction to go from none of a node's peers to most nodes within half a second and two comparisons.

@@ -46,7 +46,5 @@ young slices too gave 18 B, but duplicates in a heal.
   hop. With 30 nodes and three seeds, its p99 was 14.0, 14.1 and 13.6 s without the rule, and 15.1, 14.0 and 8.2 s with it.
   Following single transactions showed that the slow ones reach the honest peer 6 to 10 s after they were accepted. They are then
   too old to be flooded, and spread by the repair alone.
-- **Dropping a peer's orphans at eight times its share.** It closes a hole in the bound on memory, but a long chain
-  was then no longer caught up with each body fetched once.
 - **Trying every peer before taking the uplink for thin.** It stops peers that give no receipts from making a node `busy`,
   but a really thin uplink is noticed later: `thin-uplink-half.toml` went from 15 to 22 s at p99.

@@ -4,8 +4,8 @@
 whole slice again, which nobody paid for.
 **The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
 the repair streams such a slice into a sketch of many parts.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 13%, and 68 MB in the best run, or 77 MB with three million. Without the attack it
-takes 12% and 44 MB. The aim of at most twice the usual is met for CPU. For memory it is met narrowly: the last run took 83 MB, and earlier ones on a crowded machine 90 to 148.
+**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 12% and 68 MB, or 73 MB with three million. Without the attack it
+takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
 
 ## The digest
 
@@ -110,8 +110,23 @@ The later runs are worse, and I have not shown why. In the two that ran side by 
 A stall did bring back two minutes of keys, so sums now reach only as far as the late stamps that are in flight. That gave 90 MB on the crowded machine. With announcements kept for 6 s in place of 10,
 a quiet one gave **83 MB and 10.8% of a core, against 44 MB and 10.2% with no attack**, in one run each.
 
+### Half of it was dead rows
+
+I had counted the table of what has been seen as load, and had blamed stalls for the rest. A second `heaptrack`, read by caller, gave that table 36 of 73 MB, where ten seconds of IDs need 8.
+A slice's table was swept only once seven rows in eight were dead, since an ordinary slice is forgotten whole within a second. A slice that is being stuffed never is, so its table grew to a million
+rows, and was held twice while it doubled. A large table is now swept when a third is dead (`c855d9d`). One run each of a development build, seed 1:
+
+| | Stuffed | CPU, % of a core | MB |
+|---|---|---|---|
+| Before, with the largest node under `heaptrack` | 1 million | 12.3 | 96 |
+| No attack | | 11.6 | 47 |
+| **After** | **1 million** | **12.1** | **68** |
+| **After**, stopped 60 s after the stuffing had ended; five nodes without `heaptrack` | **3 million** | | **71 to 73** |
+| After, beside simulations on the same five cores, with 16% `busy` | 3 million | 20.6 | 117 |
+| No attack, beside that | | 11.0 | 50 |
+
 ## What is left
 
-- **Late stamps in other slices** bring the sums back, and with them two minutes of keys: 13 MB at the peak. With three million stuffed as well, that is over twice the usual.
+- **A node that is overloaded as well** took 2.35 times the usual memory, in the run above. I did not profile that one. Clients that retry make stamps late, which brings the sums back, and with them up to 13 MB of keys.
 - **Catching up.** A node that lacks most of the slice still takes it a page at a time, and reads all that it has for each. The last few tens of thousands come slowly, since so few for each page do not pay for the read. Three million were not tried.
 - **Pulls by strangers.** Each link can ask for one read of the slice every 8 s. One ration for all would bound that, but would let attackers keep the slice from honest peers.
