@@ -34,6 +34,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [windows](windows.md) | How much a peer may owe |
 | [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |
+| [suppliers](suppliers.md) | Who describes a backlog, and how much of it |
+| [yielding](yielding.md) | Keeping a catch-up from crowding out the flood |
 | [overtaking](overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](siege.md) | A node with one honest peer among 32 |

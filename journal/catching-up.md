@@ -32,8 +32,7 @@ and left a part that the next node had to complete with another.
 | Each peer is asked for what fits its window | 392,000 | 503,000 | 23.8 s | 1.27 |
 | **A peer is asked for a whole slice or nothing, while all together owe under 0.75 s; and doubts cost 32 times as much** | 130,000 | 194,000 | 16.7 s | 1.15 |
 
-That is one seed. Half of what is left asks peers that have fewer, mostly while the node is not itself pulling much. **The 640 nodes have not been run again.** At the full rate their machines have about
-7 µs for each transaction that is caught up, and the run took five times that, so we expect them to need a lower rate even now.
+That is one seed. Half of what was left asked peers that had fewer. Whole slices stayed, and [the other two rules were replaced](yielding.md).
 
 ## Against the first design
 
@@ -44,13 +43,13 @@ On a quiet machine of 32 cores, 100 real nodes with 32 links, a 90 s partition a
 | `b743d6d` | 26.7, 23.0, 22.8 s | 19.4, 15.8, 14.4 s | 8.7 to 9.1 B | 10.5 to 12.8 µs |
 | `99054ae` | 29.2, 29.3, 27.3 s | 25.7, 25.1, 22.0 s | 12.0 to 15.7 B | 12.3 to 13.3 µs |
 
-**So the second design still heals more slowly than the first when processors are the limit.** The simulator gives 9 s for the like, shrunk, so it charges too little for something. We have not profiled a heal at 32 links.
+At that commit the second design healed more slowly than the first. [The reason](suppliers.md) was the fix in the first wrong guess below.
 
 ## Wrong guesses
 
 - **Following less would be harmless.** We cut the oldest parts that are followed from eight to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.
-  What is followed is now measured by what is missing there, and not by what is held.
+  We then measured what is followed by the difference of the counts, which was wrong too.
 - **Rare comparisons would still give the backlog.** They do while it shrinks. A node that is too slow for the flood has one that grows, so it took itself for caught up, went back to the flood, and fetched 200 kB twice.
   Such a node compares counts at every probe.
 - **Oldest first is always right.** What the flood misses during a heal is at the young end, so it waited for the whole backlog: 12 s at p99, in a heal of three sides over thin lines. It now goes first, which gave 3 s.
-- **Pulls must be throttled while the flood lags.** They were, until [it was measured](ablations.md). The windows already keep the queue short.
+- **Pulls must be throttled while the flood lags.** [An ablation](ablations.md) said no. On slower nodes [something like it is needed](yielding.md) after all.

@@ -37,3 +37,7 @@ This is the slowest transaction of `partition-uneven.toml`, simulated with 20 s 
 | **When three in four are silent** | 7.8 | 10.5 |
 
 I had guessed at nodes with no link at all. The trouble was islands: two listeners and a few nodes, each of which had one live link, and so dialled no others.
+
+That rule closed links on a timer, so it needed two exceptions: for a node whose own line had stalled, and for one that was catching up, which must not drop a slow peer that may hold what it lacks. With the second,
+a partition during a heal left nodes with one link for 10 s. **Now a node dials first and closes afterwards** (`1f0a4ab`): while half of its peers are silent it dials replacements, and gives the silent up once one has linked.
+If its own line has stalled, nothing links. Both timers and both exceptions are gone. On the first seed of `partition-twice.toml`, shrunk, the old rule broke the 10 s, and six seeds passed with the new.
