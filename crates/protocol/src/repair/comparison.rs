@@ -12,6 +12,7 @@
 //! 3. Of the rest, a few are drawn at random, so that no difference can hide behind others.
 
 use rand::seq::SliceRandom;
+use std::cmp::Ordering;
 use tidewire_transaction::Slice;
 
 use super::progress::Progress;
@@ -164,30 +165,36 @@ impl Comparison {
         self.doubts.push(query.range);
     }
 
+    /// Chooses the next queries, by the three rules above.
     fn follow(&mut self, context: &mut Context, mut rest: Vec<Difference>, reach: Reach) {
-        let found = rest.len();
-        let (least, drawn) = match self.depth {
-            Depth::Counts => (1, 0),
-            // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
-            _ if !reach.is_catching_up && rest.iter().any(|it| it.query.method == Method::Sum) => {
-                (FOLLOWED_MIN, FOLLOWED_MAX)
-            }
-            _ => (FOLLOWED_MIN, 2 * FOLLOWED_MIN),
-        };
-        let is_wanted =
+        let (found, is_by_counts) = (rest.len(), self.depth == Depth::Counts);
+        // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
+        let is_thorough = !reach.is_catching_up && rest.iter().any(|it| it.query.method == Method::Sum);
+
+        let may_have_much =
             |it: &Difference| it.theirs > it.ours || it.theirs > 0 && !reach.progress.has_passed(it.query.range);
-        let is_backlog = |it: &Difference| it.theirs.abs_diff(it.ours) > BACKLOG_FROM;
-        let from = rest.iter().position(|it| is_wanted(it) && is_backlog(it)).unwrap_or(0);
-        self.queries.extend(first(rest.extract_if(from.., |it| is_wanted(it)), 1, reach.slices));
-        rest.sort_by_key(|it| !is_backlog(it));
-        let is_sure = |it: &Difference| is_backlog(it) || drawn == 0;
-        self.queries.extend(first(rest.extract_if(.., |it| it.theirs > it.ours && is_sure(it)), least, 0));
-        self.queries.extend(first(rest.extract_if(.., |it| it.ours > it.theirs && is_sure(it)), least, 0));
-        rest.retain(|it| !is_backlog(it));
+        let from = rest.iter().position(|it| may_have_much(it) && it.is_backlog()).unwrap_or(0);
+        self.queries.extend(first(rest.extract_if(from.., |it| may_have_much(it)), 1, reach.slices));
+
+        // Counts draw nothing at random, so there a small difference will do if there is no large one.
+        rest.sort_by_key(|it| !it.is_backlog());
+        for side in [Ordering::Greater, Ordering::Less] {
+            let has_more = |it: &mut Difference| it.theirs.cmp(&it.ours) == side && (it.is_backlog() || is_by_counts);
+            self.queries.extend(first(rest.extract_if(.., has_more), if is_by_counts { 1 } else { FOLLOWED_MIN }, 0));
+        }
+
+        rest.retain(|it| !it.is_backlog() && !is_by_counts);
         rest.shuffle(&mut context.random);
+        let drawn = if is_thorough { FOLLOWED_MAX } else { 2 * FOLLOWED_MIN };
         self.queries.extend(rest.iter().take(drawn).map(|it| it.query));
         self.queries.sort_unstable_by_key(|query| query.range);
         self.is_partial |= self.was_refused || self.queries.len() < found;
+    }
+}
+
+impl Difference {
+    fn is_backlog(&self) -> bool {
+        self.theirs.abs_diff(self.ours) > BACKLOG_FROM
     }
 }
 
