@@ -6,7 +6,7 @@
 //! 1. A node that cannot keep up with the flood tells its peers that it **is behind**.
 //! 2. A listener tells its peers that it **sees overload** if it is behind itself, or from when a third of the netgroups
 //!    that have dialled it are until few are. Those are strangers, so something must bear them out: the flood has surged,
-//!    or they are pulling.
+//!    or they are pulling. Once begun, any [`Symptom`] of its own will do.
 //! 3. A node **shuts its door** while three in four of its outbound peers see overload, if it has lately had some [`Symptom`]
 //!    itself. Liars therefore need nearly all of its links, and longer paths alone put nobody behind. One vote is
 //!    never enough: a lone peer that is slow shuts the [first hop's](crate::flood) window.
@@ -39,8 +39,8 @@ const ALARM_UNTIL_ONE_IN: usize = 6;
 /// Longer than it takes to work off what a sudden overload lets in.
 const SIGN_LIFE: Duration = Duration::from_secs(20);
 /// The door's share halves in so long while it is shut, and doubles in so long afterwards.
-const HALVES_IN: Duration = Duration::from_millis(2800);
-const DOUBLES_IN: Duration = Duration::from_millis(2500);
+const HALVES_IN: Duration = Duration::from_millis(5500);
+const DOUBLES_IN: Duration = Duration::from_millis(1700);
 const SHARE_MIN: f64 = 1.0 / 256.0;
 /// Submissions a second that are added to those counted, since fewer say nothing of the load.
 const DEMAND_MIN: f64 = 1.0;
@@ -77,7 +77,9 @@ impl Admission {
     pub fn tick(&mut self, context: &mut Context, links: &Links, symptom: Symptom, load: Load) -> Option<Strain> {
         let (now, is_behind) = (context.now, symptom == Symptom::Severe);
         let has_surged = load.admitted > SURGE * self.admitted.per_second(now);
-        let is_borne_out = has_surged || load.served > SERVED_SHARE * load.admitted;
+        // A listener that is short of processor time sees no surge for long, and serves few pulls.
+        let is_lasting = self.strain.sees_overload && symptom != Symptom::None;
+        let is_borne_out = has_surged || load.served > SERVED_SHARE * load.admitted || is_lasting;
         let one_in = if self.strain.sees_overload { ALARM_UNTIL_ONE_IN } else { ALARM_FROM_ONE_IN };
         let strain =
             Strain { is_behind, sees_overload: is_behind || is_borne_out && are_diallers_behind(links, one_in) };
@@ -169,7 +171,7 @@ mod tests {
         let (mut bench, mut door) = (Bench::new(0), Admission::new().door);
         run(&mut bench, &mut door, false, 10, 100);
         assert_eq!(run(&mut bench, &mut door, true, seconds, 100), vec![0; seconds]);
-        run(&mut bench, &mut door, false, 22, submitted)
+        run(&mut bench, &mut door, false, 15, submitted)
     }
 
     #[test]
@@ -180,21 +182,21 @@ mod tests {
 
     #[test]
     fn the_longer_it_was_shut_the_slower_it_reopens_but_it_always_does() {
-        let [brief, long, endless] = [1, 10, 1000].map(|seconds| reopening(seconds, 100));
+        let [brief, long, endless] = [2, 20, 1000].map(|seconds| reopening(seconds, 100));
         assert!(brief[0] > 15 && brief[1] == 20, "{brief:?}");
-        assert!(long[0] <= 3 && long[10] == 20, "{long:?}");
-        assert!(endless[0] <= 1 && endless[21] == 20, "{endless:?}");
+        assert!(long[0] <= 3 && long[7] == 20, "{long:?}");
+        assert!(endless[0] <= 1 && endless[14] == 20, "{endless:?}");
     }
 
     #[test]
     fn it_opens_sooner_once_the_clients_relent() {
-        let [long, endless] = [10, 1000].map(|seconds| reopening(seconds, 4));
+        let [long, endless] = [20, 1000].map(|seconds| reopening(seconds, 4));
         assert!(long[3] == 20 && endless[10] == 20, "{long:?}, {endless:?}");
     }
 
     #[test]
     fn more_clients_get_no_more_in() {
-        let [steady, tripled] = [100, 300].map(|each| each * reopening(5, each)[2..4].iter().sum::<usize>());
+        let [steady, tripled] = [100, 300].map(|each| each * reopening(15, each)[2..4].iter().sum::<usize>());
         assert!(tripled < steady * 5 / 4, "{steady} and {tripled}");
     }
 }
