@@ -10,9 +10,6 @@ use crate::measure::TokenBucket;
 use crate::uploads::Class;
 use crate::{Config, Counters, Event, Instant, LinkId, Message, Output, Salt};
 
-/// Peers choose the keys of these tables, so each is hashed under a secret from the node's seed.
-pub(crate) type HashSet<K> = std::collections::HashSet<K, FixedState>;
-
 /// The time, the settings, the dice and the way out.
 pub(crate) struct Context {
     pub now: Instant,
@@ -67,6 +64,7 @@ impl Context {
         Salt(self.random.random())
     }
 
+    /// Peers choose the keys of the node's tables, so each is hashed under a secret from its seed.
     pub fn new_hasher(&mut self) -> FixedState {
         FixedState::with_seed(self.random.random())
     }

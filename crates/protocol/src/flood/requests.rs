@@ -16,18 +16,21 @@
 //!
 //! [window]: crate::measure::Window
 
+mod owed;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
 use super::first_hop::QUEUED_FOR;
 use super::seen::{Holder, Seen};
-use crate::context::{Context, HashSet, Violation};
+use crate::context::{Context, Violation};
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::pace::Lag;
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Event, Instant, LinkId, Message, ShortId};
+use owed::{Hold, Owed};
 
 /// What any peer may owe. TCP delivers as much from rest in two round trips. More would wait in a far peer's socket, where
 /// a near one that announces it a moment later cannot be asked.
@@ -73,12 +76,6 @@ impl Standing {
     }
 }
 
-/// The short IDs that some peer has been asked for.
-struct Owed {
-    short_ids: HashSet<ShortId>,
-    slices: BTreeMap<Slice, usize>,
-}
-
 #[derive(Default)]
 struct Source {
     announcements: u16,
@@ -101,24 +98,31 @@ struct Waiting {
     at: Instant,
     announcement: Announcement,
     long_ids: Vec<u64>,
-    /// The places that have no long ID yet, and whether this peer has been asked for each.
-    unmatched: Vec<(u16, bool)>,
+    unmatched: Vec<Unmatched>,
     /// Those that were matched, unasked, with something that the peer had named or pushed before.
     repeated: Vec<u16>,
+}
+
+/// A place in an announcement that has no long ID yet.
+struct Unmatched {
+    at: u16,
+    /// Of this peer.
+    is_asked: bool,
+    /// Under which it was last found to be owed.
+    hold: Option<Hold>,
 }
 
 struct Request {
     asked_at: Instant,
     short_ids: Vec<ShortId>,
     unanswered: usize,
-    is_holding: bool,
+    hold: Option<Hold>,
     receipt: Option<Receipt>,
 }
 
 impl Requests {
     pub fn new(context: &mut Context) -> Self {
-        let owed = Owed { short_ids: HashSet::with_hasher(context.new_hasher()), slices: BTreeMap::new() };
-        Self { links: BTreeMap::new(), owed }
+        Self { links: BTreeMap::new(), owed: Owed::new(context.new_hasher()) }
     }
 
     /// Numbers an announcement, and keeps it if there is room. Without a `standing` it is not wanted.
@@ -136,7 +140,7 @@ impl Requests {
         if standing.is_none_or(|it| source.waiting_count >= it.waiting_max()) {
             return context.count(Event::AnnouncementSkipped, 1);
         }
-        let unmatched = (0..count as u16).map(|at| (at, false)).collect();
+        let unmatched = (0..count as u16).map(|at| Unmatched { at, is_asked: false, hold: None }).collect();
         source.waiting.push_back(Waiting {
             number,
             at: context.now,
@@ -177,7 +181,7 @@ impl Requests {
                         let all: Vec<_> = (0..waiting.long_ids.len() as u16).collect();
                         let request = waiting.request(context, (link, naming), &all, waiting.announcement.receipt);
                         context.count(Event::Collision, waiting.repeated.len().max(2));
-                        source.open.push_back(Request { is_holding: false, ..request });
+                        source.open.push_back(request);
                         (room, peer.flood.owed) = (rest, peer.flood.owed + all.len());
                         true
                     }
@@ -211,7 +215,8 @@ impl Requests {
                 };
             if !places.is_empty() {
                 peer.flood.owed += places.len();
-                source.open.push_back(waiting.request(context, (link, naming), &places, receipt));
+                let request = waiting.request(context, (link, naming), &places, receipt);
+                source.open.push_back(Request { hold: Some(self.owed.begin_hold()), ..request });
             }
             source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
             !is_done
@@ -236,7 +241,7 @@ impl Requests {
         }
         let Some(mut request) = source.open.pop_front_if(|_| is_last) else { return Ok(None) };
         peer.flood.owed -= request.unanswered;
-        self.owed.release(&mut request);
+        self.owed.release(request.hold.take(), &request.short_ids);
         source.receipts.extend(request.receipt.filter(|_| !bodies.is_empty()));
         Ok(Some(request.asked_at))
     }
@@ -256,12 +261,12 @@ impl Requests {
                 is_kept
             });
             source.starved_since.take_if(|_| source.waiting.is_empty());
-            for request in source.open.iter_mut().filter(|request| request.is_holding) {
+            for request in source.open.iter_mut().filter(|request| request.hold.is_some()) {
                 if links.get(link).is_none_or(|peer| {
                     peer.has_stalled(request.asked_at, now) || peer.is_withholding(request.asked_at, now)
                 }) {
                     context.count(Event::RequestStalled, 1);
-                    self.owed.release(request);
+                    self.owed.release(request.hold.take(), &request.short_ids);
                 }
             }
         }
@@ -279,7 +284,7 @@ impl Requests {
 
     pub fn link_down(&mut self, link: LinkId) {
         let open = self.links.remove(&link).into_iter().flat_map(|source| source.open);
-        open.for_each(|mut request| self.owed.release(&mut request));
+        open.for_each(|request| self.owed.release(request.hold, &request.short_ids));
     }
 
     pub fn take_receipts(&mut self, link: LinkId) -> Vec<Receipt> {
@@ -313,7 +318,7 @@ impl Requests {
     }
 
     pub fn is_owed_in(&self, slice: Slice) -> bool {
-        self.owed.slices.contains_key(&slice)
+        self.owed.has_any_in(slice)
     }
 }
 
@@ -339,7 +344,11 @@ impl Waiting {
         is_wanted: impl Fn(Slice) -> bool,
     ) -> (Vec<u16>, bool) {
         let (mut places, mut is_starved, mut verdict) = (Vec::new(), false, None);
-        self.unmatched.retain_mut(|(at, is_asked)| {
+        self.unmatched.retain_mut(|Unmatched { at, is_asked, hold }| {
+            // It will hardly come before that request ends. But a peer that wants a receipt is waiting to hear if it does.
+            if owed.lasts(*hold) && self.announcement.receipt.is_none() {
+                return true;
+            }
             let short_id = self.announcement.short_ids[usize::from(*at)];
             if let Some((long_id, is_repeat)) = seen.resolve(short_id, holder) {
                 self.repeated.extend((is_repeat && !*is_asked).then_some(*at));
@@ -352,12 +361,12 @@ impl Waiting {
                 return true;
             }
             let short_id = ShortId { tag: seen.naming.narrow(short_id.tag), ..short_id };
-            if *room == 0 {
-                is_starved = is_starved || !owed.short_ids.contains(&short_id);
-            } else if owed.take(short_id) {
+            if *room > 0 && owed.take(short_id) {
                 (*room, *is_asked) = (*room - 1, true);
                 places.push(*at);
             }
+            *hold = owed.hold_of(short_id);
+            is_starved |= hold.is_none();
             true
         });
         (places, is_starved)
@@ -406,36 +415,7 @@ impl Waiting {
         short_ids.sort_unstable();
         short_ids.dedup();
         let (asked_at, unanswered) = (context.now, places.len());
-        Request { asked_at, short_ids, unanswered, is_holding: true, receipt }
-    }
-}
-
-impl Owed {
-    fn is_free(&self, short_id: ShortId) -> bool {
-        !self.short_ids.contains(&short_id)
-    }
-
-    /// Returns whether it was free.
-    fn take(&mut self, short_id: ShortId) -> bool {
-        let is_free = self.short_ids.insert(short_id);
-        if is_free {
-            *self.slices.entry(short_id.slice).or_default() += 1;
-        }
-        is_free
-    }
-
-    fn release(&mut self, request: &mut Request) {
-        if !std::mem::take(&mut request.is_holding) {
-            return;
-        }
-        for group in request.short_ids.chunk_by(|one, next| one.slice == next.slice) {
-            group.iter().for_each(|short_id| _ = self.short_ids.remove(short_id));
-            let count = self.slices.get_mut(&group[0].slice).expect("all that is owed is counted");
-            *count -= group.len();
-            if *count == 0 {
-                self.slices.remove(&group[0].slice);
-            }
-        }
+        Request { asked_at, short_ids, unanswered, hold: None, receipt }
     }
 }
 
