@@ -21,17 +21,17 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// The most transactions that are hashed in order: nine times what a slice holds at the peak.
-    pub const ORDERED_MAX: u64 = 4096;
+    /// The most transactions that are hashed in order: a slice at 128,000 a second.
+    pub const ORDERED_MAX: u64 = 8192;
 
     /// Summarises one slice, given the [hash](crate::TransactionId::hash) of each of its transactions in ascending order.
     pub fn of_slice<'a>(ascending_hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> Self {
-        let hashes: Vec<_> = ascending_hashes.into_iter().collect();
+        let hashes: Vec<_> = ascending_hashes.into_iter().copied().collect();
         let count = hashes.len() as u64;
         if count > Self::ORDERED_MAX {
-            return SetHash::of(hashes).summary();
+            return SetHash::of(&hashes).summary();
         }
-        Self { count, digest: hashes.into_iter().fold(Sha256::new(), Digest::chain_update).finalize().into() }
+        Self { count, digest: Sha256::digest(hashes.as_flattened()).into() }
     }
 }
 
@@ -81,9 +81,9 @@ mod tests {
     #[test]
     fn digests_on_both_sides_of_the_limit_are_as_the_protocol_specifies() {
         let hash = |number: u16| std::array::from_fn(|at| *number.to_be_bytes().get(at).unwrap_or(&0));
-        let hashes: Vec<[u8; 32]> = (0..=4096).map(hash).collect();
+        let hashes: Vec<[u8; 32]> = (0..=8192).map(hash).collect();
         let digest = |count| const_hex::encode(Summary::of_slice(&hashes[..count]).digest);
-        assert_eq!(digest(4096), "330666437b1bd05b7813a07c7d3abc4dd0b3e4e3c12c9beaea919ef24db1a9f8");
-        assert_eq!(digest(4097), "2f16e49bbcfa52c328f515d651df39f6269b09583dd465615171b58aec8565db");
+        assert_eq!(digest(8192), "0b7dae71d3e4e281af68cbee75dc0dc66e69ed3c7cebfccd8cde40c8cae5e9c9");
+        assert_eq!(digest(8193), "8104a363175a36afa3bf9e4725a4eff0320b724feb891b7ac2cea76e3cbe9b32");
     }
 }
