@@ -40,6 +40,9 @@ const NEARER_BY: Duration = Duration::from_millis(20);
 /// How much farther away a peer counts for each place that it is short of. So a node crosses an ocean rather than
 /// crowd a listener, but crowds one rather than go by satellite.
 const DISTANCE_PER_PLACE: Duration = Duration::from_millis(100);
+/// A full peer is not chosen until its link is this old. At a start the nearest answer first, and would be crowded for
+/// good while others, with room, had yet to answer.
+const INSISTING_FROM: Duration = Duration::from_secs(1);
 /// A batch or two on the wire, and a wait for the processor.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
 
@@ -247,6 +250,8 @@ impl Upstream {
         let is_desperate = self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN;
         let candidates = self.candidates(now, outlook).map(|(link, peer)| (self.passed_over.get(&link), link, peer));
         let candidates = candidates.filter(|(passed_over, ..)| passed_over.is_none() || is_desperate);
+        let may_insist = |peer: &Peer| now - peer.link.seniority >= INSISTING_FROM;
+        let candidates = candidates.filter(|(.., peer)| crowding(peer, listens).is_zero() || may_insist(peer));
         let choice = match role {
             Role::Near | Role::Trial => {
                 candidates.min_by_key(|&(at, _, it)| (at, distance(it) + crowding(it, listens)))

@@ -82,7 +82,7 @@ pub(crate) struct Link {
     /// The listener has sent its addresses.
     has_answered: bool,
     /// When the peer was first linked. It keeps that date through a partition, and the most junior peer makes way.
-    seniority: Instant,
+    pub seniority: Instant,
     /// When it last brought a transaction that was new.
     supplied_at: Option<Instant>,
     /// When this node last dialled back at its request.

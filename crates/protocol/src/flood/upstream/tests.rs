@@ -60,6 +60,8 @@ fn if_all_are_full_the_node_insists_on_the_least_full() {
     node.report(ALICE, Report::NO_PLACES);
     node.report(BOB, PLACES + 2);
     node.report(CAROL, PLACES);
+    assert_eq!(node.review(), [], "a peer with room may have yet to answer");
+    node.bench.pass(INSISTING_FROM);
     assert_eq!(node.review(), [Change::Subscribe { link: CAROL, insists: true }]);
 }
 
@@ -68,6 +70,7 @@ fn a_near_peer_is_crowded_rather_than_a_very_distant_one_chosen() {
     let mut node = Node::new();
     [ALICE, BOB].into_iter().for_each(|link| node.report(link, PLACES));
     node.bench.peer(CAROL).link.round_trip = RoundTrip::new(node.bench.now(), ms(700));
+    node.bench.pass(INSISTING_FROM);
     assert_eq!(node.review(), [Change::Subscribe { link: ALICE, insists: true }]);
 }
 
