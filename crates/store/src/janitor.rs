@@ -32,6 +32,8 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const DEAD_FRACTION: u64 = 10;
 /// Less than this is not worth a rewrite.
 const DEAD_BYTES_MIN: u64 = 32 * 1024;
+/// The flood is still in a segment's last slices when it ends, and a look-up in a sealed one is a read.
+const SEALING_DELAY: Duration = Duration::from_millis(750);
 const COPY_SIZE: usize = 256 * 1024;
 
 pub(crate) struct Janitor {
@@ -92,6 +94,11 @@ impl Janitor {
                 !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config).is_none())
             };
             drop(self.shared.janitor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
+            let can_wait = |catalog: &mut Catalog| {
+                let unsealed = catalog.finished().filter(|filed| !filed.segment.is_sealed()).count();
+                unsealed == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
+            };
+            drop(self.shared.janitor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
         }
     }
 

@@ -14,6 +14,10 @@ use tidewire_transaction::{Slice, TransactionId};
 use crate::index::{Key, Listing, Place, Share};
 use crate::record::Record;
 
+/// The flood is in about so many slices at a time.
+const SLICES_FILLING: u64 = 12;
+const EXPECTED_MAX: usize = 16_384;
+
 #[derive(Default)]
 pub(crate) struct Rows {
     slices: HashMap<Slice, SliceRows, RandomState>,
@@ -34,7 +38,14 @@ struct SliceRows {
 impl Rows {
     /// Adds the record that follows all the others in the file. It replaces any earlier one with its ID.
     pub fn add(&mut self, id: TransactionId, place: Place) {
-        self.slices.entry(id.slice()).or_default().add(&self.hasher, id, place);
+        match self.slices.get_mut(&id.slice()) {
+            Some(rows) => rows.add(&self.hasher, id, place),
+            None => {
+                let mut rows = SliceRows::with_capacity(self.expected_in(id.slice()));
+                rows.add(&self.hasher, id, place);
+                self.slices.insert(id.slice(), rows);
+            }
+        }
         self.records_end = place.end();
         self.compacted |= place.offset != place.origin;
     }
@@ -81,6 +92,13 @@ impl Rows {
         self.in_order().map(|(&slice, rows)| Listing { slice, share: rows.share(), summary: None }).collect()
     }
 
+    /// Growing copies rows that have long left the cache, so a slice starts as large as one that has had time to fill.
+    /// Each lends its size to one other, so whatever the stamps, no more is wasted than by doubling.
+    fn expected_in(&self, slice: Slice) -> usize {
+        let model = slice.0.checked_sub(SLICES_FILLING).and_then(|earlier| self.slices.get(&Slice(earlier)));
+        model.map_or(0, |rows| (rows.list.len() * 9 / 8).min(EXPECTED_MAX))
+    }
+
     fn in_order(&self) -> impl Iterator<Item = (&Slice, &SliceRows)> {
         let mut slices: Vec<_> = self.slices.iter().collect();
         slices.sort_unstable_by_key(|(slice, _)| **slice);
@@ -89,6 +107,10 @@ impl Rows {
 }
 
 impl SliceRows {
+    fn with_capacity(rows: usize) -> Self {
+        Self { list: Vec::with_capacity(rows), table: HashTable::with_capacity(rows) }
+    }
+
     fn add(&mut self, hasher: &RandomState, id: TransactionId, place: Place) {
         let Self { list, table } = self;
         let id_at = |at: &u32| &list[*at as usize].0;
