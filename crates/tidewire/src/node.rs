@@ -149,7 +149,7 @@ struct TuningFlags {
 
 /// Has `start` make a node from these settings, and runs it until it fails or is told to stop. SIGHUP reloads them.
 pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
-    keep_heap_small();
+    tune_heap();
     let set_level = flags.logs.start()?;
     let config = flags.into_config()?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
@@ -172,14 +172,26 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
 /// glibc gives each thread a heap, and each stays as large as it has ever been. Peers that keep all the readers busy
 /// would make that 15 MB more. And once a large block has been freed, it takes the next ones from the heap too, where
 /// each table that doubles leaves a hole as large as itself.
+///
+/// The usual heap is asked for in huge pages, since a node wakes with a cold TLB. Only those that it touches take memory.
 #[allow(unsafe_code, reason = "a running process has no other way to tell its allocator")]
-fn keep_heap_small() {
-    // SAFETY: each takes two numbers, and only affects later allocations.
+fn tune_heap() {
+    // SAFETY: `mallopt` only affects later allocations, the block is freed once and never used, and `madvise` changes
+    // no contents.
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     unsafe {
+        const USUAL_HEAP: usize = 28 << 20;
         libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
+        let block = std::hint::black_box(libc::malloc(USUAL_HEAP));
+        libc::madvise(
+            block.map_addr(|address| address.next_multiple_of(2 << 20)),
+            USUAL_HEAP - (2 << 20),
+            libc::MADV_HUGEPAGE,
+        );
+        libc::free(block);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
     }
 }
 
