@@ -25,6 +25,10 @@ impl Rate {
 
     /// At a steady rate, as many as happen within its memory.
     pub fn count(&self, now: Instant) -> f64 {
+        // Most links deliver nothing, and every tick asks about them all.
+        if self.count == 0.0 {
+            return 0.0;
+        }
         self.count * (-(now - self.counted_at).div_duration_f64(self.memory)).exp()
     }
 
