@@ -174,6 +174,7 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
 /// each table that doubles leaves a hole as large as itself.
 ///
 /// The usual heap is asked for in huge pages, since a node wakes with a cold TLB. Only those that it touches take memory.
+/// The threshold for trimming has to be above it, or they would be given back at once.
 #[allow(unsafe_code, reason = "a running process has no other way to tell its allocator")]
 fn tune_heap() {
     // SAFETY: `mallopt` only affects later allocations, the block is freed once and never used, and `madvise` changes
