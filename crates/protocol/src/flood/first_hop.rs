@@ -147,12 +147,14 @@ impl FirstHop {
         }
     }
 
-    /// Makes a peer a carrier, if it is none yet. Returns what to announce to it.
+    /// Makes a peer the first carrier. Returns what to announce to it, since even one that was a carrier may not have been
+    /// for long.
     pub(super) fn adopt(&mut self, now: Instant, link: LinkId, fanout: usize) -> Vec<Dispatch> {
-        if fanout == 0 || self.uplink.is_limited(now) || self.carriers.iter().any(|carrier| carrier.link == link) {
+        if fanout == 0 || self.uplink.is_limited(now) {
             return Vec::new();
         }
-        self.carriers.insert(0, Carrier { link, owes_since: None });
+        let known = self.carriers.extract_if(.., |carrier| carrier.link == link).next();
+        self.carriers.insert(0, known.unwrap_or(Carrier { link, owes_since: None }));
         let untold = self.batches.iter_mut().filter(|sent| sent.told.iter().all(|(told, _)| *told != link));
         untold.map(|sent| sent.tell(&mut self.carriers[0], now, true)).collect()
     }
