@@ -24,10 +24,11 @@ mod stream;
 mod uplink;
 mod upstream;
 
+use std::collections::BTreeSet;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::context::{Context, Violation};
-use crate::links::{Links, Peer};
+use crate::links::Links;
 use crate::pace::{Lag, Pace};
 use crate::repair::Conditions;
 use crate::uploads::{Purpose, Uploads};
@@ -54,6 +55,8 @@ pub(crate) struct Flood {
     outbox: Outbox,
     requests: Requests,
     credit: Credit,
+    /// Who has brought something recent by repair since the last review.
+    menders: BTreeSet<LinkId>,
     /// Peers that have broken a rule by not reading, for the owner to take and close.
     pub violators: Vec<(LinkId, Violation)>,
 }
@@ -67,10 +70,10 @@ pub(crate) struct Sender<'a> {
 
 impl Flood {
     pub fn new(context: &mut Context, naming: Naming) -> Self {
-        let (downstream, stream, first_hop, outbox, credit, violators) = Default::default();
+        let (downstream, stream, first_hop, outbox, credit, menders, violators) = Default::default();
         let seen = Seen::new(naming, context.new_hasher());
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
-        Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, violators }
+        Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, menders, violators }
     }
 
     // What comes in.
@@ -148,6 +151,9 @@ impl Flood {
     /// The repair has brought something that the flood should have.
     pub fn missed(&mut self, now: Instant, link: LinkId, id: &TransactionId) {
         self.upstream.missed(now, link, id.created_ms);
+        if id.created_ms + SEEN_FOR.as_millis() as u64 > self.stream.unix_ms {
+            self.menders.insert(link);
+        }
     }
 
     // What goes out.
@@ -249,7 +255,11 @@ impl Flood {
         self.stream.unix_ms = unix_ms;
         let downstream: Vec<_> = self.downstream.links().collect();
         let outlook = Outlook { links, downstream: &downstream, is_lagging: pace != Pace::Prompt, rate, unix_ms };
-        let supplier = self.upstream.supplier(now, rate, |link| links.get(link).is_some_and(Peer::is_outbound));
+        // Not the supplier that is due for a trial: attackers can keep that place by taking turns.
+        let menders = std::mem::take(&mut self.menders);
+        let worths = links.outbound().filter(|(link, _)| menders.contains(link));
+        let best = worths.map(|(link, peer)| (peer.repair.worth(now) as u64, link)).max();
+        let supplier = best.filter(|&(worth, _)| upstream::is_gap(worth as f64, rate)).map(|(_, link)| link);
         for change in self.upstream.review(sender.context, &outlook) {
             match change {
                 Change::Subscribe { link, insists } => {

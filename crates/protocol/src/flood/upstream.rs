@@ -234,10 +234,10 @@ impl Upstream {
     }
 
     /// Of some peers, the one that has mended most of the gap, if that is large enough to doubt the flood for.
-    pub fn supplier(&self, now: Instant, rate: f64, is_among: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+    fn supplier(&self, now: Instant, rate: f64, is_among: impl Fn(LinkId) -> bool) -> Option<LinkId> {
         let best = self.gaps.iter().filter(|(link, _)| is_among(**link)).max_by_key(|(_, gap)| gap.count(now) as u64);
         let gap: f64 = self.gaps.values().map(|gap| gap.per_second(now)).sum();
-        best.filter(|_| gap > 2.0 + GAP_SHARE * rate).map(|(&link, _)| link)
+        best.filter(|_| is_gap(gap, rate)).map(|(&link, _)| link)
     }
 
     fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
@@ -285,6 +285,11 @@ impl Upstream {
         let is_neighbour = downstream.iter().any(|&it| links.get(it).is_some_and(|it| it.link.key == peer.link.key));
         !is_neighbour && peer.report.is_some_and(|report| report.places_taken != Report::NO_PLACES)
     }
+}
+
+/// Whether the repair's bringing so many a second, of all that are admitted, casts doubt on the flood.
+pub(super) fn is_gap(repaired: f64, rate: f64) -> bool {
+    repaired > 2.0 + GAP_SHARE * rate
 }
 
 fn distance(peer: &Peer) -> Duration {

@@ -125,11 +125,12 @@ impl Claim {
     /// Whether to follow up a doubt about a slice in which the node holds so many.
     ///
     /// A stuffed slice that keeps gaining never agrees, and only reading it shows whether that hides a miss. The odds
-    /// make a doubt cost the same on average, however large the slice.
+    /// make a doubt cost the same on average, however large the slice. In one that is merely large, they ration filters.
     pub fn is_worth_a_look(&self, held: u64, random: &mut impl Rng) -> bool {
+        let affordable = if held > STUFFED_FROM { STUFFED_FROM } else { LARGE_FROM as u64 };
         match self.failed_sketches {
-            _ if held <= STUFFED_FROM || !self.theirs.is_in_flight => true,
-            0 => random.random_range(0..held) < STUFFED_FROM,
+            _ if held <= affordable || !self.theirs.is_in_flight => true,
+            0 => random.random_range(0..held) < affordable,
             failed => failed == 1,
         }
     }
