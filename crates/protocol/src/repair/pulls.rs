@@ -6,7 +6,7 @@
 //! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
 //!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
 //!    could deliver each just before, and keep the honest peer's window shut. What the flood has just missed waits
-//!    that long only for a pull that is delivering.
+//!    that long only for pulls that deliver promptly.
 //! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
 //!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window.
 //!    That is not for what the flood has just missed, or what is overdue, which another peer may be sending too.
@@ -50,6 +50,8 @@ pub(super) const SUPPLIERS_MAX: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
+/// A window is made to be worked off in this time.
+const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 /// A claim that has not been made again for so long is out of date.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
 /// The claims that are kept of each peer, beyond one for each transaction that it has earned. Each tick goes through them.
@@ -139,7 +141,7 @@ impl Pulls {
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
             let left = patience(peer).saturating_sub(claim.waited);
-            left.is_zero() || claim.is_newest && left <= PATIENCE - PATIENCE_WITH_THE_FLOOD && !self.is_pulling(slice)
+            left.is_zero() || claim.is_newest && left <= PATIENCE - PATIENCE_WITH_THE_FLOOD && !self.is_bringing(slice)
         };
         let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
         let Some(source) = self.sources.get_mut(&link) else { return };
@@ -234,10 +236,18 @@ impl Pulls {
     /// Whether a slice is being pulled from a peer that delivers. Any other could keep the flood out with a claim alone,
     /// so it gets the time for one answer, and none once it has failed. It can bring no more duplicates than its floor.
     pub fn is_pulling(&self, slice: Slice) -> bool {
-        let has_slice = |open: &Open| open.claims.binary_search_by_key(&slice, |(slice, _)| *slice).is_ok();
-        let mut open = self.sources.values().flat_map(|source| &source.open);
-        self.busy.contains_key(&slice)
-            && open.any(|open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
+        self.busy.contains_key(&slice) && self.trusted_pulls(slice).next().is_some()
+    }
+
+    /// Whether such a pull is also prompt, so that another would only bring duplicates.
+    fn is_bringing(&self, slice: Slice) -> bool {
+        self.trusted_pulls(slice).any(|open| self.ticked_at - open.asked_at < PROMPT_WITHIN)
+    }
+
+    fn trusted_pulls(&self, slice: Slice) -> impl Iterator<Item = &Open> {
+        let has_slice = move |open: &Open| open.claims.binary_search_by_key(&slice, |(slice, _)| *slice).is_ok();
+        let open = self.sources.values().flat_map(|source| &source.open);
+        open.filter(move |open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
     }
 
     /// Whether a peer is delivering, and has claimed too little to go on for long.

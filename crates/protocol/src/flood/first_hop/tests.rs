@@ -85,6 +85,15 @@ fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out(
     }
 }
 
+#[test]
+fn a_carrier_that_is_adopted_is_told_once_of_what_went_to_others_before_its_time() {
+    let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    let swallowed = submit(&bench, &mut first_hop, 400);
+    let honest = (1..=5).map(LinkId).find(|link| !links_of(&swallowed).contains(link)).unwrap();
+    first_hop.carriers[0] = Carrier { link: honest, owes_since: None };
+    assert_eq!([(); 2].map(|()| first_hop.adopt(bench.now(), honest, FANOUT).len()), [1, 0]);
+}
+
 /// Whether clients are ever turned away while they submit a megabyte a second.
 fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
