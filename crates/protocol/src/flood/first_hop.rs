@@ -7,7 +7,7 @@
 //!    While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
-//!    The links that were given much are closed, and what they were carrying is divided among the rest.
+//!    The links that were given much are closed, since their queues would go on filling the line.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
 //!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
 
@@ -192,28 +192,21 @@ impl FirstHop {
         let is_due = |sent: &Sent| {
             let is_lost = |&(link, at): &(LinkId, Instant)| {
                 links.get(link).is_none_or(|peer| {
-                    now - at > QUEUED_FOR / 4 || may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now))
+                    now - at > QUEUED_FOR / 2 || may_hurry && (now - at > REBROADCAST_AFTER || peer.is_silent(at, now))
                 })
             };
             !sent.is_confirmed && sent.told.iter().all(is_lost)
         };
-        let due: Vec<_> = (0..self.batches.len()).filter(|&at| is_due(&self.batches[at])).collect();
-        let repeat = |at: usize| {
-            self.choose_carriers(now, links, upstream, fanout);
-            let sent = &mut self.batches[at];
-            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link))?;
-            Some(sent.tell(other, now, true))
-        };
-        due.into_iter().filter_map(repeat).collect()
-    }
-
-    /// Whether the uplink has just been found thin. If so, what is sent next goes to each peer in turn.
-    pub(super) fn take_alarm(&mut self) -> bool {
-        let is_alarmed = std::mem::take(&mut self.uplink.is_newly_limited);
-        if is_alarmed {
-            self.unanswered_since = Some(Instant::default());
+        if !self.batches.iter().any(is_due) {
+            return Vec::new();
         }
-        is_alarmed
+        self.choose_carriers(now, links, upstream, fanout);
+        let mut dispatches = Vec::new();
+        for sent in self.batches.iter_mut().filter(|sent| is_due(sent)) {
+            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link));
+            dispatches.extend(other.map(|carrier| sent.tell(carrier, now, true)));
+        }
+        dispatches
     }
 
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.

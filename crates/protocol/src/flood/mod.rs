@@ -219,7 +219,8 @@ impl Flood {
     /// The links to close if the uplink has just been found thin, since nothing else takes back what TCP has been given.
     /// It is never all of them.
     pub fn take_back(&mut self, now: Instant, links: &Links) -> Vec<LinkId> {
-        let most = if self.first_hop.take_alarm() { links.iter().count().saturating_sub(1) } else { 0 };
+        let is_news = std::mem::take(&mut self.first_hop.uplink.is_newly_limited);
+        let most = if is_news { links.iter().count().saturating_sub(1) } else { 0 };
         self.outbox.loaded(now).take(most).collect()
     }
 
