@@ -34,6 +34,9 @@ One seed each. These were a few lines under a switch, and only the last was comm
 
 This replaced two rules: a window that all peers shared, and that higher price.
 
+A peer that has to wait also loses its claims, since others will have brought most of that before its turn. Kept, they were 25,000 at a listener, and going through them at every tick took 7% of a healing
+node's processor time. Dropping them, and ageing the rest five times a second, took 100 real nodes on 12 cores from 14.0 to 9.4 s, in one run each on a busy machine. The simulator, which charges nothing for that, showed a fifth fewer pulls and the same time.
+
 ## A window that could not open
 
 That thin backlog also began slowly, at 30 transactions a second for eight seconds. Each slice was asked for with room for two more than expected, so under half of what was asked for came, and a window grows only if more than half does.

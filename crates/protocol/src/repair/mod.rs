@@ -153,6 +153,9 @@ impl Repair {
         let is_congested = is_catching_up && (!peer.is_outbound() || peer.round_trip().has_standing_queue());
         let is_better = |other: &Peer| other.repair.owed > 0 && other.repair.earned(now) > peer.repair.earned(now);
         if is_congested && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
+            if self.pulls.forget_claims(link) {
+                self.readiness.fell_short(now, link);
+            }
             return;
         }
         let sharers = if peer.is_outbound() { links.outbound_count() } else { 32 };

@@ -54,7 +54,9 @@ const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 /// A claim that has not been made again for so long is out of date.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
-/// The claims that are kept of each peer, beyond one for each transaction that it has earned. Each tick goes through them.
+/// How often every claim is gone through. In a heal there are tens of thousands.
+const AGEING_INTERVAL: Duration = Duration::from_millis(200);
+/// The claims that are kept of each peer, beyond one for each transaction that it has earned.
 /// An outbound peer is allowed the most until it fails to deliver.
 const CLAIMS_MIN: usize = 256;
 const CLAIMS_MAX: usize = 4096;
@@ -70,6 +72,7 @@ pub(super) struct Pulls {
     busy: BTreeMap<Slice, u32>,
     pub progress: Progress,
     ticked_at: Instant,
+    aged_at: Instant,
 }
 
 /// What bounds the next pull.
@@ -206,7 +209,7 @@ impl Pulls {
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
         self.progress.tick(now);
-        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        self.ticked_at = now;
         for (&link, source) in &mut self.sources {
             for open in source.open.iter_mut().filter(|open| open.is_holding) {
                 if links.get(link).is_none_or(|peer| peer.has_stalled(open.asked_at, now)) {
@@ -215,17 +218,26 @@ impl Pulls {
                     source.failed_at = open.is_promising.then_some(now).or(source.failed_at);
                 }
             }
-            source.claims.retain(|&slice, claim| {
+        }
+        if now - self.aged_at >= AGEING_INTERVAL {
+            let elapsed = now - std::mem::replace(&mut self.aged_at, now);
+            let age = |&slice: &Slice, claim: &mut Claim| {
                 if self.busy.contains_key(&slice) || is_owed_in(slice) {
                     claim.waited += elapsed;
                 }
                 now - claim.renewed_at < CLAIM_LIFE
-            });
+            };
+            self.sources.values_mut().for_each(|source| source.claims.retain(age));
         }
         let mut claimants: Vec<_> =
             self.sources.iter().filter(|(_, it)| !it.claims.is_empty()).map(|it| *it.0).collect();
         claimants.sort_by_cached_key(|&link| Reverse(links.get(link).map(|peer| peer.repair.earned(now))));
         claimants
+    }
+
+    /// For a peer whose turn will not come before others have brought most of that. Returns whether it had any.
+    pub fn forget_claims(&mut self, link: LinkId) -> bool {
+        self.sources.get_mut(&link).is_some_and(|source| !std::mem::take(&mut source.claims).is_empty())
     }
 
     pub fn link_down(&mut self, link: LinkId) {
