@@ -36,6 +36,8 @@ pub(super) struct Claim {
     pub ripe_at: Instant,
     /// For how long it has been kept from being pulled by what other peers owe in its slice.
     pub waited: Duration,
+    /// The part of that in which no prompt pull was bringing the slice.
+    pub held_up: Duration,
     /// At least how many it would bring, when that was last worked out.
     pub gain: u64,
     pub was_refused: bool,
@@ -83,6 +85,7 @@ impl Claim {
             renewed_at: now,
             ripe_at,
             waited,
+            held_up: waited,
             gain,
             was_refused,
             is_newest: false,

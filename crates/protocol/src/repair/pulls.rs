@@ -143,8 +143,8 @@ impl Pulls {
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
-            let left = patience(peer).saturating_sub(claim.waited);
-            left.is_zero() || claim.is_newest && left <= PATIENCE - PATIENCE_WITH_THE_FLOOD && !self.is_bringing(slice)
+            let is_held_up = claim.held_up + PATIENCE >= patience(peer) + PATIENCE_WITH_THE_FLOOD;
+            claim.waited >= patience(peer) || claim.is_newest && is_held_up && !self.is_bringing(slice)
         };
         let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
         let Some(source) = self.sources.get_mut(&link) else { return };
@@ -220,19 +220,25 @@ impl Pulls {
             }
         }
         if now - self.aged_at >= AGEING_INTERVAL {
-            let elapsed = now - std::mem::replace(&mut self.aged_at, now);
-            let age = |&slice: &Slice, claim: &mut Claim| {
-                if self.busy.contains_key(&slice) || is_owed_in(slice) {
-                    claim.waited += elapsed;
-                }
-                now - claim.renewed_at < CLAIM_LIFE
-            };
-            self.sources.values_mut().for_each(|source| source.claims.retain(age));
+            self.age_claims(now, is_owed_in);
         }
         let mut claimants: Vec<_> =
             self.sources.iter().filter(|(_, it)| !it.claims.is_empty()).map(|it| *it.0).collect();
         claimants.sort_by_cached_key(|&link| Reverse(links.get(link).map(|peer| peer.repair.earned(now))));
         claimants
+    }
+
+    fn age_claims(&mut self, now: Instant, is_owed_in: impl Fn(Slice) -> bool) {
+        let elapsed = now - std::mem::replace(&mut self.aged_at, now);
+        let coming: Vec<_> = self.busy.keys().copied().filter(|&slice| self.is_bringing(slice)).collect();
+        let age = |&slice: &Slice, claim: &mut Claim| {
+            if self.busy.contains_key(&slice) || is_owed_in(slice) {
+                claim.waited += elapsed;
+                claim.held_up += if coming.binary_search(&slice).is_ok() { Duration::ZERO } else { elapsed };
+            }
+            now - claim.renewed_at < CLAIM_LIFE
+        };
+        self.sources.values_mut().for_each(|source| source.claims.retain(age));
     }
 
     /// For a peer whose turn will not come before others have brought most of that. Returns whether it had any.
