@@ -47,7 +47,7 @@ pub(super) struct Claim {
     failed_sketches: u8,
     was_doubtful: bool,
     /// A doubtful pull has been cut short, so the sets differ by more than their counts show.
-    is_proven: bool,
+    pub is_proven: bool,
     /// If the slice is too large for one filter, the next page, and the salt that cuts them.
     pub paging: Option<(Page, Salt)>,
 }

@@ -192,7 +192,7 @@ impl Pulls {
                 self.progress.mended(now, slice);
             }
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
-            if claim.conclude(outcome, now + REFUSAL_PAUSE) && !(open.is_promising && outcome == Outcome::Truncated) {
+            if claim.conclude(outcome, now + REFUSAL_PAUSE) && (open.has_delivered || outcome != Outcome::Truncated) {
                 has_more = true;
                 source.claims.insert(slice, claim);
             } else {

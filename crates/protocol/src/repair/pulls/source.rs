@@ -119,7 +119,8 @@ impl Source {
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
             let doubt_price = terms.sharers.min(32) as f64 / 32.0;
             self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
-            is_promising |= !is_doubtful;
+            // That more was to come was this node's own guess, and others may have brought it since.
+            is_promising |= !is_doubtful && !claim.is_proven;
             draft.add(Held { slice, description }, claim, is_stuffed);
         }
         // Pulls of a stuffed slice follow each other, so the flood would miss there as much as they bring.
