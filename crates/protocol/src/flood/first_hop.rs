@@ -2,7 +2,8 @@
 //!
 //! 1. Each batch goes to a few *carriers*: an upstream peer, and others at unlike distances, so that it floods on
 //!    several continents at once. It is *unbroadcast* until a peer sends its receipt. One that stays so is announced
-//!    again to another, for a few seconds, and then left to the repair.
+//!    again to another, for a few seconds, and then left to the repair. A peer keeps only so many announcements, so
+//!    a burst waits here for a carrier with room.
 //! 2. A carrier whose receipt is late is replaced, and so is one that says that it is behind.
 //!    While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
@@ -39,6 +40,7 @@ const _: () = assert!(REBROADCAST_FOR.as_secs() < SEEN_FOR.as_secs());
 
 #[derive(Default)]
 pub(crate) struct FirstHop {
+    listens: bool,
     pending: Vec<Item>,
     flushed_at: Instant,
     next_receipt: u16,
@@ -82,6 +84,10 @@ pub(super) struct Dispatch {
 }
 
 impl FirstHop {
+    pub(super) fn new(listens: bool) -> Self {
+        Self { listens, ..Self::default() }
+    }
+
     pub fn add(&mut self, item: Item) {
         self.uplink.queued += item.entry.size as usize;
         self.pending.push(item);
@@ -118,7 +124,11 @@ impl FirstHop {
                 is_piece: pieces > 1,
                 is_confirmed: false,
             };
-            dispatches.extend(self.carriers.iter_mut().map(|carrier| sent.tell(carrier, now, false)));
+            for at in 0..self.carriers.len() {
+                if self.has_room(now, self.carriers[at].link) {
+                    dispatches.push(sent.tell(&mut self.carriers[at], now, false));
+                }
+            }
             self.batches.push_back(sent);
         }
         self.flushed_at = now;
@@ -197,16 +207,16 @@ impl FirstHop {
             };
             !sent.is_confirmed && sent.told.iter().all(is_lost)
         };
-        if !self.batches.iter().any(is_due) {
-            return Vec::new();
+        let due: Vec<_> = (0..self.batches.len()).filter(|&at| is_due(&self.batches[at])).collect();
+        if !due.is_empty() {
+            self.choose_carriers(now, links, upstream, fanout);
         }
-        self.choose_carriers(now, links, upstream, fanout);
-        let mut dispatches = Vec::new();
-        for sent in self.batches.iter_mut().filter(|sent| is_due(sent)) {
-            let other = self.carriers.iter_mut().find(|it| sent.told.iter().all(|(told, _)| *told != it.link));
-            dispatches.extend(other.map(|carrier| sent.tell(carrier, now, true)));
-        }
-        dispatches
+        let dispatch = |at: usize| {
+            let is_untold = |link| self.batches[at].told.iter().all(|(told, _)| *told != link);
+            let carrier = self.carriers.iter().position(|it| is_untold(it.link) && self.has_room(now, it.link))?;
+            Some(self.batches[at].tell(&mut self.carriers[carrier], now, true))
+        };
+        due.into_iter().filter_map(dispatch).collect()
     }
 
     /// Whether peers are likely to want more of the node than it can send, since it alone has it.
@@ -226,12 +236,26 @@ impl FirstHop {
         sent.chain(self.pending.iter().map(|item| (item, false)))
     }
 
+    /// Whether a peer would keep one more announcement. It has room for a full one, and for more as it gets their bodies.
+    fn has_room(&self, now: Instant, link: LinkId) -> bool {
+        // A listener's neighbours have far more room, and get it by the stream. A thin uplink has the clients' window.
+        if self.listens || self.uplink.is_limited(now) {
+            return true;
+        }
+        let is_kept = |&(told, at): &(LinkId, Instant)| told == link && now - at <= REBROADCAST_AFTER;
+        let owed = self.batches.iter().filter(|sent| !sent.is_confirmed && sent.told.iter().any(is_kept));
+        owed.clone().map(|sent| sent.batch.len()).sum::<usize>() < SHORT_IDS_MAX
+            || (owed.map(|sent| size_of(&sent.batch)).sum::<usize>() as f64) < 2.0 * self.uplink.left.count(now)
+    }
+
     /// If what was sent since the uplink last flowed is overdue, how long the oldest has waited, and how large it all is.
     fn stall(&self, now: Instant, links: &Links) -> Option<(Duration, usize)> {
         let since = self.batches.iter().rev().take_while(|sent| sent.at > self.uplink.flowed_at);
         // What first went only to peers that have since fallen silent says nothing of the uplink.
         let is_alive = |&(link, at): &(LinkId, Instant)| links.get(link).is_some_and(|peer| !peer.is_silent(at, now));
-        let since = since.filter(|sent| sent.told.iter().filter(|(_, at)| *at == sent.at).any(is_alive));
+        let since = since.filter(|sent| {
+            sent.told.first().is_none_or(|first| sent.told.iter().filter(|it| it.1 == first.1).any(is_alive))
+        });
         let waited =
             Some(self.uplink.heard_for - since.clone().last()?.heard_for).filter(|&waited| is_long(waited, links))?;
         Some((waited, since.map(|sent| size_of(&sent.batch)).sum()))

@@ -70,7 +70,8 @@ pub(crate) struct Sender<'a> {
 
 impl Flood {
     pub fn new(context: &mut Context, naming: Naming) -> Self {
-        let (downstream, stream, first_hop, outbox, credit, menders, violators) = Default::default();
+        let first_hop = FirstHop::new(context.config.listens);
+        let (downstream, stream, outbox, credit, menders, violators) = Default::default();
         let seen = Seen::new(naming, context.new_hasher());
         let (upstream, requests) = (Upstream::new(context), Requests::new(context));
         Self { seen, upstream, downstream, stream, first_hop, outbox, requests, credit, menders, violators }

@@ -138,3 +138,15 @@ fn the_only_holder_of_a_backlog_sends_it_about_once() {
     let sent: usize = parcels.take().iter().map(|(_, parcel)| parcel.encoded_size()).sum();
     assert!(sent <= 150 * backlog.len(), "{sent} B for a backlog of {} B", 100 * backlog.len());
 }
+
+#[test]
+fn a_burst_at_a_node_that_only_dials_leaves_by_the_first_hop() {
+    let (mut network, follower) = network_with_follower();
+    let burst: Vec<_> = (0..15_000).map(|_| network.transaction()).collect();
+    burst.iter().for_each(|transaction| network.accept(follower, transaction));
+    network.run_for(seconds(5));
+    network.assert_everywhere(&burst);
+    let pulled: u64 = LISTENERS.into_iter().map(|node| network.events(node, Event::Repaired)).sum();
+    // They all share one slice, so a few collide.
+    assert!(network.status(follower).unbroadcast == 0 && pulled < 100, "{pulled} were pulled");
+}
