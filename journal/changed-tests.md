@@ -179,3 +179,10 @@ And from `9624f89` to `99054ae`:
 | `sim-kestrel.toml` warms up for 6 s at 100 tx/s, and allows 1.5 s, not 4 | A tighter limit on an easier load: a cold start is no longer judged |
 | `fleet-partition.toml` and `fleet-peak.toml` have families, and other times | Stricter |
 | The checker's sets, and the real times of a cut | Yes. It does not time *distant* nodes, which only the new `sim-uneven.toml` has |
+
+And with [the shorter wait for a recent miss](siege.md#how-long-a-miss-waits), and [the overdraft for orphans](orphans.md):
+
+| Change | As strict? |
+|---|---|
+| Strangers that claim a slice in turn must hold it up for 3 s, where it was 4 | That only shows that the attack bites. The limit of 7.8 s is unchanged |
+| The test of who pays at the limit for orphans fills it from three peers with earned shares, where two strangers did | Yes. Strangers can no longer reach that limit, and have a test of their own |
