@@ -87,7 +87,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
 | [cpu](cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](allocator.md), [profiled-builds](profiled-builds.md) | What other allocators did not gain, and what the compiler did |
-| [cold-caches](cold-caches.md) | A body batch enters the store at once: 15% less CPU, and why not more |
+| [cold-caches](cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
 | [scale](scale.md) | A full pool and ten times the peak, on real nodes |
 
 | Testing | |

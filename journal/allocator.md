@@ -1,7 +1,7 @@
 # Keeping the system's allocator
 
 **The problem.** The allocator and the rest of libc were 9 to 14% of the relay thread's profile, and I expected another allocator to be an easy gain.
-**The choice.** The ordinary build keeps glibc's, with one heap. Only [the static build](static-release.md) uses mimalloc, since musl's is slow.
+**The choice.** The ordinary build keeps glibc's, with one heap, which starts in huge pages. Only [the static build](static-release.md) uses mimalloc, since musl's is slow.
 **The number.** mimalloc once saved 12% of one thread, for 73 MB of memory against 31. On later code it saved nothing.
 
 The figures are of the first design ([the second's](cold-caches.md#what-was-tried-and-left-out) are alike), in [pairs](measuring-cpu.md) unless a row says otherwise. Each was a flag or a few lines, and none was committed.
@@ -18,5 +18,8 @@ The figures are of the first design ([the second's](cold-caches.md#what-was-trie
 
 The relay allocates about once for two transactions, in some thirty places, none of which has more than a tenth of that time. So there is no one allocation left to remove.
 
-**Huge pages do help in a heal, and are still not in the systemd unit.** They can only be set from outside the process, and have not been cleared under attack. The one run of `siege.toml` with them overloaded its 8 cores and
-broke six promises, memory among them (86 MB), and cannot say whether they had a part in that.
+**The node asks for huge pages itself** (`60cfd2c`). glibc's switch can only be set from outside the process. So at its start the node allocates 28 MB, marks them with `madvise` and frees them, and the heap
+grows into that. The price is 1.5 MB, and that up to 32 MB of free heap are not given back, against 4. [The gain](cold-caches.md#another-tenth) was timed together with other changes; the switch alone gave 3% on a busy Intel machine, and up to 18% on a quiet AMD one.
+
+Under siege (`siege.toml` for 20 s after 30, one run each) the victim took 98 MB with those changes and 91 without, both over the limit of 76. That build also had a buffer for each link that waited for the disk, which was then taken out.
+Two smaller sieges on a busy machine went the other way: 89 and 83 MB with them, against 148 and 130.

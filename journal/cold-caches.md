@@ -2,8 +2,9 @@
 
 The aim was 60% of the processor time of `b743d6d`, the first design, at 7,000 and at 700 tx/s. The store now takes a whole
 parcel at once, and recent short IDs have a table for each slice. That took a node from 7.3 to 6.2 µs for each transaction.
-**The aim is missed:** this is 90% of `b743d6d` at 7,000 tx/s, and 96% at 700, which is within the noise. What is left is
-spread thin, and mostly goes with messages and wake-ups. [Earlier rounds](cpu.md) found the same.
+Huge pages and fewer look-ups took [another tenth](#another-tenth).
+**The aim is missed:** a node takes 80% of what `b743d6d` does at 7,000 tx/s, and 84% at 700. What is left is
+spread thin, and mostly goes with messages. [Earlier rounds](cpu.md) found the same.
 
 ## The figures
 
@@ -50,20 +51,48 @@ Each was a flag or two lines, and none was committed. The busy machine's figures
 |---|---|---|---|
 | mimalloc | 6.44, 6.13 | | 82 MB, not 37 |
 | mimalloc without huge pages | 6.44, 6.19 | 6.90, 5.96, 5.73 | 46 MB, not 37, for no sure gain |
-| `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 8.69, 8.30 | 6.24, 5.53, 5.11 | **The best that is left,** for 1.3 MB. But it must be set from outside, and memory under a siege has not been measured with it |
+| `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 8.69, 8.30 | 6.24, 5.53, 5.11 | It must be set from outside. The node now [asks for them itself](allocator.md) |
 | `opt-level = "s"`, so that less code starts cold | 26.8, 33.4 at 700 tx/s | | A quarter worse |
 
 My wrong guesses: that system calls were the cost; that smaller code would be quicker when cold; and that a few places made most of the allocations.
 The allocator has 9% of a node, but no place makes a twentieth of the calls.
 
+## Another tenth
+
+These took the rig from 5.89, 5.79 and 5.51 µs (`61c454a`) to 5.37, 5.38 and 5.04, in turn on a quiet VM, for 1.5 MB. They were timed together.
+
+| Why | What was done |
+|---|---|
+| A node wakes with a cold TLB | The first 28 MB of the heap are [huge pages](allocator.md) (`60cfd2c`) |
+| Each neighbour's announcement of a transaction was looked up again at every message, until the body came | It notes which request the short ID is owed under, and waits for that to end (`fc95e8d`) |
+| A slice's index was copied as it grew | It starts as large as that of a slice which has had time to fill (`79e1e62`) |
+| A segment was sealed while the flood was still in its slices, so look-ups read its index | Sealing waits 750 ms (`79e1e62`) |
+| Above 64,000 tx/s every slice paid for a [lattice hash](stuffed-slices.md), a tenth of the node | That begins at 8,192 in a slice (`2683fc3`). The price: one late transaction can have twice as many hashed again |
+
+| µs for each transaction, in turn | 7,000 tx/s, for 12 s | 700 tx/s, for 8 s |
+|---|---|---|
+| `b743d6d` | 6.63, 7.31, 6.71 | 24.6, 23.5, 24.0 |
+| `83885a9` | 5.38, 5.64, 5.23 | 18.5, 20.1, 21.2 |
+
+On the busy machine, variants were compared within one network, each node running one of them, with each node's time corrected for what it sent and for its clients.
+None of these was committed:
+
+| Tried | Against the usual, at 7,000 and 700 tx/s | Why not |
+|---|---|---|
+| Naps of 20 ms, always | 97%, 97% | Every hop waits longer |
+| Naps of 30 ms, and followers served every 100 ms | 95%, 89% | The same |
+| mimalloc with huge pages | 95%, 92% | 70 MB, not 35 |
+| One buffer for the messages of all links | Not timed apart; 1% by the profile | Each link that waits for the disk would hold one |
+| Keeping up to 40 MB of fresh bodies in memory, not 8 | Not timed apart | It does nothing below 25,000 tx/s, and raises a bound on memory |
+
+My wrong guess this time was that wake-ups were the fixed cost. Halving a listener's, from 79 a second to 39, saved 14% of its thread at 700 tx/s. The cost goes with messages, each of which finds its link's state cold.
+
 ## What is left
 
-- **Messages.** From the two rates, a node costs about 10 ms a second and 4.7 µs for each transaction. The first part is three quarters of
-  the whole at 700 tx/s. Only fewer messages or longer naps would shrink it, and both delay the flood.
+- **Messages.** From the two rates, a node costs about 11 ms a second and 3.7 µs for each transaction. The first part is four fifths of
+  the whole at 700 tx/s. Probes and their echoes are about half of the messages of a node that only dials, and the bound under siege needs them.
 - **Comparing.** In a small heal, `Holdings::add_up` had 26% of the samples and look-ups in the store 8%. That was before `7e91906`. The cost of a transaction that is caught up was not measured.
-- **Ten times the peak** (`tidewire-lab testnet scenarios/tenfold.toml --data-dir /dev/shm --rate N --duration 12s`). At 70,000 tx/s `3f9953c` passed three runs
-  with a p99 of 0.7 s, where `b743d6d` had 2.4 to 3.1. **But it cost more:** 8.13, 7.95 and 7.76 µs, against 9.06 (the VM's first run), 6.62 and 6.69.
-  On other VMs, slightly earlier commits failed: one run at 70,000 had 2% `busy`, and at 85,000, 100,000 and 120,000 most answers were `busy` and nodes had not caught up at the end.
-  A listener then uses 85 to 96% of a core. A profile of five overloaded nodes at 100,000 shows three costs that the peak does not have:
-  announcements that wait are gone through again for every message (12%); a segment is sealed every second, so look-ups read its index (11%);
-  and above 64,000 tx/s every slice counts as [stuffed](stuffed-slices.md), and pays for a set hash (7%).
+- **Ten times the peak** (`tidewire-lab testnet scenarios/tenfold.toml --data-dir /dev/shm --rate N --duration 12s`, one run each). At 70,000 tx/s a node now takes 5.9 µs, against 7.9 at `61c454a`.
+  **85,000 keeps every promise**, with a p99 of 0.66 s, where `61c454a` failed with 24% `busy`. **100,000 and 120,000 fail**, with 54 and 74% `busy` and nodes still behind 10 s after the load.
+  Listeners then use a whole core, and a node that has fallen behind costs twice as much. Processor time is not the only limit: the simulator charges nothing for it, and
+  at 120,000 has a p99 of 5.6 s over the first 8 s. Wide tags from 512 or 2,048 in a slice did not clearly help there. Windows have to open from 64 to tens of thousands, and one TCP window does not carry 384 Mbit/s across an ocean; which of those matters was not shown.

@@ -43,3 +43,18 @@ for 100 ms, both meshes carry the peak, the lean one at 25 µs. Those are the fi
 Tidewire wins on bytes and CPU. With the body counted, a lean GossipSub node moves 1.8 to 1.9 times as much, and a default one
 5.5 to 5.8 times. GossipSub is several times faster, since it pushes where we announce and request (see [push](push.md)), and it
 has no long tail: our slowest transactions took 9 to 15 s, and its took under 1.5. The lean mesh also needs less memory.
+
+## Why our p99 here was so much worse than on the rig
+
+The rig gave the first design 1.4 to 1.9 s. It starts its clock at the OK, and this benchmark at the making of a transaction, because GossipSub's OK means nothing. Between the two, a child waits at its node for a
+parent that was submitted elsewhere. Here three transactions in ten are in families of up to six, and each member moves to another node half of the time, so the last waits for several floods in a row. GossipSub keeps no order, and never waits.
+
+    tidewire-lab testnet benchmarks/gossipsub/scenario.toml --rate 3000 --warm-up 5s --duration 12s --seed 3 [--binary BUILD]
+
+| p99, one run each on a busy machine | To the OK, with parents | From the OK to the last node | From making |
+|---|---|---|---|
+| The first design (`b743d6d`) | 1.63 s | 1.54 s | 2.30 s |
+| The same with families at one node (`--set load.scatter=0`, 8 s at 1,000 tx/s) | 0.01 s | 1.65 s | 1.66 s |
+| The second design | 0.62 s | 0.88 s | 1.13 s |
+
+That accounts for the runs of 2.5 s. The one of 6.5 s was not reproduced. At that commit the repair took 6 to 8 s to bring what the flood had missed, and every descendant would have waited for that too.

@@ -61,6 +61,24 @@ Nodes sat behind a thin listener's standing queue, which is no lag to them, or w
 Closing places gains nothing at p99, and would let slow readers shrink a good listener, so it was left out. Its one merit is untested: a thin listener goes on
 attracting newcomers, who each have to find out. Nobody leaves a peer for *reporting* that it is full, or attackers could empty honest listeners by filling them.
 
+## The busiest listener
+
+At 8 links the busiest of 300 listeners uploaded 2.66 times the mean, against a limit of 2.3. It had seven dial-only peers and three listeners downstream. A trace of who insisted on a full listener showed nearly all of
+them in the network's first second and a half, when only their one to three nearest peers had answered. Nobody leaves a peer for being full, so that lasted. Now a full peer is not chosen until its link is a second old (`aa3e9c5`).
+
+    tidewire-lab sim scenarios/sim-thousand.toml --outbound 8 --rate 600 --warm-up 4s --duration 2s --seed 1    # 2 and 3
+
+| | The busiest, over the mean | Why not |
+|---|---|---|
+| Before | 2.53, 2.89, 2.21 | |
+| Each missing place counts as 300 ms, not 100 | 2.65, 2.89, 2.39 | No gain: there was no other candidate |
+| Each place that is taken counts as 15 ms | 2.29, 2.70, 2.21 | The same |
+| A listener refuses beyond 12 places | 1.90, 2.07, 1.89 | Where listeners are scarce, some nodes would have no upstream peer |
+| A node that insisted leaves within 3 s if the peer is crowded | 1.77, 1.86, 1.74 | More state, and a report of being full would drive nodes away |
+| **A full peer must have been linked for a second** | **1.85, 1.79, 1.85** | |
+
+The p99 was 0.89 to 0.97 s before and 0.92 to 0.94 after. At 32 links the busiest fell from 2.02, 1.86 and 1.78 to 1.66, 1.73 and 1.80. On ten seeds of `peak.toml` at 3,000 tx/s, the mean p99 went from 0.75 to 0.77 s. The other variants were not committed.
+
 ## Wrong guesses
 
 - **That a queue on the upstream link is the upstream peer's.** When all paths grew by 600 ms, the busy link showed it first, and nodes tried every peer in turn:

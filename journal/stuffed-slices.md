@@ -2,7 +2,7 @@
 
 **The problem.** A client chooses its stamp, so anyone can put a million tiny transactions into one slice. Each one more then had every node read and hash the
 whole slice again, which nobody paid for.
-**The choice.** Above 4,096 transactions a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
+**The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
 the repair streams such a slice into a sketch of many parts.
 **The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 MB in one run with three million. Without the attack it
 takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
