@@ -61,7 +61,7 @@ Twenty seeds then broke the 10 s three times, always for the victim's own first 
 - The peer to adopt was the one next due for a trial, and each trial clears the record of the gap. Slow senders kept getting trials, so the honest peer was adopted 2.6 s after it had begun to deliver.
   Now whoever brings the most recent misses is adopted. Letting a trial clear only older stamps was as quick, but the extra trials broke **storm** in one of two even partitions.
 
-`tidewire-lab sweep scenarios/siege-turn-{withholding,trickling}.toml --links 32 --seeds 101..121` then passed all 40 runs. Those are the seeds that had shown the faults.
+`tidewire-lab sweep scenarios/siege-turn-{withholding,trickling}.toml --links 32 --seeds 101..121` then passed all 40 runs. Those are the seeds that had shown the faults. Four fresh ones passed too, at 8 and 32 links and among censors, but one took 9.5 s among slow senders.
 
 ## What hostile listeners cost
 
