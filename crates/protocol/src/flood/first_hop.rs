@@ -253,8 +253,10 @@ impl FirstHop {
         let since = self.batches.iter().rev().take_while(|sent| sent.at > self.uplink.flowed_at);
         // What first went only to peers that have since fallen silent says nothing of the uplink.
         let is_alive = |&(link, at): &(LinkId, Instant)| links.get(link).is_some_and(|peer| !peer.is_silent(at, now));
-        let since = since.filter(|sent| {
-            sent.told.first().is_none_or(|first| sent.told.iter().filter(|it| it.1 == first.1).any(is_alive))
+        let since = since.filter(|sent| match sent.told.first() {
+            Some(&(_, first_at)) => sent.told.iter().filter(|(_, at)| *at == first_at).any(is_alive),
+            // It is waiting for room, unless there is nobody to send it to.
+            None => !self.carriers.is_empty(),
         });
         let waited =
             Some(self.uplink.heard_for - since.clone().last()?.heard_for).filter(|&waited| is_long(waited, links))?;
