@@ -39,7 +39,7 @@ const ALARM_UNTIL_ONE_IN: usize = 6;
 /// Longer than it takes to work off what a sudden overload lets in.
 const SIGN_LIFE: Duration = Duration::from_secs(20);
 /// The door's share halves in so long while it is shut, and doubles in so long afterwards.
-const HALVES_IN: Duration = Duration::from_millis(5500);
+const HALVES_IN: Duration = Duration::from_millis(4500);
 const DOUBLES_IN: Duration = Duration::from_millis(1700);
 const SHARE_MIN: f64 = 1.0 / 256.0;
 /// Submissions a second that are added to those counted, since fewer say nothing of the load.
@@ -184,7 +184,7 @@ mod tests {
     fn the_longer_it_was_shut_the_slower_it_reopens_but_it_always_does() {
         let [brief, long, endless] = [2, 20, 1000].map(|seconds| reopening(seconds, 100));
         assert!(brief[0] > 15 && brief[1] == 20, "{brief:?}");
-        assert!(long[0] <= 3 && long[7] == 20, "{long:?}");
+        assert!(long[0] <= 3 && long[8] == 20, "{long:?}");
         assert!(endless[0] <= 1 && endless[14] == 20, "{endless:?}");
     }
 
