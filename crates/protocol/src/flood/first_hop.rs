@@ -253,14 +253,11 @@ impl FirstHop {
         let since = self.batches.iter().rev().take_while(|sent| sent.at > self.uplink.flowed_at);
         // What first went only to peers that have since fallen silent says nothing of the uplink.
         let is_alive = |&(link, at): &(LinkId, Instant)| links.get(link).is_some_and(|peer| !peer.is_silent(at, now));
-        let since = since.filter(|sent| match sent.told.first() {
-            Some(&(_, first_at)) => sent.told.iter().filter(|(_, at)| *at == first_at).any(is_alive),
-            // It is waiting for room, unless there is nobody to send it to.
-            None => !self.carriers.is_empty(),
-        });
-        let waited =
-            Some(self.uplink.heard_for - since.clone().last()?.heard_for).filter(|&waited| is_long(waited, links))?;
-        Some((waited, since.map(|sent| size_of(&sent.batch)).sum()))
+        let is_evidence = |sent: &&Sent| sent.told.iter().filter(|(_, at)| *at == sent.at).any(is_alive);
+        let oldest = since.clone().filter(is_evidence).last()?;
+        let waited = Some(self.uplink.heard_for - oldest.heard_for).filter(|&waited| is_long(waited, links))?;
+        let held_up = since.filter(|sent| is_evidence(sent) || sent.told.is_empty() && sent.at >= oldest.at);
+        Some((waited, held_up.map(|sent| size_of(&sent.batch)).sum()))
     }
 
     fn is_late(&self, now: Instant, links: &Links) -> bool {
