@@ -3,7 +3,7 @@
 **The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
 and who may gain something old a moment after they have answered.
 **The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
-**The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in none of 5,983 after, and took no longer.
+**The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after, and took no longer.
 **What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
 
 The present rules head `repair/readiness.rs`. The next four sections are of the first design, which can be read at `d40050c`.
@@ -97,3 +97,6 @@ That removed a rule, a flag and the limit of four probes in a tick. Three detail
         --set 'fault.0.every="3s"' --set 'fault.2.every="7s"' --set 'fault.3.every="10s"'
 
 The times came from a line added to the checker, whose verdict is unchanged. A break now needs a transaction to go from none of a node's peers to most nodes within half a second and two comparisons.
+
+That can still happen. Of seeds 25 to 44, at `131600e`, seed 26 broke it: a node lacked 46 transactions whose origin had come back only 1.5 s before. I have not traced it. The checker excuses 3 s after
+the fault that caught a transaction, but not after a second one that went on holding it, and this looks like such a case.

@@ -4,7 +4,7 @@
 whole slice again, which nobody paid for.
 **The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
 the repair streams such a slice into a sketch of many parts.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 MB in one run with three million. Without the attack it
+**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 to 86 MB with three million. Without the attack it
 takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
 
 ## The digest
@@ -125,6 +125,7 @@ rows, and was held twice while it doubled. A large table is now swept when a thi
 | After, beside simulations on the same five cores, with 16% `busy` | 3 million | 20.6 | 117 |
 | No attack, beside that | | 11.0 | 50 |
 | At `131600e`, whose heap is in huge pages and trimmed late. No attack took 8.2% and 47 MB | 1 million | 8.7 | 80 |
+| The same, beside simulations. No attack took 15.2% and 49 MB | 3 million | 15.1 | 86 |
 
 ## What is left
 

@@ -58,4 +58,4 @@ Ten of the node's twelve peers had answered within the last 0.3 s, and none had 
 The roll call now goes to every peer, so the origin of a stranded transaction is heard even if it dialled in. But what reaches a node's peers after their last answer, it cannot know of.
 
 In the second design, two of eight seeds of `churn.toml` (40 nodes, 8 links, 1,000 tx/s) broke `ready`, by 3 and 18 transactions. Witnesses are done one by one, so the first one's word could be seconds old. With a last look at
-those, one of eight did, by one transaction. In each case a fault had held them at their origin until 3 to 4 s before. That ended when [answers were made to expire](readiness.md#an-answer-expires).
+those, one of eight did, by one transaction. In each case a fault had held them at their origin until 3 to 4 s before. That became rarer when [answers were made to expire](readiness.md#an-answer-expires).
