@@ -33,6 +33,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [origins](origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](windows.md) | How much a peer may owe |
 | [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [bursts](bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |
 | [suppliers](suppliers.md) | Who describes a backlog, and how much of it |
 | [yielding](yielding.md) | Keeping a catch-up from crowding out the flood |

@@ -26,11 +26,34 @@ differ only in that, in a siege, *some* peer would answer promptly. So the node 
 
 **Every lost receipt looks like a thin line.** A peer gave up an announcement while its bodies were still coming, or could not solve
 its collisions, and the window stayed shut on batches that had long arrived: up to 85% of `busy` in the search over seeds. Now
-such an announcement is kept, an unsolved one is asked for whole, and a receipt also clears all that went before it on that link.
+such an announcement is kept, and an unsolved one is asked for whole. For a while a receipt also cleared all that went before it on that link.
+That was wrong: a push overtakes what was only announced, so the window opened on 200 kB that had not left.
+
+**A cut raced a stall.** Silence counted as a cut after 1.2 s, and a stall as a thin uplink after 1.5 s. But answers that were already on their way came 0.4 s into a cut, so the stall could win,
+and the node was `busy` until the cut ended. A stall is now timed on a clock that only answers move, by at most 250 ms each, and only from a batch whose first peer is still heard.
+That ended `busy` in `cut-off-one-way.toml`, and in six of the seven seeds among the search's first 600 that had it.
+
+## What TCP has already sent
+
+When a listener's line turns thin, each of its busy links has a whole congestion window in the router's queue. Closing a link takes back only what is still in the socket. In `thin-uplink-half.toml` the rest
+is 430 kB, or 7 s of the line, since the simulator's queue drops nothing. The node's own 250 kB come on top. With those packets dropped, as an experiment, p99 was 5 to 6.4 s. We kept the harsher queue, since real routers can be as deep.
+
+Nothing that we tried beats that backlog. These are p99 in `thin-uplink-half.toml` at 8 links, on three to six seeds:
+
+| Change | p99 | Why not |
+|---|---|---|
+| None | 11 to 14 s | |
+| Close every link that was lately given much, and not only the present neighbours (kept) | 11 to 18 s | Downstream peers leave within a second, so their queues had stayed. It gains only if the router drops |
+| Send the oldest first, within a window of 24 kB | 11 to 15 s | Under siege it tries three peers in 3 s, and the node stayed `busy` to the end |
+| Spread what is owed over all peers, and repeat it after 5 s (`63fa594`) | 10 to 18 s, but 6 s at 32 links, against 11 to 15 | It clogs the links to the upstream peers. In `thin-uplink-long.toml` the others' traffic took 13 to 20 s, against 5 to 8 |
+| Neither pull nor serve pulls while the queue drains | 10 to 14 s | No gain for switching the repair off |
+| Decide after 1 s and 48 kB, with such a window and no pulls | 8 to 10 s | Peers that give no receipts then make a node `busy`, and they can from 128 kB down |
+
+We had assumed that the node's own submissions set p99. In `thin-uplink.toml` it is mostly the others' traffic, which the node fetches over the same full line.
 
 ## The figures
 
-In the sweep, at 8 links and two seeds, p99 to the last node:
+In the sweep, at 8 links and two seeds, p99 to the last node, when the rule was first written. Later seeds were worse, as above.
 
 | | First design | Second |
 |---|---|---|
