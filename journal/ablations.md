@@ -1,8 +1,8 @@
 # What each rule buys
 
-**The problem.** The first design grew a rule for each failure, and twelve of them could be switched off together with no loss. The second must not go the same way.
-**The choice.** Switch each mechanism off in turn, on the scenarios that it was made for, and remove what buys nothing.
-**The number.** Of 32, two bought nothing and are gone. Eight buy little, or only in one small test.
+- **The problem.** The first design grew a rule for each failure, and twelve of them could be switched off together with no loss. The second must not go the same way.
+- **The choice.** Switch each mechanism off in turn, on the scenarios that it was made for, and remove what buys nothing.
+- **The number.** Of 32, two bought nothing and are gone. Eight buy little, or only in one small test.
 
     git checkout 2d5bfce && TIDEWIRE_WITHOUT=rewind cargo run --release -p tidewire-lab -- sweep scenarios/durability.toml --links 8 --seeds 1..3
 

@@ -1,8 +1,8 @@
 # Keeping the system's allocator
 
-**The problem.** The allocator and the rest of libc were 9 to 14% of the relay thread's profile, and I expected another allocator to be an easy gain.
-**The choice.** The ordinary build keeps glibc's, with one heap, which starts in huge pages. Only [the static build](static-release.md) uses mimalloc, since musl's is slow.
-**The number.** mimalloc once saved 12% of one thread, for 73 MB of memory against 31. On later code it saved nothing.
+- **The problem.** The allocator and the rest of libc were 9 to 14% of the relay thread's profile, and I expected another allocator to be an easy gain.
+- **The choice.** The ordinary build keeps glibc's, with one heap, which starts in huge pages. Only [the static build](static-release.md) uses mimalloc, since musl's is slow.
+- **The number.** mimalloc once saved 12% of one thread, for 73 MB of memory against 31. On later code it saved nothing.
 
 The figures are of the first design ([the second's](cold-caches.md#what-was-tried-and-left-out) are alike), in [pairs](measuring-cpu.md) unless a row says otherwise. Each was a flag or a few lines, and none was committed.
 

@@ -1,8 +1,8 @@
 # Refusing rather than giving an answer that may be wrong
 
-**The problem.** A node that has just started, whose disk hangs, or that a web page can reach, could answer as usual. Each such answer would mislead: a 404 for what it once accepted, an OK that never comes, a submission that its owner never made.
-**The choice.** In each case the API refuses, says why, and goes on serving what it is sure of.
-**The number.** A hung sync gets `busy` after 0.9 s, where it took 2.09 s. The other rules were settled by a failure that we had seen, and not by a measurement.
+- **The problem.** A node that has just started, whose disk hangs, or that a web page can reach, could answer as usual. Each such answer would mislead: a 404 for what it once accepted, an OK that never comes, a submission that its owner never made.
+- **The choice.** In each case the API refuses, says why, and goes on serving what it is sure of.
+- **The number.** A hung sync gets `busy` after 0.9 s, where it took 2.09 s. The other rules were settled by a failure that we had seen, and not by a measurement.
 
 ## A disk whose syncs hang
 

@@ -1,8 +1,8 @@
 # Destroy nothing on evidence that may pass
 
-**The problem.** Our tests covered kills, pauses, partitions and losses of power. Someone who had written none of the code gave real nodes wrong clocks and failing reads, and found seven faults, three of which lost accepted data.
-**The choice.** Never destroy data on evidence that may pass. A clock only hides, a failed read proves nothing, and the record of what is synced is itself synced.
-**The number.** Reads that failed for 1.5 s had lost 200 of 200 transactions. The one remedy with a price, a second sync, adds up to 0.6 ms to the median OK.
+- **The problem.** Our tests covered kills, pauses, partitions and losses of power. Someone who had written none of the code gave real nodes wrong clocks and failing reads, and found seven faults, three of which lost accepted data.
+- **The choice.** Never destroy data on evidence that may pass. A clock only hides, a failed read proves nothing, and the record of what is synced is itself synced.
+- **The number.** Reads that failed for 1.5 s had lost 200 of 200 transactions. The one remedy with a price, a second sync, adds up to 0.6 ms to the median OK.
 
 At `a265040`:
 

@@ -1,10 +1,10 @@
 # Checking the promises with a recorder that shares no code with the node
 
-**The problem.** The test network's checker uses the node's own client, and shares its authors' assumptions.
-**The choice.** Someone who wrote none of the code [lists the promises](../docs/promises.md), records what real nodes answer while they are killed, paused, cut off and damaged, and holds
-the record against each promise. That is [`audit/`](../audit/README.md), in Python. It is run again after each round of fixes, and [every change to a test is reviewed](changed-tests.md) too.
-**The number.** In ten whole runs no OK was lost, except with a folder that the trial destroyed. New trials found four ways in which a node denied a transaction that had been accepted.
-**Its limit.** No trial has more than 12 nodes, thin lines or attackers, so it says nothing of scale or of attacks.
+- **The problem.** The test network's checker uses the node's own client, and shares its authors' assumptions.
+- **The choice.** Someone who wrote none of the code [lists the promises](../docs/promises.md), records what real nodes answer while they are killed, paused, cut off and damaged, and holds
+  the record against each promise. That is [`audit/`](../audit/README.md), in Python. It is run again after each round of fixes, and [every change to a test is reviewed](changed-tests.md) too.
+- **The number.** In ten whole runs no OK was lost, except with a folder that the trial destroyed. New trials found four ways in which a node denied a transaction that had been accepted.
+- **Its limit.** No trial has more than 12 nodes, thin lines or attackers, so it says nothing of scale or of attacks.
 
 An [earlier audit](audit-of-durability.md) looked only at durability, with a recorder that was not kept.
 

@@ -1,8 +1,8 @@
 # Giving the baselines their best settings
 
-**The problem.** A comparison with Erlay or flooding is worth nothing if they are set up badly.
-**The choice.** Sweep each one's settings, and take the cheapest that delivers within 10 s at p99, at 8 links and at 32.
-**The number.** At their best, flooding costs 1,086 B for each transaction, or 140 B with short IDs, and Erlay 82 B. Erlay as in its paper would have cost 216 B.
+- **The problem.** A comparison with Erlay or flooding is worth nothing if they are set up badly.
+- **The choice.** Sweep each one's settings, and take the cheapest that delivers within 10 s at p99, at 8 links and at 32.
+- **The number.** At their best, flooding costs 1,086 B for each transaction, or 140 B with short IDs, and Erlay 82 B. Erlay as in its paper would have cost 216 B.
 
 Every figure is from one run of this command with the flags shown, on 300 nodes with 32 links unless it says otherwise:
 

@@ -1,9 +1,9 @@
 # Searching for bugs by seed
 
-**The problem.** Scenarios test the faults that we thought of.
-**The choice.** `tidewire-lab sim search` lets each seed draw a network, a load and faults, and demands every promise afterwards. A failing seed replays exactly.
-**The number.** The first 3,400 seeds failed 12 times, and the next 10,000 failed 20. After the fixes, two runs of 10,000 or more had no failure.
-**The lesson.** Nearly all the bugs were a timer or a threshold that mistook one fault for another.
+- **The problem.** Scenarios test the faults that we thought of.
+- **The choice.** `tidewire-lab sim search` lets each seed draw a network, a load and faults, and demands every promise afterwards. A failing seed replays exactly.
+- **The number.** The first 3,400 seeds failed 12 times, and the next 10,000 failed 20. After the fixes, two runs of 10,000 or more had no failure.
+- **The lesson.** Nearly all the bugs were a timer or a threshold that mistook one fault for another.
 
 They were in the first design (`d40050c` and before), and most of their fixes went with it.
 [The simulator's page](../docs/simulator.md) describes the search. A seed replays a failure

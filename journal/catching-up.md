@@ -1,8 +1,8 @@
 # Comparing while catching up
 
-**The problem.** A heal was short of processor time, and a quarter of that went into hashes that nobody needed. Sixty real nodes took 32.6 s to heal a 90 s partition, with the cores full.
-**The choice.** In a catch-up, compare counts and not hashes, and do even that seldom: four times a second to find suppliers, and four more with the suppliers that are running out of work.
-**The number.** Salting and adding keys fell from 24% of a healing node's processor time to 9%. The second step alone took a run's overhead from 11.8 to 8.6 B.
+- **The problem.** A heal was short of processor time, and a quarter of that went into hashes that nobody needed. Sixty real nodes took 32.6 s to heal a 90 s partition, with the cores full.
+- **The choice.** In a catch-up, compare counts and not hashes, and do even that seldom: four times a second to find suppliers, and four more with the suppliers that are running out of work.
+- **The number.** Salting and adding keys fell from 24% of a healing node's processor time to 9%. The second step alone took a run's overhead from 11.8 to 8.6 B.
 
 ## How we knew
 
@@ -14,7 +14,7 @@ A healing node did that 16 times a second, and answered as often again. Nearly e
 | | Result |
 |---|---|
 | The hash tree in place of sums (`98124a0`) | 10% less processor time. Every slice that is being filled has to be hashed anew, and misses among wrong clocks healed too late |
-| Counts at every probe (`89a1b77`) | Sums fell to 13%. But each of 16 comparisons a second still described the same oldest slices, to peers that had claims enough already |
+| Counts at every probe (`89a1b77`) | Sums fell to 13%. But each of 16 comparisons a second still described the same oldest slices, to peers that already knew of enough to pull |
 | **Counts in two slow rotations, and hashes every 3 s** | Sums at 9%. Simulated at 32 links, an uneven heal took 16 s and 11 B, against 18 s and 20 B |
 
 The real runs were of 24 nodes with 8 links, cut in half for 40 s at 7,000 tx/s, one each, on a machine that was busy with other work. The last node healed in 10.0 s with the second option, and 7.2 s with the third.
@@ -30,7 +30,7 @@ and left a part that the next node had to complete with another.
 | Simulated: 90 nodes, 3,500 tx/s, a 30 s partition, 0.06 of a core each | Pulls | Filters and sketches | To heal | Bytes for each gained |
 |---|---|---|---|---|
 | Each peer is asked for what fits its window | 392,000 | 503,000 | 23.8 s | 1.27 |
-| **A peer is asked for a whole slice or nothing, while all together owe under 0.75 s; and doubts cost 32 times as much** | 130,000 | 194,000 | 16.7 s | 1.15 |
+| **A peer is asked for a whole slice or nothing, while all together owe under 0.75 s; and pulls from peers that count fewer get a 32nd of their usual budget** | 130,000 | 194,000 | 16.7 s | 1.15 |
 
 That is one seed. Half of what was left asked peers that had fewer. Whole slices stayed, and [the other two rules were replaced](yielding.md).
 

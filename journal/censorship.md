@@ -2,11 +2,11 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. [The last section](#in-the-second-design) says what holds now.
 
-**The problem.** One inbound peer could keep a chosen payment from a node for as long as it liked. It announced the payment's short ID first, answered with another transaction that it had
-ground to share that ID, and announced it again. The repair always deferred to a short ID that had been requested.
-**The choice.** The repair defers to one request for each short ID, and never to a second.
-**The number.** The slowest chosen payment took 21 s, which was until the attacker hung up, and then 7 s. Never deferring is simpler, but costs 44 B of duplicates in an overload, against 0.16.
-**The lesson.** The flaw was not the narrow ID, but a wait that the attacker could renew.
+- **The problem.** One inbound peer could keep a chosen payment from a node for as long as it liked. It announced the payment's short ID first, answered with another transaction that it had
+  ground to share that ID, and announced it again. The repair always deferred to a short ID that had been requested.
+- **The choice.** The repair defers to one request for each short ID, and never to a second.
+- **The number.** The slowest chosen payment took 21 s, which was until the attacker hung up, and then 7 s. Never deferring is simpler, but costs 44 B of duplicates in an overload, against 0.16.
+- **The lesson.** The flaw was not the narrow ID, but a wait that the attacker could renew.
 
 ## The options
 

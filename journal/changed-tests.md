@@ -1,9 +1,9 @@
 # Reviewing every change to a test
 
-**The problem.** Whoever must make a failing test pass is tempted to change the test, and seldom notices doing so.
-**The choice.** After each round, someone who wrote none of it reads every change to a test, a scenario or the checker, and asks whether a defect could now pass. Some also break the code on purpose, and try attacks of their own.
-**The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
-**The lesson.** Reviewers who attacked a change found more than those who read its tests: three rules were withdrawn on their evidence.
+- **The problem.** Whoever must make a failing test pass is tempted to change the test, and seldom notices doing so.
+- **The choice.** After each round, someone who wrote none of it reads every change to a test, a scenario or the checker, and asks whether a defect could now pass. Some also break the code on purpose, and try attacks of their own.
+- **The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
+- **The lesson.** Reviewers who attacked a change found more than those who read its tests: three rules were withdrawn on their evidence.
 
 Changes that only add tests or reword code are left out. All but the last section are of the first design (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
 
@@ -169,7 +169,7 @@ And from `9624f89` to `99054ae`:
 | The store's `drain` and `faults.rs` wait through a stream that is held up | Yes. They must still reach its end. They no longer notice a hold-up that passes |
 | The store's torn end has a real old watermark, where it had an empty one | Yes. An empty one is now damage, and has a test of its own |
 | The fleet's five tests pass `--emulate` | Yes. That was the default |
-| `arbitrary_messages` | Yes. It sends three more things, and `Strain` half as often |
+| `arbitrary_messages` | Yes. It sends three more things, and `Backpressure` half as often |
 | A push without credit has five transactions, where it had one | **No**, by design: a newcomer has credit for four |
 | Three stories turn pushes off: links that die after the requests, no news, and expiry on the way | The same of announcements, but **no longer of the default settings** |
 | A submission must be unbroadcast after 40 ms, where it was 100 | Slightly less. The half second stands |

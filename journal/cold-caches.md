@@ -1,7 +1,7 @@
 # Doing less for each transaction
 
 The aim was 60% of the processor time of `b743d6d`, the first design, at 7,000 and at 700 tx/s. The store now takes a whole
-parcel at once, and recent short IDs have a table for each slice. That took a node from 7.3 to 6.2 µs for each transaction.
+body batch at once, and recent short IDs have a table for each slice. That took a node from 7.3 to 6.2 µs for each transaction.
 Huge pages and fewer look-ups took [another tenth](#another-tenth).
 **The aim is missed:** a node takes 80% of what `b743d6d` does at 7,000 tx/s, and 84% at 700. What is left is
 spread thin, and mostly goes with messages. [Earlier rounds](cpu.md) found the same.

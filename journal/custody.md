@@ -2,11 +2,11 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. Its successor is [a receipt from the first hop](thin-uplinks.md).
 
-**The problem.** A node announced its clients' transactions exactly once. If that came to nothing, they waited for the repair. In
-[a run of 10,028 nodes](fleet-runs.md#ten-thousand-nodes-at-the-full-rate), an overloaded node said OK to one that had reached nobody 24 s later.
-**The choice.** Keep an unbroadcast set, as Bitcoin Core does, and rebroadcast from it. To save bytes, delivery was inferred and not acknowledged.
-**The number.** Behind a 2 Mbit/s line, the slowest transaction left in 9.5 to 16.3 s, where it had taken 21.7 to 28.7.
-**The lesson.** Inferring delivery failed in four ways. The second design pays for an acknowledgement.
+- **The problem.** A node announced its clients' transactions exactly once. If that came to nothing, they waited for the repair. In
+  [a run of 10,028 nodes](fleet-runs.md#ten-thousand-nodes-at-the-full-rate), an overloaded node said OK to one that had reached nobody 24 s later.
+- **The choice.** Keep an unbroadcast set, as Bitcoin Core does, and rebroadcast from it. To save bytes, delivery was inferred and not acknowledged.
+- **The number.** Behind a 2 Mbit/s line, the slowest transaction left in 9.5 to 16.3 s, where it had taken 21.7 to 28.7.
+- **The lesson.** Inferring delivery failed in four ways. The second design pays for an acknowledgement.
 
 ## What was built
 

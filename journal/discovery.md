@@ -1,8 +1,8 @@
 # Passing addresses on without letting an attacker choose a node's peers
 
-**The problem.** A node that knows three seeds must learn of enough listeners for 32 links. An attacker must get little more than its share of them, and it must cost next to no bytes.
-**The choice.** Addresses travel only in the handshake. A node asks only its outbound peers for them, and counts netgroups and not addresses.
-**The number.** An attacker with 30% of the listeners gets 47% of a node's links, where the first version gave it 68%.
+- **The problem.** A node that knows three seeds must learn of enough listeners for 32 links. An attacker must get little more than its share of them, and it must cost next to no bytes.
+- **The choice.** Addresses travel only in the handshake. A node asks only its outbound peers for them, and counts netgroups and not addresses.
+- **The number.** An attacker with 30% of the listeners gets 47% of a node's links, where the first version gave it 68%.
 
 [docs/discovery.md](../docs/discovery.md) has the rules and the final figures, and [another entry](referrals.md) tells how the last free slots are found.
 

@@ -1,9 +1,9 @@
 # What follows a sketch that does not decode
 
-**The problem.** A sketch that is too small says nothing, not even by how much. Extending it or splitting the set saves bytes, but takes an unknown number of round trips, and the responder must remember the session.
-**The choice.** The asker sends a *filter*: all that it has in the slice, at about 25 bits each. That cannot fail, and the responder keeps nothing.
-**The number.** It ends in two round trips and 1.4 kB. With 16 missing on each side, doubling takes 3.9 round trips and bisecting 5.6.
-**It is not the cheapest.** One more sketch, of the largest size, does that case in two round trips and 0.3 kB. In a whole network that shows only with the flood switched off.
+- **The problem.** A sketch that is too small says nothing, not even by how much. Extending it or splitting the set saves bytes, but takes an unknown number of round trips, and the responder must remember the session.
+- **The choice.** The asker sends a *filter*: all that it has in the slice, at about 25 bits each. That cannot fail, and the responder keeps nothing.
+- **The number.** It ends in two round trips and 1.4 kB. With 16 missing on each side, doubling takes 3.9 round trips and bisecting 5.6.
+- **It is not the cheapest.** One more sketch, of the largest size, does that case in two round trips and 0.3 kB. In a whole network that shows only with the flood switched off.
 
 Nothing ever falls back to announcing by full ID, as Erlay does. A slice bounds the worst case: a filter of 450 costs less than four bodies.
 

@@ -1,7 +1,7 @@
 # A fleet with no proxy
 
-**The problem.** On many machines, every link passed through a proxy in the harness, which delayed, capped, cut and counted it. Cores are what limit the
-size of a run, and with 40 nodes at 7,000 tx/s a machine was 73% busy that way, against 45% with direct links. And when a large run was slow, nothing said why.
+- **The problem.** On many machines, every link passed through a proxy in the harness, which delayed, capped, cut and counted it. Cores are what limit the
+  size of a run, and with 40 nodes at 7,000 tx/s a machine was 73% busy that way, against 45% with direct links. And when a large run was slow, nothing said why.
 
 **The choice.** Nodes dial each other directly. Delays and cuts are the real network's, and the harness measures them. Each node gets 16 ports, by which
 the kernel caps it and counts its bytes. Every machine records its gauges each second.

@@ -2,9 +2,9 @@
 
 > **These runs were of the first design** (`d40050c` and before). [The archive](../results/archive/real.md) has their figures.
 
-**The problem.** Ten thousand real nodes have to share machines. Delivery time runs to the last node, so one machine that falls behind sets every percentile.
-**The choice.** Pack for the slowest machine in two hundred, try each for three seconds beforehand, and lower the rate before packing tighter.
-**The number.** With the median machine 77% busy, three of 218 fell up to 17 s behind, and the run failed. At 67 to 69%, with the four slowest left out, 10,000 nodes kept every promise that was tested, at 3,000 tx/s.
+- **The problem.** Ten thousand real nodes have to share machines. Delivery time runs to the last node, so one machine that falls behind sets every percentile.
+- **The choice.** Pack for the slowest machine in two hundred, try each for three seconds beforehand, and lower the rate before packing tighter.
+- **The number.** With the median machine 77% busy, three of 218 fell up to 17 s behind, and the run failed. At 67 to 69%, with the four slowest left out, 10,000 nodes kept every promise that was tested, at 3,000 tx/s.
 
 ## Every packing that was tried
 

@@ -2,11 +2,11 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. Subscriptions between listeners now [work both ways](../docs/protocol.md#subscribing).
 
-**The problem.** A node that joins can dial only older ones, and took the flood only from peers that it had dialled. So transactions
-flowed from old nodes to young, and reached the oldest only by the repair, 3 to 6 s late.
-**The choice.** A node that keeps missing transactions subscribes to the peer that the repair got them from, even an inbound one.
-**The number.** Delivery at p99 fell from 5.2 to 6.6 s to about 2.
-**The lesson.** A gap that takes 1% of the traffic sets the p99, and no other check shows it. A simulator that starts all nodes at once hides this one.
+- **The problem.** A node that joins can dial only older ones, and took the flood only from peers that it had dialled. So transactions
+  flowed from old nodes to young, and reached the oldest only by the repair, 3 to 6 s late.
+- **The choice.** A node that keeps missing transactions subscribes to the peer that the repair got them from, even an inbound one.
+- **The number.** Delivery at p99 fell from 5.2 to 6.6 s to about 2.
+- **The lesson.** A gap that takes 1% of the traffic sets the p99, and no other check shows it. A simulator that starts all nodes at once hides this one.
 
 All figures are simulated, in seconds to the last node.
 

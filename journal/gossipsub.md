@@ -1,10 +1,10 @@
 # Measuring against GossipSub
 
-**The problem.** The [baselines](baselines.md) are our own models. A team that did not build Tidewire would more likely take GossipSub.
-**The choice.** Run its real code under our load and our checker, with its settings tuned in its favour.
-**The number.** Its leanest mesh costs 323 to 378 B and 25 µs for each transaction, against our 7 B and about 10 µs. But it is several times faster.
+- **The problem.** The [baselines](baselines.md) are our own models. A team that did not build Tidewire would more likely take GossipSub.
+- **The choice.** Run its real code under our load and our checker, with its settings tuned in its favour.
+- **The number.** Its leanest mesh costs 323 to 378 B and 25 µs for each transaction, against our 7 B and about 10 µs. But it is several times faster.
 
-Tidewire's figures here are of the first design. Commands and every run are in
+Tidewire's figures here are of the first design. [The results](../docs/results.md#real-beside-gossipsub) have the second's. Commands and every run are in
 [benchmarks/gossipsub](../benchmarks/gossipsub/README.md).
 
 ## One harness for both
@@ -30,7 +30,7 @@ allocating and copying. That run cost 63 µs, on a crowded machine. The library 
 cost may depend on how many share a wake-up, but **we have not explained the gap**. Another allocator was not tried.
 
 Stopping there would have been unfair: anyone who met a cost for each message would put several payments in one. Bundled
-for 100 ms, both meshes carry the peak, the lean one at 25 µs. Those are the figures that the README leads with.
+for 100 ms, both meshes carry the peak, the lean one at 25 µs. 
 
 ## What it showed
 

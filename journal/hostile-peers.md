@@ -2,10 +2,10 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. The attackers remain, in `lab/hostile`. [Windows](windows.md) replaced the ranks, and [siege](siege.md) tells how they fare.
 
-**The problem.** The code had been written with attackers in mind, and its comments said what they could not gain. When we wrote sixteen attackers, fourteen broke a promise.
-**The choice.** No bans. Each peer has a rank, earned by prompt deliveries and lost by late ones. A new link starts at the bottom, and the bottom is still served.
-**The number.** Among liars, p99 went from 10.8 s to 1.2, and among slow senders the median from 10.3 s to 1.1.
-**The lesson.** Write the attackers first. And a score needs a new rule for each way of gaming it: most of this page is such rules.
+- **The problem.** The code had been written with attackers in mind, and its comments said what they could not gain. When we wrote sixteen attackers, fourteen broke a promise.
+- **The choice.** No bans. Each peer has a rank, earned by prompt deliveries and lost by late ones. A new link starts at the bottom, and the bottom is still served.
+- **The number.** Among liars, p99 went from 10.8 s to 1.2, and among slow senders the median from 10.3 s to 1.1.
+- **The lesson.** Write the attackers first. And a score needs a new rule for each way of gaming it: most of this page is such rules.
 
 ## What the attackers did
 
@@ -34,13 +34,13 @@ Three alternatives to ranks were only reasoned about. *Bans* cost an attacker on
 | A penalty can expire | Liars came back every few seconds, and drew 49 kB of syndromes each time. One node fell 21,000 behind | A failure costs a rank until it is made up for |
 | A peer's report of congestion is harmless | Late answers made every honest listener report it. Less than half of the load was delivered | Only downstream peers that take bodies count as evidence |
 | Delivering proves a peer | A slow sender delivers | Lateness costs a rank. A least rate would have hit honest listeners in a heal |
-| A returning upstream peer gets its place back | Liars reconnected to push the honest one out: 3,622 `busy`, and 13.4 s | |
-| Withholders won by getting the honest peer blamed | Mending that took 11.3 s only to 10.4. The honest peer was full, and attackers never are | Insist on a subscription after being cheated: 1.6 s |
+| A returning upstream peer gets its slot back | Liars reconnected to push the honest one out: 3,622 `busy`, and 13.4 s | |
+| Withholders won by getting the honest peer blamed | Fixing that took 11.3 s only to 10.4. The honest peer was full, and attackers never are | Insist on a subscription after being cheated: 1.6 s |
 | Orphans are as good as held | Forged ones hid real misses from the counts, for over 15 s | Those with overdue parents are not counted |
-| A doubted peer needs no credit | An honest node was doubted after a pause, and took the delay for congestion: 11% `busy` | It still earns some |
+| A peer with a low rank needs no credit | An honest node lost its rank after a pause, and took the delay for congestion: 11% `busy` | It still earns some |
 | Only admitted transactions count as delivered | A new node catching up on one chain dropped 17,647 orphans, and fetched them again | See the next row |
 | Then orphans may count as delivered | A siege by orphans stopped a node, at 11% `busy` and 109 MB | They do not, and a stranger's excess is dropped: 0.6 s and 66 MB |
-| A doubted peer may get its first credit again | Slow senders cost listeners 35.0 B, though 98% of nodes had dropped them in 5 s | No second credit: 27.2 B, p99 from 5.8 s to 2.6, and 40 changes of peer for 424 |
+| A peer with a low rank may get its first credit again | Slow senders cost listeners 35.0 B, though 98% of nodes had dropped them in 5 s | No second credit: 27.2 B, p99 from 5.8 s to 2.6, and 40 changes of peer for 424 |
 
 ## What only showed at full size
 
@@ -57,7 +57,7 @@ Censored transactions took 16.4 s at p99, since they arrived so late that nodes 
 
 The third also cost 0.2 B among wrong clocks. Censors were never identified. Subscribing to whoever supplies the misses would have done it, but any peer can make up a miss.
 
-## A price must cover all that a message sets off
+## A rate limit must charge for all the work that a message causes
 
 A reviewer who had written none of the protocol found four more holes.
 
@@ -82,8 +82,8 @@ I blamed the full IDs for the growth with size. Much of it was the start, when 7
 
 ## One honest link
 
-Against eight of seventeen attacks, a besieged node lived on the repair, with a median of 2.5 s or more, and 11.5 s at p99 among slow senders. It had blamed its honest peer for a backlog from before that peer's time.
-With that and two smaller faults mended, those were 0.4 s against four of the attacks, and 4.9 s.
+Against eight of seventeen attacks, a besieged node got everything by the repair, with a median of 2.5 s or more, and 11.5 s at p99 among slow senders. It had blamed its honest peer for a backlog from before that peer's time.
+With that and two smaller faults fixed, those were 0.4 s against four of the attacks, and 4.9 s.
 
 Liars that answer late also look like [a thin uplink](overload.md#a-thin-uplink-looks-like-a-cut):
 

@@ -1,8 +1,8 @@
 # The report as a page
 
-**The problem.** An engineer who must decide whether to go to 32 links will be sent a file by someone else. It must open anywhere, give the answer first, and carry every reason to doubt it.
-**The choice.** One HTML file with no scripts, made from the JSON report alone.
-**The evidence.** No measurement settled it. Looking at it in a browser found that it said yes to 32 links for a network that held 7.5.
+- **The problem.** An engineer who must decide whether to go to 32 links will be sent a file by someone else. It must open anywhere, give the answer first, and carry every reason to doubt it.
+- **The choice.** One HTML file with no scripts, made from the JSON report alone.
+- **The evidence.** No measurement settled it. Looking at it in a browser found that it said yes to 32 links for a network that held 7.5.
 
 ## Choices
 

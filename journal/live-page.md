@@ -1,8 +1,8 @@
 # A page on every node
 
-**The problem.** To see whether a node was well took a terminal or Grafana, and to see delivery time took a test network.
-**The choice.** Each node serves one static page of 19 kB that draws `/v1/status`, and counts how old each transaction is when it arrives.
-**The number.** The counting costs 4 ns for each transaction, of the 7 µs that one takes in all.
+- **The problem.** To see whether a node was well took a terminal or Grafana, and to see delivery time took a test network.
+- **The choice.** Each node serves one static page of 19 kB that draws `/v1/status`, and counts how old each transaction is when it arrives.
+- **The number.** The counting costs 4 ns for each transaction, of the 7 µs that one takes in all.
 
 ## Delivery time from one node
 

@@ -1,8 +1,8 @@
 # Handing the log's formats to libraries
 
-**The problem.** The node wrote its own text, JSON and journald lines, so that it could limit, cut and escape them in one place. That was code to maintain, and journald got no real fields.
-**The choice.** `tracing-subscriber` and `tracing-journald` write them. What stays ours is a rate limit for each place that logs, and three lines that keep a line break out of the text format.
-**The evidence.** No measurement settled it. Three behaviours had to change, because a layer can drop an event but cannot alter it.
+- **The problem.** The node wrote its own text, JSON and journald lines, so that it could limit, cut and escape them in one place. That was code to maintain, and journald got no real fields.
+- **The choice.** `tracing-subscriber` and `tracing-journald` write them. What stays ours is a rate limit for each place that logs, and three lines that keep a line break out of the text format.
+- **The evidence.** No measurement settled it. Three behaviours had to change, because a layer can drop an event but cannot alter it.
 
 ## What changed
 

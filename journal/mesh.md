@@ -1,9 +1,8 @@
 # The mesh at 60,000 nodes: the time was in the far links
 
-A payee waits for the last node, and the first design reached the last of 60,000 in 3.4 s at p99. The second floods over a two-way mesh of
-near listeners, with a random link for every other one, and pushes to the nodes that only dial. At scale its tail turned out to be requests that
-waited on far links, and transactions that left their origin badly. Mending those took **5,000 nodes from 1.83 s to 1.30 s, and 60,000 to 1.51 s**,
-over a step from 100 to 7,000 tx/s. Over 20 s at 500 tx/s they take 1.14 s. The aim was 1.5 s. No batch is shorter and no node has more neighbours than before.
+- **The problem.** A payee waits for the last node, and the first design reached the last of 60,000 in 3.4 s at p99. The aim was 1.5 s.
+- **The choice.** Flood over a two-way mesh of near listeners, with a random link for every other one, and push to the nodes that only dial. Ask little of a far peer until it has delivered, and send each new transaction to peers at unlike distances.
+- **The number.** Those last two took 5,000 simulated nodes from 1.83 s to 1.30, and 60,000 to 1.51 s, over a step from 100 to 7,000 tx/s. Over 20 s at 500 tx/s they take 1.14 s. No batch is shorter, and no node has more neighbours.
 
 ## How we knew
 
@@ -28,12 +27,12 @@ The variants and the tracing are in `38ffee9`, and in no later commit. Each row 
 | An origin must have had a receipt before it may push, as before (`init=0`) | 1.41 | 1.44 | 11.9, 11.9 | No: it may push four |
 | The random link may be to any peer, as before (`hi=1`) | 1.44 | 1.41 | 11.8, 11.8 | No: not the farthest quarter |
 | A small batch waits 200 ms, as before (`rate=0`) | 1.37 | 1.40 | 11.7, 11.6 | No: see below |
-| An origin's carriers are as far apart as can be (`spread=2`) | 1.31 | 1.29 | 11.2, 11.7 | In a weaker form |
+| An origin's first-hop peers are as far apart as can be (`spread=2`) | 1.31 | 1.29 | 11.2, 11.7 | In a weaker form |
 | Every listener has a random link (`prob=1`) | 1.36 | 1.33 | 12.8, 12.8 | No |
 | A batch leaves up to 15 ms early, when bodies have just come (`slack=0.25`) | 1.34 | 1.30 | 11.7, 11.6 | No |
 
 - **The window's floor** is most of the gain. TCP delivers 64 transactions from rest in two round trips. What does not fit is left for the next announcer.
-- **Carriers.** Anybody can be the farthest peer by answering late, and a carrier [learns who the origin is](origins.md). So one is drawn from each third of the
+- **First-hop peers.** Anybody can be the farthest peer by answering late, and a first-hop peer [learns who the origin is](origins.md). So one is drawn from each third of the
   distances, which at most triples an attacker's chance. That gave 1.30 and 1.36 s.
 - **The first four pushes.** Most origins submit too seldom to have earned credit, and their first hop cost three times as much. The price is up to four
   duplicates for each link that is made.
@@ -41,7 +40,7 @@ The variants and the tracing are in `38ffee9`, and in no later commit. Each row 
   That is unseen at p99 above, but 200 to 460 arrivals no longer came by the repair, and 4 s at 500 tx/s went from 1.10 to 1.02 s, for 1% more frames.
 - **A random link always, and early batches,** buy their time with packets: 10% more bytes at listeners, and 8% more processor time there at 500 tx/s.
 
-With the floor and the far quarter alone, 60,000 nodes took 1.62 s. With the carriers, the pushes and the batches they took 1.51 s.
+With the floor and the far quarter alone, 60,000 nodes took 1.62 s. With the first-hop peers, the pushes and the batches they took 1.51 s.
 
 **Two collisions in one announcement** are beyond its checksum, and were left to the repair. On 1,000 nodes that made the slowest transaction take 2.3 s. The
 receiver now asks for the announcement again by wide tags, and the slowest takes 1.2 to 1.3 s.
@@ -49,16 +48,16 @@ receiver now asks for the announcement again by wide tags, and the slowest takes
 ## Thin and distant listeners
 
 In `sim-uneven.toml` a fifth of the listeners can upload only twice the load, and a tenth of the nodes are 600 ms away. The others took 1.9 s, against the usual 1.0.
-Nodes sat behind a thin listener's standing queue, which is no lag to them, or went to a distant listener because it alone had a place.
+Nodes sat behind a thin listener's standing queue, which is no lag to them, or went to a distant listener because it alone had a free slot.
 
 | On 400 nodes, three seeds | p99 |
 |---|---|
-| Any peer with a place comes before any without | 1.82, 1.00, 1.34 s |
-| Each missing place counts as 100 ms of distance (`pen=100`) | 1.30, 1.65, 2.15 |
+| Any peer with a free slot comes before any without | 1.82, 1.00, 1.34 s |
+| Each slot that it is short of counts as 100 ms of distance (`pen=100`) | 1.30, 1.65, 2.15 |
 | **And a peer whose answers queue is left** (`tol=150`) | **0.88, 0.99, 0.84** |
-| And a listener closes its places while its queue stands (`close=150`) | 0.87, 0.93, 0.88 |
+| And a listener takes no more downstream peers while it has a standing queue (`close=150`) | 0.87, 0.93, 0.88 |
 
-Closing places gains nothing at p99, and would let slow readers shrink a good listener, so it was left out. Its one merit is untested: a thin listener goes on
+That last gains nothing at p99, and would let slow readers shrink a good listener, so it was left out. Its one merit is untested: a thin listener goes on
 attracting newcomers, who each have to find out. Nobody leaves a peer for *reporting* that it is full, or attackers could empty honest listeners by filling them.
 
 ## The busiest listener
@@ -84,8 +83,8 @@ The p99 was 0.89 to 0.97 s before and 0.92 to 0.94 after. At 32 links the busies
 - **That a queue on the upstream link is the upstream peer's.** When all paths grew by 600 ms, the busy link showed it first, and nodes tried every peer in turn:
   8.6 s in `long-paths-some.toml`, against 3.2. Other peers are now judged by their last answer too, which gives 2.7 to 3.5 s. A listener on a slow line did the same, so a
   queue that its other upstream peers share is excused.
-- **That any peer that returns receipts will do as a carrier.** One that had fallen behind stayed a carrier, and the origins' traffic held up its pulls on those
+- **That any peer that returns receipts will do as a first-hop peer.** One that had fallen behind stayed a first-hop peer, and the origins' traffic held up its pulls on those
   links for up to 12 s, until it pulled the same slices elsewhere. At eight speeds of its line it got 81 to 244 kB of duplicates. Now that it is replaced, it gets 28 to 70.
 - **That wide tags could replace the rule for repeated short IDs.** With 8-bit IDs, three stories failed without it.
 
-[The figures](../results/archive/simulated.md#the-flood-at-scale) are on a page of their own.
+[The figures of that time](../results/archive/simulated.md#the-flood-at-scale) are archived, and [the results](../docs/results.md#simulated-up-to-60000-nodes) have the present ones.

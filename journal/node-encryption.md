@@ -1,8 +1,8 @@
 # How links are encrypted
 
-**The problem.** Links must be encrypted between strangers, with no certificates, and every byte of framing counts as overhead.
-**The choice.** Noise XX over TCP, with all that is ready in one frame.
-**The number.** It costs 0.62 B for each transaction, and 2% of the CPU.
+- **The problem.** Links must be encrypted between strangers, with no certificates, and every byte of framing counts as overhead.
+- **The choice.** Noise XX over TCP, with all that is ready in one frame.
+- **The number.** It costs 0.62 B for each transaction, and 2% of the CPU.
 
 ## The options
 

@@ -1,8 +1,8 @@
 # How many peers a new transaction is first sent to
 
-**The problem.** The node that accepts a transaction sends it to a few *first-hop peers* and asks for a receipt, which tells them that it is the origin. Fewer peers learn less, and delivery takes longer.
-**The choice.** Three, with `--first-hops` for a node that cares more about privacy.
-**The number.** Spies that hold 5% of the listeners name 23% of origins, against 24% under flooding. With 30% they name **70%, against 66%**, which is slightly worse. Two peers bring that to 57%, for 0.08 s.
+- **The problem.** The node that accepts a transaction sends it to a few *first-hop peers* and asks for a receipt, which tells them that it is the origin. Fewer peers learn less, and delivery takes longer.
+- **The choice.** Three, with `--first-hops` for a node that cares more about privacy.
+- **The number.** Spies that hold 5% of the listeners name 23% of origins, against 24% under flooding. With 30% they name **70%, against 66%**, which is slightly worse. Two peers bring that to 57%, for 0.08 s.
 
 ## The figures
 

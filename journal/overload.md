@@ -2,10 +2,10 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. Its successors are [saying-busy](saying-busy.md) and [thin-uplinks](thin-uplinks.md).
 
-**The problem.** An accepted transaction must reach everyone, so an overloaded network can shed load only by telling clients `busy`. But the full links are elsewhere: the node that takes a submission may be idle.
-**The choice.** Each node tells its peers whether bodies reach it late. A node refuses clients while most outbound peers say so, and reopens by degrees.
-**The number.** At five times capacity, delivery went from never to 19 s at p99.
-**The lesson.** At five times capacity, each 100 ms before clients are refused lets in half a second of work. Yet a cut, a thin uplink and a hostile peer all look like lateness, and each needed rules of its own.
+- **The problem.** An accepted transaction must reach everyone, so an overloaded network can shed load only by telling clients `busy`. But the full links are elsewhere: the node that takes a submission may be idle.
+- **The choice.** Each node tells its peers whether bodies reach it late. A node refuses clients while most outbound peers say so, and reopens by degrees.
+- **The number.** At five times capacity, delivery went from never to 19 s at p99.
+- **The lesson.** At five times capacity, each 100 ms before clients are refused lets in half a second of work. Yet a cut, a thin uplink and a hostile peer all look like lateness, and each needed rules of its own.
 
 All figures are single simulated runs with seed 1, unless they say otherwise.
 

@@ -1,8 +1,8 @@
 # When a pull overtakes the flood
 
-**The problem.** A listener passes on what the flood brings, and not old history that it has pulled. But a transaction with a wrong stamp looks like history while it is still in flight. If a pull got it first, the flood ended there.
-**The choice.** What was pulled is held back for 5 s, and passed on if a peer then announces or pushes it.
-**The number.** With all clients' clocks wrong by up to 5 s, the slowest delivery fell from 11.1 s to 0.7 s.
+- **The problem.** A listener passes on what the flood brings, and not old history that it has pulled. But a transaction with a wrong stamp looks like history while it is still in flight. If a pull got it first, the flood ended there.
+- **The choice.** What was pulled is held back for 5 s, and passed on if a peer then announces or pushes it.
+- **The number.** With all clients' clocks wrong by up to 5 s, the slowest delivery fell from 11.1 s to 0.7 s.
 
 ## How we knew
 

@@ -1,9 +1,9 @@
 # Meeting again after a partition
 
-**The problem.** Perfect reconciliation heals nothing if the two sides never link again. TCP backs off for minutes, each side refills its slots from among itself,
-and by the end of the partition the listeners are full.
-**The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces the peer that replaced it. Listeners remember whom they lost, and make room.
-**The number.** Those rules healed from the first version. The hard part was the partition's *start*, where giving dead links up after 3 s took the worst p99 from 10.3 s to 4.1.
+- **The problem.** Perfect reconciliation heals nothing if the two sides never link again. TCP backs off for minutes, each side refills its slots from among itself,
+  and by the end of the partition the listeners are full.
+- **The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces the peer that replaced it. Listeners remember whom they lost, and make room.
+- **The number.** Those rules healed from the first version. The hard part was the partition's *start*, where giving dead links up after 3 s took the worst p99 from 10.3 s to 4.1.
 
 The rules are in `crates/protocol/src/links`. The figures are from the first design, at `d40050c` and before.
 

@@ -1,8 +1,8 @@
 # Letting an operator choose peers
 
-**The problem.** An operator could give a node seeds, and nothing else. There was no way to keep a link to one's own second node, to be sure who answered there, or to throw a peer out without a firewall rule.
-**The choice.** Pins, drops and bans, after Bitcoin Core's `addnode`, `disconnectnode` and `setban`, with CometBFT's `KEY@HOST:PORT`. A key lasts only on a node that names a `key-file`. SIGHUP, which used to kill the process, reloads them.
-**The evidence.** No measurement settled these. Each follows from a failure that we had seen or could name.
+- **The problem.** An operator could give a node seeds, and nothing else. There was no way to keep a link to one's own second node, to be sure who answered there, or to throw a peer out without a firewall rule.
+- **The choice.** Pins, drops and bans, after Bitcoin Core's `addnode`, `disconnectnode` and `setban`, with CometBFT's `KEY@HOST:PORT`. A key lasts only on a node that names a `key-file`. SIGHUP, which used to kill the process, reloads them.
+- **The evidence.** No measurement settled these. Each follows from a failure that we had seen or could name.
 
 ## Keys
 

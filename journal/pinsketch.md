@@ -1,8 +1,8 @@
 # PinSketch: making sketches cheap
 
-**The problem.** Every reconciliation has [a fresh salt](salts.md), so its sketch is built from nothing. An earlier survey put libminisketch at 4 to 6 ns for each element and syndrome, and the one Rust crate needed libclang.
-**The choice.** Our own PinSketch, which multiplies whole vectors without carry.
-**The number.** 0.21 ns for each element and syndrome, and 9.3 µs to decode 16 differences. The aims were 1 ns and 60 µs.
+- **The problem.** Every reconciliation has [a fresh salt](salts.md), so its sketch is built from nothing. An earlier survey put libminisketch at 4 to 6 ns for each element and syndrome, and the one Rust crate needed libclang.
+- **The choice.** Our own PinSketch, which multiplies whole vectors without carry.
+- **The number.** 0.21 ns for each element and syndrome, and 9.3 µs to decode 16 differences. The aims were 1 ns and 60 µs.
 
 I did not repeat that survey. [Another entry](reconcilers.md) compares PinSketch with other schemes.
 

@@ -1,8 +1,8 @@
 # Letting the compiler optimise by a profile
 
-**The problem.** [A node's profile is flat](cpu.md), and its code always starts with cold caches. No change to the code gained more than a few percent.
-**The choice.** Fat LTO in every release build. Profile-guided optimisation is on offer as [`deploy/build-profiled`](../deploy/build-profiled), but is not the default: it needs a tool that Rust does not install, and two slow builds.
-**The number.** Fat LTO saves 5 to 13% of the CPU. A profile saves 5 to 9% more in small networks, but **only 1% showed among 120 nodes.**
+- **The problem.** [A node's profile is flat](cpu.md), and its code always starts with cold caches. No change to the code gained more than a few percent.
+- **The choice.** Fat LTO in every release build. Profile-guided optimisation is on offer as [`deploy/build-profiled`](../deploy/build-profiled), but is not the default: it needs a tool that Rust does not install, and two slow builds.
+- **The number.** Fat LTO saves 5 to 13% of the CPU. A profile saves 5 to 9% more in small networks, but **only 1% showed among 120 nodes.**
 
 The figures are of the first design, in [pairs](measuring-cpu.md).
 

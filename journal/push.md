@@ -2,10 +2,10 @@
 
 > **Of the first design,** which adopted none of it. The five designs are in `3842fb7`, and were removed in `a8347bd`. The full entry, with its commands, is in `9624f89`.
 
-**The problem.** A hop that announces takes one and a half round trips, and one that pushes takes half of one. But a duplicate costs 400 B, so duplicates of 2% double the overhead.
-**The choice.** None at the time. [The mesh](mesh.md) now pushes on the first hop and the last.
-**The number.** A spanning tree took 0.37 s and 2.3 B, against 1.39 s and 7.5 B. With one node killed, paused, slow or hostile, it was up to 2.5 times slower than the flood.
-**The lesson.** Push only where the receiver has no other source, and let the receiver say how much.
+- **The problem.** A hop that announces takes one and a half round trips, and one that pushes takes half of one. But a duplicate costs 400 B, so duplicates of 2% double the overhead.
+- **The choice.** None at the time. [The mesh](mesh.md) now pushes on the first hop and the last.
+- **The number.** A spanning tree took 0.37 s and 2.3 B, against 1.39 s and 7.5 B. With one node killed, paused, slow or hostile, it was up to 2.5 times slower than the flood.
+- **The lesson.** Push only where the receiver has no other source, and let the receiver say how much.
 
 ## The designs
 

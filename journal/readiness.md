@@ -1,10 +1,10 @@
 # When a node may say that it has caught up
 
-**The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
-and who may gain something old a moment after they have answered.
-**The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
-**The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after, and took no longer.
-**What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
+- **The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
+  and who may gain something old a moment after they have answered.
+- **The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
+- **The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after, and took no longer.
+- **What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
 
 The present rules head `repair/readiness.rs`. The next four sections are of the first design, which can be read at `d40050c`.
 
@@ -17,7 +17,7 @@ The present rules head `repair/readiness.rs`. The next four sections are of the 
 Which of these struck the real run is not known. To date a probe, the node reads each peer's clock from its probes, and carries that over the pause. That errs late by up to a second.
 Going by its own clock would believe a fast peer at once, and a new question after each return would be a new message. Neither was built.
 
-| With those mended | `ready` |
+| With those fixed | `ready` |
 |---|---|
 | `sim scenarios/churn.toml --rate 500`, seeds 1 and 2 | Kept in 214 and 223 returns |
 | `sim scenarios/churn.toml --seed 3` | **Broken 3 times** |

@@ -1,9 +1,9 @@
 # PinSketch, rateless IBLTs or ranges
 
-**The problem.** Once two nodes know that a slice of about 450 transactions differs, one must learn what it lacks. That may be one transaction or all of them.
-**The choice.** Ranges of time to find the slice. Inside it, a PinSketch if the difference looks small, and otherwise a *filter*: a compressed list of all that the asker has.
-**The number.** With 16 lacking that takes 140 B, one round trip and 24 µs. A rateless IBLT takes 251 B and 72 µs, and ranges 1,081 B and two round trips.
-**Where it loses.** If each side lacks a few, a rateless IBLT takes a third to a tenth of our bytes, though more round trips.
+- **The problem.** Once two nodes know that a slice of about 450 transactions differs, one must learn what it lacks. That may be one transaction or all of them.
+- **The choice.** Ranges of time to find the slice. Inside it, a PinSketch if the difference looks small, and otherwise a *filter*: a compressed list of all that the asker has.
+- **The number.** With 16 lacking that takes 140 B, one round trip and 24 µs. A rateless IBLT takes 251 B and 72 µs, and ranges 1,081 B and two round trips.
+- **Where it loses.** If each side lacks a few, a rateless IBLT takes a third to a tenth of our bytes, though more round trips.
 
 The node has used PinSketch from the start, and this comparison was made afterwards.
 

@@ -1,8 +1,8 @@
 # Finding the last free slots
 
-**The problem.** Kestrel has only 9 inbound slots for every 8 links. When all nodes start at once, the best known listeners fill first, and nodes go on dialling just those.
-**The choice.** A full listener *refers* the dialler to another that it knows of now. The dialler follows only into a netgroup that it has not heard of.
-**The number.** 4,000 nodes have all their links in 18.5 s. Before, 2,000 still lacked 51 after 25 s.
+- **The problem.** Kestrel has only 9 inbound slots for every 8 links. When all nodes start at once, the best known listeners fill first, and nodes go on dialling just those.
+- **The choice.** A full listener *refers* the dialler to another that it knows of now. The dialler follows only into a netgroup that it has not heard of.
+- **The number.** 4,000 nodes have all their links in 18.5 s. Before, 2,000 still lacked 51 after 25 s.
 
 ## The last links are slow to find
 

@@ -1,9 +1,9 @@
 # Why the first control layer was replaced
 
-**The problem.** The first design guessed whose fault a delay was, and penalised or replaced the late peer. But a node that is slow itself finds every peer late. So each such rule needed another to excuse the peers, and attackers could claim each excuse.
-In [the sweep](sweep.md), 89 of 244 runs failed, nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
-**The choice.** Replace all that decides *whom to ask, and how much*. Judge nobody, and keep little outstanding with any one peer, so that a wrong choice is cheap. The store, the transport and the API stayed.
-**The number.** With long paths, p99 fell from 23 s to under 5, and under a mild overload from 44 s or more to 14 or less. **At first it passed hardly more of the sweep:** 160 of 240 runs, against 155 of 244.
+- **The problem.** The first design guessed whose fault a delay was, and penalised or replaced the late peer. But a node that is slow itself finds every peer late. So each such rule needed another to excuse the peers, and attackers could claim each excuse.
+  In [the sweep](sweep.md), 89 of 244 runs failed, nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
+- **The choice.** Replace all that decides *whom to ask, and how much*. Judge nobody, and keep little outstanding with any one peer, so that a wrong choice is cheap. The store, the transport and the API stayed.
+- **The number.** With long paths, p99 fell from 23 s to under 5, and under a mild overload from 44 s or more to 14 or less. **At first it passed hardly more of the sweep:** 160 of 240 runs, against 155 of 244.
 
 The first design's last commit is `d40050c`, and the second's first is `794c62e`.
 

@@ -1,8 +1,8 @@
 # Settings: one declaration for each
 
-**The problem.** A node had 18 flags, and operators wanted a file and variables too. With the documents, that is four spellings to keep in step.
-**The choice.** Declare each setting once, as a flag, and derive the rest from clap's description of it.
-**The number.** It is under 300 lines, and the next three settings needed no work beyond their flags.
+- **The problem.** A node had 18 flags, and operators wanted a file and variables too. With the documents, that is four spellings to keep in step.
+- **The choice.** Declare each setting once, as a flag, and derive the rest from clap's description of it.
+- **The number.** It is under 300 lines, and the next three settings needed no work beyond their flags.
 
 ## The options
 

@@ -1,8 +1,8 @@
 # Short IDs: from 32 bits to about 18
 
-**The problem.** Announcements were two thirds of all overhead. But a narrower ID collides more often, and a collision at any one of 60,000 nodes delays that transaction by seconds.
-**The choice.** 20 salted bits within a slice, sorted and Rice-coded, and a way to notice a collision where it happens.
-**The number.** Overhead fell from 13.0 B to 7.5. At 16 bits p99 doubles, and at 24 it gains nothing.
+- **The problem.** Announcements were two thirds of all overhead. But a narrower ID collides more often, and a collision at any one of 60,000 nodes delays that transaction by seconds.
+- **The choice.** 20 salted bits within a slice, sorted and Rice-coded, and a way to notice a collision where it happens.
+- **The number.** Overhead fell from 13.0 B to 7.5. At 16 bits p99 doubles, and at 24 it gains nothing.
 
 The figures are of the first design (`d40050c`). The second keeps the width and the coding, and notices collisions by [a checksum](../docs/protocol.md#announcing).
 

@@ -3,7 +3,7 @@
 When 31 of a node's 32 peers relayed well and then withheld, the rewritten protocol took 29 s at p99, against a bound of
 7 s and 8 round trips on paper. The argument was sound, but it assumed three things that the code did not give: that the
 honest peer is allowed the work, that it is ever tried as an upstream peer, and that the victim's own submissions leave.
-With those mended, `siege-turn-withholding.toml` takes 6.4 s. The victim's own first submissions still took 13.5 s, until
+With those fixed, `siege-turn-withholding.toml` takes 6.4 s. The victim's own first submissions still took 13.5 s, until
 [what a pull had got first](overtaking.md) was passed on too. One seed in a few still took over 10 s, until
 [a recent miss was made to wait less](#how-long-a-miss-waits). On 20 seeds, p99 is now at most 6.8 s among withholders and 7.4 s among slow senders.
 
@@ -16,23 +16,23 @@ there are two. So few listeners are themselves under heavy attack, which made th
 | Step | p99, all | p99, the victim's own |
 |---|---|---|
 | As rewritten | 29 s | 31 s |
-| A gap is kept until its supplier has had a trial; a transaction pays back 4 µs of work, not 0.5 | 23 and 12 s | 28 and 25 s |
+| The node remembers which peer fills the flood's gaps until that peer has had a trial; each transaction delivered refunds 4 µs of CPU, not 0.5 | 23 and 12 s | 28 and 25 s |
 | A peer's own budget is 1 ms a second, not 0.128; waiting for a withholder is not an upstream peer's lag | 10.2 and 12.6 s | 12.5 s |
-| The peer that mends the gaps becomes a carrier | 8.7 s | 12.5 and 12.2 s |
+| The peer that fixes the gaps becomes a first-hop peer | 8.7 s | 12.5 and 12.2 s |
 
-**The gap.** Any change of upstream peers cleared the record of what the repair had brought. A lagging node starts a trial
+**The trial.** Any change of upstream peers cleared the record of what the repair had brought. A lagging node starts a trial
 every 2 s, and the repair brings nothing younger than that, so the honest peer was never seen. Now only the supplier's own
 trial clears it.
 
 **The budget.** Switching it off took p99 from 26 to 10.8 s, which settled where to look. Our guess was the victim's
 bucket for its honest peer, but that was full. The empty ones were between *other* honest nodes: attackers had drained their
 shared buckets, and 128 µs a second does not pay for a sketch in every slice. The price is that 152 peers can now waste a
-sixth of a core, by the price list, where the aim was 3%. In return reads are priced before they are made, so a new link
+sixth of a core, at the rates that are charged, where the aim was 3%. In return reads are charged before they are made, so a new link
 can no longer overdraw its bucket with one wide question.
 
-**Receipts.** A carrier that gives prompt receipts is kept for good, and a receipt costs nothing to forge. Nothing that a
-carrier says can prove that it passed a batch on. But a peer that has to repair our gaps has shown that it is connected to
-something that the carriers are not, so it is told of the last 9 s.
+**Receipts.** A first-hop peer that gives prompt receipts is kept for good, and a receipt costs nothing to forge. Nothing that a
+first-hop peer says can prove that it passed a batch on. But a peer that has to repair our gaps has shown that it is connected to
+something that the first-hop peers are not, so it is told of the last 9 s.
 
 A claim from a peer that has delivered nothing also no longer keeps the flood out of a slice. Otherwise attackers that
 had swallowed a batch could claim it everywhere, and block its second announcement.
@@ -57,7 +57,7 @@ Each is the worst of three to five seeds, with 40 nodes at 1,000 tx/s and a warm
 
 Twenty seeds then broke the 10 s three times, always for the victim's own first submissions. Two were traced.
 
-- The honest peer had become a carrier by chance, 0.3 s after the turn. A carrier was never adopted, so it was never told of those 0.3 s. It is now: 12.6 s became 7.0.
+- The honest peer had become a first-hop peer by chance, 0.3 s after the turn. A first-hop peer was never adopted, so it was never told of those 0.3 s. It is now: 12.6 s became 7.0.
 - The peer to adopt was the one next due for a trial, and each trial clears the record of the gap. Slow senders kept getting trials, so the honest peer was adopted 2.6 s after it had begun to deliver.
   Now whoever brings the most recent misses is adopted. Letting a trial clear only older stamps was as quick, but the extra trials broke **storm** in one of two even partitions.
 
@@ -83,7 +83,7 @@ that a peer lacks just one transaction, which needs no pull, gave 84. Neither wa
 
 ## What failed
 
-- **Not waiting for a peer that has just let a pull stall.** We took the victim's remaining tail for patience spent at each
+- **Not waiting for a peer that has just let a pull stall.** We took the victim's remaining tail for a timeout that ran out at each
   hop. With 30 nodes and three seeds, its p99 was 14.0, 14.1 and 13.6 s without the rule, and 15.1, 14.0 and 8.2 s with it.
   Following single transactions showed that the slow ones reach the honest peer 6 to 10 s after they were accepted. They are then
   too old to be flooded, and spread by the repair alone.

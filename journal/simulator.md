@@ -1,8 +1,8 @@
 # A simulator that holds 60,000 real relays
 
-**The problem.** Kestrel has more nodes than we can run, and a model of the protocol would only confirm our own beliefs. 60,000 nodes have 1.9 million links, and a rare bug must replay from its seed.
-**The choice.** Drive the real protocol code in virtual time, in parallel windows as long as the least latency, over one shared catalog of transactions.
-**The number.** 60,000 nodes take 507 s and 47 GB. On 40 nodes, overhead is within 1% of real processes', and delivery time within 7%.
+- **The problem.** Kestrel has more nodes than we can run, and a model of the protocol would only confirm our own beliefs. 60,000 nodes have 1.9 million links, and a rare bug must replay from its seed.
+- **The choice.** Drive the real protocol code in virtual time, in parallel windows as long as the least latency, over one shared catalog of transactions.
+- **The number.** 60,000 nodes take 507 s and 47 GB. On 40 nodes, overhead is within 1% of real processes', and delivery time within 7%.
 
 The figures are of the first design. [Slow processors and TCP](sweep.md) came later.
 

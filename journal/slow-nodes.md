@@ -2,12 +2,12 @@
 
 > **Of the first design.** Both remedies were removed. They can be read at `9419104` and `5b411fa`. [Windows](windows.md) took their place.
 
-**The problem.** A node that is short of CPU reads its peers' answers late. It timed them out, asked others, read both copies, and fell further behind.
-Among [10,028 real nodes](fleet-runs.md#ten-thousand-nodes-at-the-full-rate), that cost the slow ones 36 to 51 B of duplicates for each transaction.
-**The choice.** None. Several forms of "wait longer when the fault seems to be ours" helped the slow node, and each was withdrawn.
-**The number.** The most careful of them let hostile upstream peers delay a node by 17.2 s at p99, against 2.5 s without it.
-**The lesson.** All that a node learns of its own slowness from its peers, its peers can fake. A timeout for each request is also renewed by each new peer.
-This is one of the findings that led to [the second design](second-design.md).
+- **The problem.** A node that is short of CPU reads its peers' answers late. It timed them out, asked others, read both copies, and fell further behind.
+  Among [10,028 real nodes](fleet-runs.md#ten-thousand-nodes-at-the-full-rate), that cost the slow ones 36 to 51 B of duplicates for each transaction.
+- **The choice.** None. Several forms of "wait longer when the fault seems to be ours" helped the slow node, and each was withdrawn.
+- **The number.** The most careful of them let hostile upstream peers delay a node by 17.2 s at p99, against 2.5 s without it.
+- **The lesson.** All that a node learns of its own slowness from its peers, its peers can fake. A timeout for each request is also renewed by each new peer.
+  This is one of the findings that led to [the second design](second-design.md).
 
 ## Inferring overload from peers
 

@@ -1,8 +1,8 @@
 # The static release, and its allocator
 
-**The problem.** A release should be one file that runs on any Linux, and in an empty container. The usual way is to link with musl, whose allocator is slow.
-**The choice.** `deploy/build-static` links with musl and mimalloc.
-**The number.** With musl's own allocator a node took 17 to 23% more CPU than the ordinary build. With mimalloc it takes 2 to 4% more, and 9 MB more memory.
+- **The problem.** A release should be one file that runs on any Linux, and in an empty container. The usual way is to link with musl, whose allocator is slow.
+- **The choice.** `deploy/build-static` links with musl and mimalloc.
+- **The number.** With musl's own allocator a node took 17 to 23% more CPU than the ordinary build. With mimalloc it takes 2 to 4% more, and 9 MB more memory.
 
 ## What was measured
 

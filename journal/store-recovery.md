@@ -1,8 +1,8 @@
 # The store's recovery: telling a torn write from damage
 
-**The problem.** A scan that meets a bad record has two right answers. After a loss of power, what follows may be the child of what was lost, and must go. After damage, it may have been acknowledged, and must stay.
-**The choice.** A file of its own records how far the log has been synced. A gap before that watermark is damage, and one after it is a torn write.
-**The evidence.** The tests cut the power after every write. They caught 14 of 16 planted defects at first, and all now.
+- **The problem.** A scan that meets a bad record has two right answers. After a loss of power, what follows may be the child of what was lost, and must go. After damage, it may have been acknowledged, and must stay.
+- **The choice.** A file of its own records how far the log has been synced. A gap before that watermark is damage, and one after it is a torn write.
+- **The evidence.** The tests cut the power after every write. They caught 14 of 16 planted defects at first, and all now.
 
 ## The options
 

@@ -1,11 +1,11 @@
 # A slice stuffed with a million
 
-**The problem.** A client chooses its stamp, so anyone can put a million tiny transactions into one slice. Each one more then had every node read and hash the
-whole slice again, which nobody paid for.
-**The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
-the repair streams such a slice into a sketch of many parts.
-**The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 to 86 MB with three million. Without the attack it
-takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
+- **The problem.** A client chooses its stamp, so anyone can put a million tiny transactions into one slice. Each one more then had every node read and hash the
+  whole slice again, which nobody paid for.
+- **The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
+  the repair streams such a slice into a sketch of many parts.
+- **The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 to 86 MB with three million. Without the attack it
+  takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
 
 ## The digest
 
@@ -22,7 +22,7 @@ It must be cheap to update, and must stay sound against someone who makes as man
 Each hash is stretched by ChaCha20, as Bitcoin Core does for MuHash, to 1,024 lanes of 16 bits. The store begins the sum when a slice crosses the limit. It is not saved, so after a
 restart the first addition reads the slice once. In `store/tests/store/stuffed.rs`, a hundred additions took 800 reads, and now take none.
 
-## I had thought that the digest was all of it
+## The digest was not the only cost
 
 This section is about the first design, whose code is at `d40050c`.
 `tidewire-lab testnet scenarios/rehashing.toml --seed 1`, one run each of a development build, on a machine that was overloaded in every run. CPU is that of the 30 s after the stuffing, and memory is the peak of the worst node.
@@ -46,7 +46,7 @@ The attacker and the pace of its stuffing changed along the way, so only the row
 - **The `busy` came from the stuffing itself.** The store gave [no locator](store-time-bomb.md) to so large a slice, so each new transaction was looked for in every segment: 220,000 reads for 20,000 in the test.
   Now one such slice at a time has one.
 
-## The second design had to learn it again
+## The same attack on the second design
 
 The same command and seed, one run each of a development build, again on an overloaded machine. For no attack add `--set hostile.share=0`, and for three million
 `--set hostile.stuffed=3000000 --set 'warm_up="400s"'`.
@@ -98,13 +98,13 @@ The same command and seed, one run each of a release build, on an overloaded mac
 | A Bloom filter for each segment's share in place of the locator, at 1.5 B a member; and blocks of over 2 MiB kept out of glibc's heap | 3 million | 15.5 | 103 |
 | And an old slice that is being filled is no reason for sums | 3 million | 12.8 | 77 |
 | | 1 million | 11.2 | 68 |
-| **Only a stuffed slice is let off**, on later code | **1 million** | **9.2** | **90** |
+| **That, only if the slice is stuffed**, on later code | **1 million** | **9.2** | **90** |
 | | **3 million**, stopped after 180 s | | **119** |
 | The same beside the whole audit, with 1.2% `busy` | 1 million | 12.6 | 115 |
 | | 3 million, stopped after 240 s | | 148 |
 
 The first two changes were not measured apart. My first forms of the third used the tree whenever late stamps lay in fewer than three slices, or in fewer than three old ones. An overloaded network
-in the stories then accepted 40,843 and 41,832 where it must take 42,000, so now only stuffed slices are let off.
+in the stories then accepted 40,843 and 41,832 where it must take 42,000, so now only stuffed slices are left out of that choice.
 
 The later runs are worse, and I have not shown why. In the two that ran side by side, all twelve nodes gained some 15 MB in the same six seconds, from 70 to 75 MB at the most, which points to a stall of the machine: that makes ordinary stamps late, and brings the sums back.
 A stall did bring back two minutes of keys, so sums now reach only as far as the late stamps that are in flight. That gave 90 MB on the crowded machine. With announcements kept for 6 s in place of 10,

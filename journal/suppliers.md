@@ -1,8 +1,8 @@
 # Who describes a backlog, and how much of it
 
-**The problem.** The second design healed a partition more slowly than the first. A quarter of a healing node's processor time went into comparing: it was told of each slice of its backlog 75 times, and pulled it once.
-**The choice.** A comparison describes as many *slices* as the node has lately pulled in two seconds, and the peer that delivers most is compared with again first.
-**The number.** Forty real nodes with full cores healed a 40 s partition in 11 to 12 s in place of 20.
+- **The problem.** The second design healed a partition more slowly than the first. A quarter of a healing node's processor time went into comparing: it was told of each slice of its backlog 75 times, and pulled it once.
+- **The choice.** A comparison describes as many *slices* as the node has lately pulled in two seconds, and the peer that delivers most is compared with again first.
+- **The number.** Forty real nodes with full cores healed a 40 s partition in 11 to 12 s in place of 20.
 
 ## How we knew
 

@@ -1,8 +1,8 @@
 # A simulator in which things can be slow, and one table for all of it
 
-**The problem.** The protocol kept its promises in the simulator and broke them on real machines, where processors fill and paths lengthen. And fixing one scenario often broke another unseen.
-**The choice.** Simulated nodes pay for CPU and obey TCP's windows. `tidewire-lab sweep` runs every scenario, shrunk to 1,000 tx/s, and prints one table.
-**The number.** A shrunk case still shows its fault: on long paths 40 nodes take 23 s at p99, as 100 had at the full rate. The first design passed 155 of 244 runs, and [was replaced](second-design.md).
+- **The problem.** The protocol kept its promises in the simulator and broke them on real machines, where processors fill and paths lengthen. And fixing one scenario often broke another unseen.
+- **The choice.** Simulated nodes pay for CPU and obey TCP's windows. `tidewire-lab sweep` runs every scenario, shrunk to 1,000 tx/s, and prints one table.
+- **The number.** A shrunk case still shows its fault: on long paths 40 nodes take 23 s at p99, as 100 had at the full rate. The first design passed 155 of 244 runs, and [was replaced](second-design.md).
 
 ## Shrinking
 

@@ -1,8 +1,8 @@
 # Checking every transaction on every node, as it happens
 
-**The problem.** A sample cannot show that nothing was lost, and a full record does not fit: a minute at the peak on 120 nodes is 50 million admissions.
-**The choice.** Judge each admission as it happens, and keep one bit for each transaction and node.
-**The number.** The checker takes 10 million admissions a second, and the whole harness 3.6 cores for 120 nodes at the peak.
+- **The problem.** A sample cannot show that nothing was lost, and a full record does not fit: a minute at the peak on 120 nodes is 50 million admissions.
+- **The choice.** Judge each admission as it happens, and keep one bit for each transaction and node.
+- **The number.** The checker takes 10 million admissions a second, and the whole harness 3.6 cores for 120 nodes at the peak.
 
 ## How it works
 

@@ -1,8 +1,8 @@
 # Putting a wide-area network between processes, without root
 
-**The problem.** A node's overhead must not be taken on its own word. The test network has to delay, cap, cut and count every link from outside, on a laptop, with no privileges.
-**The choice.** A SOCKS5 proxy for each node, which models TCP's back-off and its window.
-**The number.** With a window steered towards 25 ms of queue, eight links fill a cap with 52 to 60 ms of delay. A fixed window gave over a second.
+- **The problem.** A node's overhead must not be taken on its own word. The test network has to delay, cap, cut and count every link from outside, on a laptop, with no privileges.
+- **The choice.** A SOCKS5 proxy for each node, which models TCP's back-off and its window.
+- **The number.** With a window steered towards 25 ms of queue, eight links fill a cap with 52 to 60 ms of delay. A fixed window gave over a second.
 
 ## The options
 

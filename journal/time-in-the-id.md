@@ -1,9 +1,9 @@
 # Why a transaction's ID begins with its time
 
-**The problem.** Two nodes must find how their pools of 50 million differ. At any moment they differ by the last two seconds of traffic, which need no repair, and
-after a partition by 630,000.
-**The choice.** The ID is the client's timestamp and then the hash. So every node files a transaction in the same 64 ms *slice*, and pools are compared by ranges of time.
-**The number.** Finding a missed 90 s takes 908 B in the order of time, and 45 MB in the order of hashes.
+- **The problem.** Two nodes must find how their pools of 50 million differ. At any moment they differ by the last two seconds of traffic, which need no repair, and
+  after a partition by 630,000.
+- **The choice.** The ID is the client's timestamp and then the hash. So every node files a transaction in the same 64 ms *slice*, and pools are compared by ranges of time.
+- **The number.** Finding a missed 90 s takes 908 B in the order of time, and 45 MB in the order of hashes.
 
 The ID has had this form since the first commit (`d709b1c`), and no alternative was built into the node. These are the reasons that hold now.
 

@@ -1,8 +1,8 @@
 # Where a validity rule goes
 
-**The problem.** Kestrel must refuse what is not a signed payment, before it is held or passed on. A signature costs several times what relaying does, and a catch-up brings tens of thousands a second.
-**The choice.** The rule runs on its own threads, between the link and the protocol, to which a slow rule is just a slow network.
-**The number.** A check takes 25 to 53 µs, so one batch would have stopped the relay's thread for 5 ms. With three threads, a node catches up at 21,000 to 30,000 tx/s.
+- **The problem.** Kestrel must refuse what is not a signed payment, before it is held or passed on. A signature costs several times what relaying does, and a catch-up brings tens of thousands a second.
+- **The choice.** The rule runs on its own threads, between the link and the protocol, to which a slow rule is just a slow network.
+- **The number.** A check takes 25 to 53 µs, so one batch would have stopped the relay's thread for 5 ms. With three threads, a node catches up at 21,000 to 30,000 tx/s.
 
 [docs/validator.md](../docs/validator.md) has the result.
 

@@ -1,8 +1,8 @@
 # How much a peer may owe
 
-**The problem.** A fixed limit on open requests is too small for a long path and too large for a thin line. On the thin line requests queue until they time out and are sent to another peer. Then both copies come, which fills the line further.
-**The choice.** A window for each peer: twice the first copies that it has delivered lately, and a small floor. *Lately* is a quarter of a second, plus a third of the path's least round trip. The code is `measure/window.rs`.
-**The number.** With 600 ms more on every path, p99 went from 23 s to under 5, along with the rest of [the second design](second-design.md). Going by the smoothed round trip instead gave twice the duplicates that a test allows.
+- **The problem.** A fixed limit on open requests is too small for a long path and too large for a thin line. On the thin line requests queue until they time out and are sent to another peer. Then both copies come, which fills the line further.
+- **The choice.** A window for each peer: twice the first copies that it has delivered lately, and a small floor. *Lately* is a quarter of a second, plus a third of the path's least round trip. The code is `measure/window.rs`.
+- **The number.** With 600 ms more on every path, p99 went from 23 s to under 5, along with the rest of [the second design](second-design.md). Going by the smoothed round trip instead gave twice the duplicates that a test allows.
 
 ## What was tried
 

@@ -1,12 +1,12 @@
 # Finding a miss when every comparison differs
 
-> **Of the first design.** This code is gone, and can be read at `d40050c`. Now [a pull](estimating.md) settles each slice, and doubt has one small budget.
+> **Of the first design.** This code is gone, and can be read at `d40050c`. Now [a pull](estimating.md) settles each slice, and differences that may only be in flight have one small token bucket.
 
-**The problem.** A transaction with a late stamp lands in a slice that is already being compared, and every link differs there while it spreads. I expected that only
-with wrong clocks, but a child that waits 2 s for its parent does the same. The first real run made 22,422 sketch rounds in 15 s, of which 20,620 brought nothing.
-**The choice.** Leave such transactions out of the counts for a few seconds. Follow at once a peer that still counts more, and give all other differences a budget.
-**The number.** Fruitless rounds fell to a thirteenth. But a lone miss could hide among them for tens of seconds.
-**The lesson.** This is the price of [time in the ID](time-in-the-id.md). Many of the first design's rules, and the tail of a heal, came from paying it in this way.
+- **The problem.** A transaction with a late stamp lands in a slice that is already being compared, and every link differs there while it spreads. I expected that only
+  with wrong clocks, but a child that waits 2 s for its parent does the same. The first real run made 22,422 sketch rounds in 15 s, of which 20,620 brought nothing.
+- **The choice.** Leave such transactions out of the counts for a few seconds. Follow at once a peer that still counts more, and give all other differences a budget.
+- **The number.** Fruitless rounds fell to a thirteenth. But a lone miss could hide among them for tens of seconds.
+- **The lesson.** This is the price of [time in the ID](time-in-the-id.md). Many of the first design's rules, and the tail of a heal, came from paying it in this way.
 
 ## The budget
 
@@ -14,12 +14,12 @@ Filing transactions under their time of acceptance was considered. It fails for 
 
 | Design | What happened |
 |---|---|
-| One budget of 1 B a transaction, of which doubtful differences may use the upper half (`5725860`) | After a shortage of CPU, two nodes still lacked 4 and 6 transactions 40 s after the load. I blamed the budget's debt, repaid at 500 B/s, though [a bug in ordering](repair.md#also-learned) may have been the cause |
+| One budget of 1 B a transaction, of which differences with equal or lower counts may use the upper half (`5725860`) | After a shortage of CPU, two nodes still lacked 4 and 6 transactions 40 s after the load. I blamed the budget's debt, repaid at 500 B/s, though [a bug in ordering](repair.md#also-learned) may have been the cause |
 | **Two budgets**, with debt forgiven after 4 s, and an income that follows the number of late stamps (`eff48cd`) | Splits and sketches fell from 0.50 B (real) to 0.15 B (simulated) |
 
 ## Split further, or sketch
 
-I guessed that a doubtful range should be split down to slices, since that hashes nothing. With every clock wrong, a miss then stayed hidden for over 30 s: no count at any depth says
+I guessed that a range in which only the hashes differ should be split down to slices, since that hashes nothing. With every clock wrong, a miss then stayed hidden for over 30 s: no count at any depth says
 anything. One sketch of a whole second sees past the noise for about the bytes of one split. So the noisier a range, the wider it was sketched (`c1064f4`, `ad7edc4`).
 
 [The search for bugs](bugs-found-by-search.md) still found heals of 32 to 42 s. Searching six times as hard after a catch-up only made them rarer. The cause was that quiet ranges never had a turn (`22d9f6d`).

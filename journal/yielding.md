@@ -1,12 +1,12 @@
 # A catch-up yields to queues
 
-**The problem.** On slow processors a heal crowded out the flood. What the flood then missed had to be pulled too, in small pieces, which crowded it out further, until most clients heard `busy`.
-**The choice.** Treat a backlog as LEDBAT treats a background transfer. A pull earns less the longer it has queued, and a peer whose answers queue is asked only if it is among the four best, and never on a mere suspicion.
-**The number.** In a simulated heal at the limit of the processors, pulls fell from 244,000 to 28,000, fresh transactions took 4 s in place of 18, and `busy` went from 31% to none.
+- **The problem.** On slow processors a heal crowded out the flood. What the flood then missed had to be pulled too, in small pieces, which crowded it out further, until most clients heard `busy`.
+- **The choice.** Treat a backlog as LEDBAT treats a background transfer. A pull earns less the longer it has queued, and a peer whose answers queue is asked only if it is among the four best, and never on a mere suspicion.
+- **The number.** In a simulated heal at the limit of the processors, pulls fell from 244,000 to 28,000, fresh transactions took 4 s in place of 18, and `busy` went from 31% to none.
 
 ## How we knew
 
-A run of 640 real nodes, 40 to a machine, had not healed after 47 s. [Describing less](suppliers.md) did not mend the simulator's version of that. So we logged every pull: 70% of them asked a peer that had *fewer*
+A run of 640 real nodes, 40 to a machine, had not healed after 47 s. [Describing less](suppliers.md) did not fix the simulator's version of that. So we logged every pull: 70% of them asked a peer that had *fewer*
 whether it had something new, and brought nothing. One in ten brought a real part of the backlog. Each costs three frames, however little is in them.
 
     tidewire-lab sim scenarios/partition-even.toml --seed 1 --nodes 90 --rate 1000 --warm-up 4s --duration 52s \

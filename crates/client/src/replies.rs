@@ -65,7 +65,7 @@ pub struct Peers {
     pub inbound: usize,
 }
 
-/// A summary of the transactions that a node holds from some stretch of time.
+/// A summary of the transactions that a node holds from some range of time.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct Digest {
     /// How many there are.

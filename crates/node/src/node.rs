@@ -14,10 +14,10 @@ use tracing::{info, warn};
 
 use crate::address_file::AddressFile;
 use crate::api::{Api, Checkpointer, Keys, Origins, SharedTokens};
-use crate::crowd::Crowd;
-use crate::driver::{self, DiskPool, Driver, GoBetween, Vitals};
-use crate::errands::Errands;
+use crate::blocking::BlockingPool;
+use crate::driver::{self, DiskPool, Driver, Interceptor, Vitals};
 use crate::identity::Identity;
+use crate::limiter::Limiter;
 use crate::link::{Network, News};
 use crate::pace::Pace;
 use crate::peering::Peering;
@@ -74,7 +74,7 @@ impl Node {
 
     /// [`Node::start_on`], perhaps with something that tampers with all that the protocol hears and says.
     pub fn start_behind(
-        go_between: Option<Box<dyn GoBetween>>,
+        interceptor: Option<Box<dyn Interceptor>>,
         mut config: Config,
         disk: Box<dyn Disk>,
         clock: Arc<dyn WallClock>,
@@ -103,12 +103,12 @@ impl Node {
         let vitals = Vitals::new(is_first, relay.listens, store.reader().stats().damage_found);
         let api = Arc::new(Api {
             milestones: vitals.milestones.clone(),
-            crowd: Crowd::with_files_max(rlimit::Resource::NOFILE.get_soft()?),
+            limiter: Limiter::with_files_max(rlimit::Resource::NOFILE.get_soft()?),
             driver: to_driver,
             pace: network.pace.clone(),
             pool: store.reader(),
-            reads: Errands::at_most(READS_MAX),
-            searches: Errands::at_most(READERS_MAX / 2),
+            reads: BlockingPool::at_most(READS_MAX),
+            searches: BlockingPool::at_most(READERS_MAX / 2),
             turn: Default::default(),
             checkpointer: Checkpointer::new(&store.reader()),
             origins: Origins(config.api_origins.clone().into()),
@@ -132,7 +132,7 @@ impl Node {
         api_runtime.spawn(api.clone().serve(api_listener, api_address));
         let (reader, pool) = (store.reader(), DiskPool::new(store, TimeFile::load(&config.data_dir, &relay.lifetime)));
         let mut driver = Driver::new(relay, pool, network, addresses, peering.clone(), clock, vitals);
-        driver.go_between = go_between;
+        driver.interceptor = interceptor;
         log_start(&config, api_address, listen_address, reader.stats().transactions);
 
         let (alive, relaying) = watch::channel(());
@@ -272,12 +272,12 @@ fn prepare_links(
         proxy: config.proxy,
         source: config.dial_from.clone(),
         bodies: store.reader(),
-        reads: Errands::at_most(READS_MAX),
-        lookups: Errands::at_most(LOOKUPS_MAX),
+        reads: BlockingPool::at_most(READS_MAX),
+        lookups: BlockingPool::at_most(LOOKUPS_MAX),
         meter: Arc::default(),
         checker,
         inbox: news,
-        backlog_places: Arc::new(tokio::sync::Semaphore::new(crate::link::BACKLOG_PARCELS_MAX)),
+        backlog_permits: Arc::new(tokio::sync::Semaphore::new(crate::link::BACKLOG_BODY_BATCHES_MAX)),
         pace,
     };
     Ok((network, inbox))

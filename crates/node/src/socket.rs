@@ -11,7 +11,7 @@ use tracing::warn;
 /// So does every client in a storm of retries, and those beyond it would get no answer. The kernel caps it.
 const BACKLOG: i32 = i32::MAX;
 /// The kernel takes no more while this much has yet to be sent. Whatever we write next, such as an announcement after
-/// a parcel of history, waits behind that and not behind megabytes.
+/// a body batch of history, waits behind that and not behind megabytes.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 

@@ -23,7 +23,7 @@ const CHUNK_SIZE: usize = 64;
 /// Two full batches, so that one is ready when the other is done.
 const CLIENTS_SHARE: usize = 2000;
 /// How long a submission waits for room in that share. It leaves time to check and sync within the second.
-const CLIENT_PATIENCE: Duration = Duration::from_millis(400);
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a network demands of a transaction beyond its form, such as a signature.
 ///
@@ -76,12 +76,12 @@ pub(crate) struct Checker {
     validator: Arc<dyn Validator>,
     workers: rayon::ThreadPool,
     clients_share: Semaphore,
-    pub effort: Arc<Effort>,
+    pub usage: Arc<Usage>,
 }
 
 /// What the workers have done since the start.
 #[derive(Default)]
-pub(crate) struct Effort {
+pub(crate) struct Usage {
     pub transactions: AtomicU64,
     pub nanoseconds: AtomicU64,
 }
@@ -92,13 +92,13 @@ impl Checker {
         let spare_cores = || std::thread::available_parallelism().map_or(1, |cores| (cores.get() - 1).clamp(1, 8));
         let workers = rayon::ThreadPoolBuilder::new().num_threads(threads.map_or_else(spare_cores, NonZeroUsize::get));
         let workers = workers.thread_name(|_| "validator".into()).build().map_err(io::Error::other)?;
-        Ok(Self { validator, workers, clients_share: Semaphore::new(CLIENTS_SHARE), effort: Arc::default() })
+        Ok(Self { validator, workers, clients_share: Semaphore::new(CLIENTS_SHARE), usage: Arc::default() })
     }
 
     /// A verdict on each of a client's transactions, in order, unless too many are being checked already.
     pub async fn check_submitted(&self, transactions: &[Transaction]) -> Option<Vec<Result<(), Refusal>>> {
         let room = self.clients_share.acquire_many(transactions.len().min(CLIENTS_SHARE) as u32);
-        let _room = tokio::time::timeout(CLIENT_PATIENCE, room).await.ok()?.ok()?;
+        let _room = tokio::time::timeout(CLIENT_TIMEOUT, room).await.ok()?.ok()?;
         Some(self.judge::<Vec<_>>(transactions).concat().await)
     }
 
@@ -122,7 +122,7 @@ impl Checker {
     where
         V: FromIterator<Result<(), Refusal>> + Send + 'static,
     {
-        let (validator, effort, (reply, verdicts)) = (self.validator.clone(), self.effort.clone(), oneshot::channel());
+        let (validator, usage, (reply, verdicts)) = (self.validator.clone(), self.usage.clone(), oneshot::channel());
         self.workers.spawn_fifo(move || {
             if reply.is_closed() {
                 return;
@@ -130,8 +130,8 @@ impl Checker {
             let start = Instant::now();
             let all_pass = chunk.len() > 1 && validator.all_pass(&chunk);
             let verdicts = chunk.iter().map(|each| if all_pass { Ok(()) } else { validator.check(each) }).collect();
-            effort.transactions.fetch_add(chunk.len() as u64, Relaxed);
-            effort.nanoseconds.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+            usage.transactions.fetch_add(chunk.len() as u64, Relaxed);
+            usage.nanoseconds.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
             let _ = reply.send(verdicts);
         });
         verdicts.await.expect("a worker answers whoever still waits")

@@ -17,14 +17,14 @@ use tidewire_protocol::*;
 const LISTENERS: usize = 18_000;
 /// They are numbered after the other listeners.
 const SEEDS: usize = 3;
-const FEW_RANGES: usize = 16;
+const FEW_NETGROUPS: usize = 16;
 const HOUR: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Clone, Copy)]
 struct World {
     /// The first so many listeners are hostile.
     hostile: usize,
-    hostile_ranges: usize,
+    hostile_netgroups: usize,
     hostile_seeds: usize,
     full: f64,
     outbound: usize,
@@ -35,18 +35,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (trials, full, hostile_seeds) =
         (argument(1, "1000").parse()?, argument(2, "0").parse()?, argument(3, "0").parse()?);
     println!(
-        "| Attacker's addresses | In ranges | Links | Formula | New: his links | Eclipsed | A day old: his links | Eclipsed |"
+        "| Attacker's addresses | In netgroups | Links | Formula | New: his links | Eclipsed | A day old: his links | Eclipsed |"
     );
     println!("|---|---|---|---|---|---|---|---|");
     for percent in [10, 30, 50, 70, 90] {
         let hostile = LISTENERS * percent / 100;
-        let row = |(hostile_ranges, outbound)| {
-            let world = World { hostile, hostile_ranges, hostile_seeds, full, outbound };
+        let row = |(hostile_netgroups, outbound)| {
+            let world = World { hostile, hostile_netgroups, hostile_seeds, full, outbound };
             let formula = (percent as f64 / 100.0).powi(outbound as i32);
             let (new, old) = (world.measure(trials, &[]), world.measure(trials, &world.book_after_a_day()));
-            format!("| {percent}% | {hostile_ranges} | {outbound} | {formula:.1e} | {new} | {old} |")
+            format!("| {percent}% | {hostile_netgroups} | {outbound} | {formula:.1e} | {new} | {old} |")
         };
-        let cases = [(FEW_RANGES, 8), (FEW_RANGES, 32), (hostile, 8), (hostile, 32)];
+        let cases = [(FEW_NETGROUPS, 8), (FEW_NETGROUPS, 32), (hostile, 8), (hostile, 32)];
         std::thread::scope(|scope| {
             for row in cases.map(|case| scope.spawn(move || row(case))) {
                 println!("{}", row.join().expect("every trial ends"));
@@ -87,10 +87,10 @@ impl World {
         listener < self.hostile || (LISTENERS..LISTENERS + self.hostile_seeds).contains(&listener)
     }
 
-    /// The first two bytes are the range, and the other two the listener's number.
+    /// The first two bytes are the netgroup, and the other two the listener's number.
     fn ip(self, listener: usize) -> IpAddr {
-        let range = if listener < self.hostile { listener % self.hostile_ranges } else { listener };
-        ((((11 << 8) + range) << 16 | listener) as u32).to_be_bytes().into()
+        let netgroup = if listener < self.hostile { listener % self.hostile_netgroups } else { listener };
+        ((((11 << 8) + netgroup) << 16 | listener) as u32).to_be_bytes().into()
     }
 
     fn address(self, listener: usize) -> Address {
@@ -164,14 +164,14 @@ impl Trial {
                 _ => {}
             }
         }
-        let Some(Hello { wants_addresses, is_visit, .. }) = greeting else { return };
+        let Some(Hello { wants_addresses, is_feeler, .. }) = greeting else { return };
         let is_full = !is_hostile && (listener >= LISTENERS || self.random.random_bool(world.full));
         // The attacker sends them unasked.
         let count = if wants_addresses || is_full || is_hostile { ADDRESSES_MAX } else { 0 };
         let among = if is_hostile { world.hostile } else { LISTENERS };
         let named = (0..count).map(|_| world.address(self.random.random_range(0..among))).collect();
         self.relay.handle(self.now, received(link, Message::Addresses(named)));
-        if is_visit || is_full {
+        if is_feeler || is_full {
             return self.relay.handle(self.now, Input::Closed(link));
         }
         self.outbound.insert(link, listener);
@@ -212,7 +212,7 @@ fn hello(advertised: Option<Address>) -> Message {
         naming: Naming { salt, bits: 20 },
         fingerprint_salt: salt,
         wants_addresses: false,
-        is_visit: false,
+        is_feeler: false,
         insists: false,
         advertised,
     })

@@ -25,10 +25,10 @@ pub struct MalformedAddress;
 
 /// Addresses that are cheap to have together: an IPv4 /16, an IPv6 /32, or the names under one domain.
 ///
-/// Each private or loopback address is a range of its own, which exempts it from every rule about ranges. The number is
-/// a hash, and two ranges that share one are merely taken for the same.
+/// Each private or loopback address is a netgroup of its own, which exempts it from every rule about netgroups. The
+/// number is a hash, and two netgroups that share one are merely taken for the same.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Range(pub u32);
+pub(crate) struct Netgroup(pub u32);
 
 impl Address {
     /// Its IP address and port, unless it is a name.
@@ -58,13 +58,15 @@ impl Address {
         }
     }
 
-    pub(crate) fn range(&self) -> Range {
+    pub(crate) fn netgroup(&self) -> Netgroup {
         match &self.0 {
-            Form::Ip(ip, port) if self.is_local() => Range::of(&[&ipv6_octets(*ip)[..], &port.to_be_bytes()].concat()),
-            Form::Ip(ip, _) => Range::around(*ip),
-            Form::Name(..) if self.is_local() => Range::of(self.to_string().as_bytes()),
+            Form::Ip(ip, port) if self.is_local() => {
+                Netgroup::of(&[&ipv6_octets(*ip)[..], &port.to_be_bytes()].concat())
+            }
+            Form::Ip(ip, _) => Netgroup::around(*ip),
+            Form::Name(..) if self.is_local() => Netgroup::of(self.to_string().as_bytes()),
             Form::Name(name, _) => {
-                Range::of(&name.as_bytes()[name.rmatch_indices('.').nth(1).map_or(0, |(dot, _)| dot + 1)..])
+                Netgroup::of(&name.as_bytes()[name.rmatch_indices('.').nth(1).map_or(0, |(dot, _)| dot + 1)..])
             }
         }
     }
@@ -110,8 +112,8 @@ impl fmt::Display for Address {
     }
 }
 
-impl Range {
-    /// The range that a public IP address is in.
+impl Netgroup {
+    /// The netgroup that a public IP address is in.
     pub fn around(ip: IpAddr) -> Self {
         match ip.to_canonical() {
             IpAddr::V4(ip) => Self::of(&ip.octets()[..2]),
@@ -169,8 +171,8 @@ mod tests {
     }
 
     #[test]
-    fn a_range_is_what_one_owner_gets_cheaply() {
-        let share_a_range = |(one, other)| address(one).range() == address(other).range();
+    fn a_netgroup_is_what_one_owner_gets_cheaply() {
+        let share_a_netgroup = |(one, other)| address(one).netgroup() == address(other).netgroup();
         let together = [
             ("8.8.0.1:1", "8.8.255.2:2"),
             ("8.8.0.1:1", "[2002:808:909::1]:1"),
@@ -186,6 +188,6 @@ mod tests {
             ("[fd00::1]:1", "[fd00::2]:1"),
             ("a.cluster.local:1", "b.cluster.local:1"),
         ];
-        assert_eq!((together.map(share_a_range), apart.map(share_a_range)), ([true; 4], [false; 7]));
+        assert_eq!((together.map(share_a_netgroup), apart.map(share_a_netgroup)), ([true; 4], [false; 7]));
     }
 }

@@ -17,7 +17,7 @@ pub(crate) struct Context {
     pub random: ChaCha12Rng,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
-    /// The operator's limit on all that the node sends. Everything is counted, but only parcels are held back: the
+    /// The operator's limit on all that the node sends. Everything is counted, but only body batches are held back: the
     /// rest is small, and keeps the links alive.
     upload_cap: Option<TokenBucket>,
 }
@@ -29,7 +29,8 @@ pub(crate) struct Violation(pub &'static str);
 impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs) = Default::default();
-        // Parcels that were held back leave at the next tick. Two ticks' worth lets either class use the whole rate.
+        // Body batches that were held back leave at the next tick. Two ticks' worth lets either class use the whole
+        // rate.
         let upload_cap =
             config.max_upload.map(|rate| TokenBucket::full(0.2 * rate.get() as f64, rate.get() as f64, now));
         Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
@@ -38,8 +39,8 @@ impl Context {
     pub fn output(&mut self, output: Output) {
         match (&mut self.upload_cap, &output) {
             (Some(cap), Output::Send { message, .. }) => cap.spend(message.encoded_size() as f64),
-            (Some(cap), Output::Serve { parcel, .. }) => {
-                cap.spend(parcel.entries.iter().map(|it| f64::from(it.size)).sum())
+            (Some(cap), Output::Serve { body_batch, .. }) => {
+                cap.spend(body_batch.entries.iter().map(|it| f64::from(it.size)).sum())
             }
             _ => {}
         }

@@ -53,8 +53,8 @@ pub enum Output {
     Dial(Address),
     /// Send a message.
     Send { link: LinkId, message: Message },
-    /// Read the parcel's transactions from the pool, send them, and report [`Input::Served`].
-    Serve { link: LinkId, parcel: Parcel },
+    /// Read the body batch's transactions from the pool, send them, and report [`Input::Served`].
+    Serve { link: LinkId, body_batch: BodyBatch },
     /// Close a link, after a brief try at sending what is queued for it. The protocol has forgotten it already.
     Close { link: LinkId, reason: CloseReason },
 }
@@ -92,14 +92,14 @@ pub struct Connection {
 
 /// Transactions to send together, parents first.
 #[derive(Debug, Clone)]
-pub struct Parcel {
+pub struct BodyBatch {
     /// What to read. Any that can no longer be read are left out.
     pub entries: Vec<Entry>,
     /// Why they are sent.
     pub reason: Reason,
 }
 
-impl Parcel {
+impl BodyBatch {
     /// Whether it is part of a catch-up.
     pub fn is_backlog(&self) -> bool {
         self.reason == Reason::Pulled
@@ -176,7 +176,7 @@ pub enum CloseReason {
     #[error("there is already a link into that range of addresses")]
     SameRange,
     #[error("it was only for testing an address, or passing some on")]
-    Visited,
+    FeelerDone,
     #[error(transparent)]
     Incompatible(Mismatch),
     #[error("there is no room for it")]

@@ -56,7 +56,7 @@ mod work;
 pub use address::{Address, MalformedAddress, is_local};
 pub use config::Config;
 pub use io::{
-    Busy, CloseReason, Connection, DIAL_TIMEOUT, Input, LinkId, Mismatch, NodeKey, Output, Parcel, Ticket, Verdict,
+    BodyBatch, Busy, CloseReason, Connection, DIAL_TIMEOUT, Input, LinkId, Mismatch, NodeKey, Output, Ticket, Verdict,
 };
 pub use links::{MalformedEntry, Remembered};
 pub use memory_pool::MemoryPool;

@@ -12,7 +12,7 @@ use crate::{Event, Instant};
 
 const LAGGING_FROM: Duration = Duration::from_millis(250);
 /// The node is on its way to being behind once announcements have waited so long, or would take so long to fetch.
-const STRAINED_FROM: Duration = Duration::from_millis(600);
+const OVERLOADED_FROM: Duration = Duration::from_millis(600);
 const TO_CLEAR_MAX: Duration = Duration::from_secs(1);
 const BEHIND_FROM: Duration = Duration::from_millis(1500);
 /// What the flood has missed takes this long to show as a backlog.
@@ -72,14 +72,14 @@ pub(crate) struct Lag {
 
 impl Lag {
     /// A wait that makes the node look for a better peer, and no more.
-    pub const BLAMELESS: Duration = STRAINED_FROM;
+    pub const BLAMELESS: Duration = OVERLOADED_FROM;
 }
 
 #[derive(Default)]
 pub(crate) struct PaceMeter {
     pub pace: Pace,
     /// It has been behind, and has not caught up since.
-    pub has_arrears: bool,
+    pub is_recovering: bool,
     behind_since: Instant,
 }
 
@@ -88,14 +88,14 @@ impl PaceMeter {
     pub fn update(&mut self, context: &mut Context, lag: Lag, backlog: u64, load: Load) -> Symptom {
         let now = context.now;
         let has_shown = now - self.behind_since >= BEHIND_FOR_MIN;
-        self.has_arrears &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * load.admitted;
+        self.is_recovering &= !has_shown || backlog as f64 > BACKLOG_SECONDS_MAX * load.admitted;
         self.pace = match self.pace {
-            Pace::Behind if self.has_arrears && !(has_shown && load.admitted > SPARE_ROOM * load.offered) => {
+            Pace::Behind if self.is_recovering && !(has_shown && load.admitted > SPARE_ROOM * load.offered) => {
                 Pace::Behind
             }
             _ if lag.waited > BEHIND_FROM => {
                 context.count(Event::FellBehind, 1);
-                (self.behind_since, self.has_arrears) = (now, true);
+                (self.behind_since, self.is_recovering) = (now, true);
                 Pace::Behind
             }
             _ if lag.waited > LAGGING_FROM => Pace::Lagging,
@@ -103,8 +103,8 @@ impl PaceMeter {
         };
         // A lag that a catch-up may be causing passes by itself.
         let is_catching_up = load.pulled > PULLED_SHARE * load.admitted;
-        let is_falling_behind = lag.waited > STRAINED_FROM || lag.to_clear > TO_CLEAR_MAX;
-        if self.has_arrears || is_falling_behind && !is_catching_up {
+        let is_falling_behind = lag.waited > OVERLOADED_FROM || lag.to_clear > TO_CLEAR_MAX;
+        if self.is_recovering || is_falling_behind && !is_catching_up {
             Symptom::Severe
         } else if is_catching_up || lag.waited.max(lag.queued) > LAGGING_FROM {
             Symptom::Mild

@@ -20,7 +20,7 @@ pub struct Status {
     /// Whether no peer that can be believed shows anything that it lacks, but for what is in flight.
     pub caught_up: bool,
     /// If some peer shows more than it delivers, or will not say, the node may lack what was stamped before this.
-    pub doubted_before_ms: Option<u64>,
+    pub unverified_before_ms: Option<u64>,
     /// Why a new submission would be refused.
     pub busy: Option<Busy>,
     /// The bytes of transactions that wait for a parent.
@@ -65,7 +65,7 @@ pub struct PeerStatus {
     /// The peer has subscribed to this node.
     pub is_downstream: bool,
     /// It has yet to show that it holds nothing from before the node's return that the node lacks.
-    pub is_doubter: bool,
+    pub is_unverified_peer: bool,
 }
 
 /// What received bytes were for. All but [`Traffic::Transactions`] is overhead.

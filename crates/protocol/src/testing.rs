@@ -5,7 +5,7 @@ use tidewire_transaction::{Entry, Slice, Transaction};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::flood::{Item, Sighting};
+use crate::flood::{Item, SeenIndex};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::wire::{Hello, Naming, Report};
@@ -82,11 +82,11 @@ impl Bench {
         let (key, round_trip) = (NodeKey([link.0 as u8; 32]), ms(50 * link.0));
         self.links.connected(&mut self.context, Connection { link, dialled: None, key, ip: None, round_trip });
         let Config { versions, features, network, lifetime, .. } = Config::default();
-        let (wants_addresses, is_visit, insists, advertised) = Default::default();
+        let (wants_addresses, is_feeler, insists, advertised) = Default::default();
         #[rustfmt::skip]
         let hello = Hello {
             versions, features, network, lifetime, listens: true, naming: NAMING, fingerprint_salt: NAMING.salt,
-            wants_addresses, is_visit, insists, advertised,
+            wants_addresses, is_feeler, insists, advertised,
         };
         assert_eq!(self.links.greeted(&mut self.context, link, Message::Hello(hello)), Ok(None));
         let (now, peer) = (self.now(), self.peer(link));
@@ -119,7 +119,7 @@ pub fn transactions(slice: Slice, count: usize) -> Vec<Transaction> {
 }
 
 /// Transactions of one slice that share a short ID, without end.
-pub fn twins(naming: Naming) -> impl Iterator<Item = Transaction> {
+pub fn collisions(naming: Naming) -> impl Iterator<Item = Transaction> {
     (0..).map(|number| transaction(slice_before(0), number)).filter(move |it| naming.short_id(it.id()).tag == 0)
 }
 
@@ -127,7 +127,7 @@ pub fn twins(naming: Naming) -> impl Iterator<Item = Transaction> {
 pub fn items(count: usize) -> Vec<Item> {
     let item = |(position, transaction): (u64, Transaction)| {
         let entry = Entry { id: *transaction.id(), position, size: transaction.size() as u32 };
-        Item { entry, sighting: Sighting::default(), may_push: true, is_crowded: false }
+        Item { entry, seen_index: SeenIndex::default(), may_push: true, is_crowded: false }
     };
     (0..).zip(transactions(slice_before(0), count)).map(item).collect()
 }

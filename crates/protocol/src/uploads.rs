@@ -1,7 +1,7 @@
 //! The order in which transactions leave.
 //!
-//! They queue here as entries, not bodies, and go to the driver in parcels as it reports the earlier ones gone. So a
-//! peer that reads slowly ties up little memory and slows nobody else. On each link the flood goes before the repair.
+//! They queue here as entries, not bodies, and go to the driver in body batches as it reports the earlier ones gone. So
+//! a peer that reads slowly ties up little memory and slows nobody else. On each link the flood goes before the repair.
 //! Under the operator's cap the links take turns, and the repair gets only what the flood leaves.
 
 use rand::seq::SliceRandom;
@@ -12,26 +12,27 @@ use tidewire_transaction::{Entry, Transaction};
 use crate::context::{Context, Violation};
 use crate::measure::Window;
 use crate::wire::{Outcome, Reason, TRANSACTIONS_MAX};
-use crate::{Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output, Parcel};
+use crate::{BodyBatch, Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output};
 
-/// A parcel is closed once it holds this many bytes.
-const PARCEL_SIZE: usize = 60 * 1024;
+/// A body batch is closed once it holds this many bytes.
+const BODY_BATCH_SIZE: usize = 60 * 1024;
 /// About as many as fill one.
-const PARCEL_ENTRIES: usize = 160;
-/// How many of the flood's parcels may be with the driver for a link, and how many of the repair's. Counted together, a
-/// steady flood would hold a pull up for good, and its slices would come from other peers as well.
-const PARCELS_MAX: [usize; 2] = [8, 2];
+const BODY_BATCH_ENTRIES: usize = 160;
+/// How many of the flood's body batches may be with the driver for a link, and how many of the repair's. Counted
+/// together, a steady flood would hold a pull up for good, and its slices would come from other peers as well.
+const BODY_BATCHES_MAX: [usize; 2] = [8, 2];
 /// What one peer may have waiting: both its windows, and its credit.
 const QUEUED_MAX: usize = 3 * Window::SIZE_MAX;
 const JOBS_MAX: usize = 4096;
 /// The entries that may wait for all peers together, in 11 MB. Beyond it, pulls get little.
 const ALL_QUEUED_MAX: usize = 200_000;
-/// A link is backed up while a parcel has waited this long for the kernel to take it.
+/// A link is backed up while a body batch has waited this long for the kernel to take it.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
 /// A peer that takes nothing for this long is not reading.
 const DEAF_AFTER: Duration = Duration::from_secs(10);
 
-const _: () = assert!(PARCEL_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a parcel must fit a message");
+const _: () =
+    assert!(BODY_BATCH_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a body batch must fit a message");
 
 /// A priority class.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,7 +58,7 @@ pub(crate) struct Uploads {
 struct Queue {
     jobs: [VecDeque<Job>; 2],
     entries: usize,
-    /// When each parcel that is with the driver was given to it.
+    /// When each body batch that is with the driver was given to it.
     leaving: VecDeque<(Instant, Class)>,
 }
 
@@ -87,7 +88,7 @@ impl Uploads {
         Ok(())
     }
 
-    /// The driver has handed a link's oldest parcel to the network.
+    /// The driver has handed a link's oldest body batch to the network.
     pub fn served(&mut self, context: &mut Context, link: LinkId) {
         self.links.get_mut(&link).map(|queue| queue.leaving.pop_front());
         self.dispatch(context, link);
@@ -147,13 +148,15 @@ impl Queue {
         let jobs = &mut self.jobs[class as usize];
         let Some(job) = jobs.front_mut() else { return false };
         let leaving = self.leaving.iter().filter(|(_, other)| *other == class).count();
-        if leaving >= PARCELS_MAX[class as usize] || !context.may_upload(class) {
+        if leaving >= BODY_BATCHES_MAX[class as usize] || !context.may_upload(class) {
             return false;
         }
-        let (mut entries, mut size) = (Vec::with_capacity(job.entries.len().min(PARCEL_ENTRIES)), 0);
-        // A cap is overdrawn by up to a parcel.
-        let size_max =
-            context.config.max_upload.map_or(PARCEL_SIZE, |cap| (cap.get() as usize / 20).clamp(1, PARCEL_SIZE));
+        let (mut entries, mut size) = (Vec::with_capacity(job.entries.len().min(BODY_BATCH_ENTRIES)), 0);
+        // A cap is overdrawn by up to a body batch.
+        let size_max = context
+            .config
+            .max_upload
+            .map_or(BODY_BATCH_SIZE, |cap| (cap.get() as usize / 20).clamp(1, BODY_BATCH_SIZE));
         while size < size_max
             && entries.len() < TRANSACTIONS_MAX
             && let Some(entry) = job.entries.next()
@@ -170,7 +173,7 @@ impl Queue {
         self.entries -= entries.len();
         if !entries.is_empty() || reason != Reason::Pulled {
             self.leaving.push_back((context.now, class));
-            context.output(Output::Serve { link, parcel: Parcel { entries, reason } });
+            context.output(Output::Serve { link, body_batch: BodyBatch { entries, reason } });
         }
         if let Some(Job { purpose: Purpose::Pull(outcomes), .. }) = jobs.pop_front_if(|_| is_last) {
             context.send(link, Message::PullEnd(outcomes));

@@ -3,7 +3,7 @@
 //! A limit for each peer alone would have to be tiny, or 152 of them would add up to several cores. One for all
 //! together would let attackers shut honest peers out. So each peer has a small token bucket of its own, and all share
 //! one more. Its own starts empty, so reconnecting gains nothing. Every transaction that the work brings or sends pays
-//! some of it back, so a real catch-up is never slowed. A peer's own income is enough to compare and mend every
+//! some of it back, so a real catch-up is never slowed. A peer's own income is enough to compare and fix every
 //! slice, even if each lacks just one transaction. 152 peers together can thus waste a sixth of a core.
 //!
 //! Reading the pool is priced beforehand, slice by slice, so one wide question cannot overdraw a bucket by much.

@@ -113,13 +113,13 @@ fn fill(store: &mut Store, lifetime: Lifetime, options: &Options) {
     }
     let micros = |time: Duration| time.as_secs_f64() * 1e6 / traffic.serial as f64;
     println!(
-        "{} in {:.1?}; us each: lookups and insert {:.2}, summaries {:.2}, writer {:.2}, janitor {:.2}",
+        "{} in {:.1?}; us each: lookups and insert {:.2}, summaries {:.2}, writer {:.2}, compactor {:.2}",
         traffic.serial,
         began.elapsed(),
         micros(inserting),
         micros(summarising),
         micros(cpu_time("store-writer")),
-        micros(cpu_time("store-janitor")),
+        micros(cpu_time("store-compactor")),
     );
     println!("longest batch {longest:.1?}, disk at most {disk_ratio_max:.3} x bodies");
 }

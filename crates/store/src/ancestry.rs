@@ -2,7 +2,7 @@
 //!
 //! What was in a gap comes back from peers at the end of the log, behind its children. It cannot simply be given its old
 //! position, since a lost file takes with it all record of what it held. But its children still name it. So after damage
-//! the janitor [checks](crate::ancestry_check) the parents of every record from the first gap on:
+//! the compactor [checks](crate::ancestry_check) the parents of every record from the first gap on:
 //!
 //! - A parent that lies further on is *promoted*: streams list it just ahead of that child, and not where it lies.
 //! - A parent that is not held stops the check until it is back, or has expired.

@@ -1,4 +1,4 @@
-//! The janitor's walk through the log after damage, which finds the parents that are [out of order](crate::ancestry).
+//! The compactor's walk through the log after damage, which finds the parents that are [out of order](crate::ancestry).
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -137,8 +137,8 @@ impl Search<'_> {
             return Ok(None);
         }
         let (segment, place) = self.shared.find(id)?.ok_or(Obstacle::Missing(*id))?;
-        let (position, is_in_doubt) = (segment.position(place), self.shared.catalog().needs_mending(segment.number()));
-        if is_in_doubt && self.shared.get(id)?.is_none() {
+        let (position, may_be_lost) = (segment.position(place), self.shared.catalog().needs_repair(segment.number()));
+        if may_be_lost && self.shared.get(id)?.is_none() {
             return Err(Obstacle::Missing(*id));
         }
         Ok((position > child && self.shared.catalog().ancestry.promotion_of(position).is_none()).then_some(position))

@@ -1,7 +1,7 @@
 //! What the store knows without reading: which segments there are, and how much of each slice lies in each.
 //!
 //! It lists all that the files hold, expired or not. What has expired is *hidden*, and comes back if the clock is put
-//! back. It is *dead*, and the janitor's to clear away, only once the owner is sure of the time.
+//! back. It is *dead*, and the compactor's to clear away, only once the owner is sure of the time.
 //!
 //! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into. A stuffed slice
 //! takes 2 kB more, which is at most half a byte for each of its transactions.
@@ -31,7 +31,7 @@ pub(crate) struct Catalog {
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
     kept_from: Slice,
-    /// The segment that the writer is in. Those before it are complete and synced, and the janitor's to change.
+    /// The segment that the writer is in. Those before it are complete and synced, and the compactor's to change.
     writing: u64,
     damaged_slices: BTreeSet<Slice>,
     /// For each segment, the last read that failed and has not succeeded since.
@@ -223,7 +223,7 @@ impl Catalog {
     }
 
     /// Whether a segment is damaged, or may have a bad sector.
-    pub fn needs_mending(&self, number: u64) -> bool {
+    pub fn needs_repair(&self, number: u64) -> bool {
         self.failed_reads.contains_key(&number) || self.segments.get(&number).is_some_and(|filed| filed.damaged)
     }
 
@@ -372,7 +372,7 @@ impl Catalog {
 
     /// Takes a segment off the books, and returns the shares that it had.
     fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
-        let filed = self.segments.remove(&number).expect("only the janitor removes segments");
+        let filed = self.segments.remove(&number).expect("only the compactor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
         self.failed_reads.remove(&number);
         if !filed.segment.is_sealed() {

@@ -40,7 +40,7 @@ impl Checkpoints {
         Self { shared, own: Mutex::default(), overlaps: Mutex::default() }
     }
 
-    /// Takes another, unless the pool is being mended. It goes through every slice, and may wait for the disk.
+    /// Takes another, unless the pool is being repaired. It goes through every slice, and may wait for the disk.
     pub fn take(&self, now_ms: u64) -> Result<(), ReadError> {
         let Some(damage_found) = self.settled_damage() else { return Ok(()) };
         let checkpoint = Checkpoint::take(&self.shared, now_ms)?;

@@ -38,7 +38,7 @@ pub(crate) struct Folder {
     identity: Identity,
     watermark: Arc<dyn File>,
     roll_file: Arc<dyn File>,
-    /// Locked while the file is written, which the writer and the janitor each do once for a segment.
+    /// Locked while the file is written, which the writer and the compactor each do once for a segment.
     roll: Mutex<BTreeSet<u64>>,
 }
 

@@ -8,7 +8,7 @@
 //!
 //! - The owner of the [`Store`] inserts, and asks the index. A [`BufferedStore`] makes that cheaper.
 //! - The *writer* thread appends what was inserted, and syncs it when asked.
-//! - The *janitor* thread seals, deletes and rewrites segments, looks for damage, and checks the order after it.
+//! - The *compactor* thread seals, deletes and rewrites segments, looks for damage, and checks the order after it.
 //! - Any number of [`Reader`]s fetch bodies, list IDs and follow the [`Admissions`].
 
 mod admissions;
@@ -20,6 +20,7 @@ mod catalog;
 mod checkpoint;
 mod checkpoints;
 mod chunk;
+mod compactor;
 mod cursor;
 mod disk;
 mod error;
@@ -27,7 +28,6 @@ mod filters;
 mod flaw;
 mod folder;
 mod index;
-mod janitor;
 mod limits;
 mod locator;
 mod manifest;

@@ -14,7 +14,7 @@ const SEGMENT_ROWS_MAX: u64 = 160_000;
 const WIDE_SEGMENT_SIZE_MIN: u64 = 4 * MIB;
 /// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
 const UNWRITTEN_MAX: u64 = 24 * MIB;
-/// Rows in memory that wait for the janitor, at 80 B each. Clients are refused one segment earlier.
+/// Rows in memory that wait for the compactor, at 80 B each. Clients are refused one segment earlier.
 const UNSEALED_ROWS_MAX: u64 = 3 * SEGMENT_ROWS_MAX;
 /// A [`BufferedStore`](crate::BufferedStore) flushes at either of these, and so overshoots a limit by no more.
 pub(crate) const BUFFERED_BYTES_MAX: u64 = 32 * 1024;
@@ -96,7 +96,7 @@ impl Config {
 
     /// The room left by the size of the pool.
     pub(crate) fn room_on_disk(&self, size: u64) -> Room {
-        // The janitor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,
+        // The compactor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,
         // and by what was buffered before it.
         let limit = self.max_size - self.segment_size() - MIB / 4;
         Room::below(size, limit - limit / 16, limit, Shortage::PoolFull)
@@ -107,8 +107,8 @@ impl Room {
     /// The room left by the work that waits for the disk.
     pub(crate) fn in_memory(unwritten: u64, unsealed_rows: u64) -> Self {
         let slow = Shortage::DiskSlow;
-        let janitor = Self::below(unsealed_rows, UNSEALED_ROWS_MAX - SEGMENT_ROWS_MAX, UNSEALED_ROWS_MAX, slow);
-        Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(janitor)
+        let compactor = Self::below(unsealed_rows, UNSEALED_ROWS_MAX - SEGMENT_ROWS_MAX, UNSEALED_ROWS_MAX, slow);
+        Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(compactor)
     }
 
     pub(crate) fn least(self, other: Self) -> Self {

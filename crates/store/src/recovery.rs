@@ -109,11 +109,11 @@ fn confirm_lost(folder: &Folder, file: &dyn File, unreadable: &Unreadable) -> io
     if unreadable.is_empty() {
         return Ok(());
     }
-    std::thread::sleep(Unreadable::PATIENCE);
-    let witness = folder.create_draft()?;
-    witness.write(0, &[0])?;
-    witness.sync()?;
-    unreadable.confirm(file, &*witness)?;
+    std::thread::sleep(Unreadable::TIMEOUT);
+    let reference = folder.create_draft()?;
+    reference.write(0, &[0])?;
+    reference.sync()?;
+    unreadable.confirm(file, &*reference)?;
     folder.remove_draft()
 }
 

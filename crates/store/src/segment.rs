@@ -1,6 +1,6 @@
 //! One file of the log, with its index.
 //!
-//! A segment never changes from open to sealed, nor is its file rewritten under a reader: the janitor makes a new
+//! A segment never changes from open to sealed, nor is its file rewritten under a reader: the compactor makes a new
 //! `Segment` and puts it in the old one's place, and whoever holds the old one can finish with it.
 
 use std::ops::{Range, RangeInclusive};
@@ -26,7 +26,7 @@ pub(crate) struct Segment {
 
 enum Index {
     Open(RwLock<Rows>),
-    /// If the table turns out to be damaged, `rescued` stands in for it until the janitor has rewritten the segment.
+    /// If the table turns out to be damaged, `rescued` stands in for it until the compactor has rewritten the segment.
     Sealed {
         table: Table,
         rescued: OnceLock<Rows>,

@@ -39,9 +39,9 @@ pub(crate) struct Shared {
     /// The position of the last record that a look-up can find. The tail may be a chunk ahead of it.
     indexed: AtomicU64,
     blocks: BlockCache,
-    /// The writer waits on this with the tail, and the janitor on the next with the catalog.
+    /// The writer waits on this with the tail, and the compactor on the next with the catalog.
     pub writer_bell: Condvar,
-    pub janitor_bell: Condvar,
+    pub compactor_bell: Condvar,
     closing: AtomicBool,
 }
 
@@ -56,7 +56,7 @@ impl Shared {
             indexed: Position::new(active, 0).previous().0.into(),
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
-            janitor_bell: Condvar::new(),
+            compactor_bell: Condvar::new(),
             closing: false.into(),
         }
     }
@@ -210,11 +210,11 @@ impl Shared {
     pub fn report_damage(&self, segment: &Segment) {
         if self.catalog().mark_damaged(segment) {
             tracing::error!(segment = segment.number(), "found damage on the disk; the segment will be rewritten");
-            self.janitor_bell.notify_one();
+            self.compactor_bell.notify_one();
         }
     }
 
-    /// The janitor is not woken. It tries again at its next round, which keeps a flapping disk from flooding the log.
+    /// The compactor is not woken. It tries again at its next round, which keeps a flapping disk from flooding the log.
     pub fn report_failed_read(&self, segment: &Segment, error: &ReadError) {
         if self.catalog().note_failed_read(segment, error) {
             tracing::error!(segment = segment.number(), "{error}; taking no transactions until it can");
@@ -227,7 +227,7 @@ impl Shared {
         drop(self.tail());
         self.writer_bell.notify_one();
         drop(self.catalog());
-        self.janitor_bell.notify_one();
+        self.compactor_bell.notify_one();
     }
 
     pub fn is_closing(&self) -> bool {
@@ -295,7 +295,7 @@ impl Shared {
         Ok(true)
     }
 
-    /// Puts a question to a segment, and passes on to the janitor what that shows about its file.
+    /// Puts a question to a segment, and passes on to the compactor what that shows about its file.
     fn ask<T>(
         &self,
         segment: &Segment,

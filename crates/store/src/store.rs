@@ -10,9 +10,9 @@ use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::catalog::Catalog;
 use crate::chunk::Chunk;
+use crate::compactor::{BadSectors, Compactor};
 use crate::folder::Folder;
 use crate::index::Place;
-use crate::janitor::{BadSectors, Janitor};
 use crate::limits::BUFFERED_ROWS_MAX;
 use crate::record::Position;
 use crate::segment::Segment;
@@ -24,10 +24,10 @@ use crate::{Config, Directory, Disk, DiskError, OpenError, ReadError, Reader, Ro
 ///
 /// No method but `open`, `tidy` and `close` waits for a write. A question about a slice whose segments are sealed
 /// reads a few kilobytes of their indexes, from the system's cache if the slice is at all recent. If that fails, the
-/// answer is a [`ReadError`], and the store has no [room](Store::room) until the read works or the segment is mended.
+/// answer is a [`ReadError`], and the store has no [room](Store::room) until the read works or the segment is repaired.
 pub struct Store {
     shared: Arc<Shared>,
-    janitor: Arc<Janitor>,
+    compactor: Arc<Compactor>,
     threads: Vec<JoinHandle<()>>,
     active: Active,
     /// The first slice that is not hidden, as the catalog has it.
@@ -50,7 +50,7 @@ impl Active {
     /// It must be empty.
     fn new(segment: Arc<Segment>, catalog: &Catalog) -> Self {
         let size = catalog.usage(segment.number()).size;
-        // Mending a segment may bring back records that could not be read when it was listed.
+        // Repairing a segment may bring back records that could not be read when it was listed.
         let alone_from = if catalog.has_damaged_segment() { Slice(u64::MAX) } else { catalog.end() };
         Self { segment, since: catalog.floor(), alone_from, records_end: 0, size }
     }
@@ -74,19 +74,19 @@ impl Store {
         let floor = config.floor_at(now_ms);
         let (catalog, runs, active) = recovery::recover(&folder, floor)?;
         let shared = Arc::new(Shared::new(config, folder.identity(), runs, catalog, active.number()));
-        let janitor = Arc::new(Janitor::new(shared.clone(), folder.clone()));
+        let compactor = Arc::new(Compactor::new(shared.clone(), folder.clone()));
         let writer = Writer::new(shared.clone(), folder, active.clone());
 
         let active = Active::new(active, &shared.catalog());
-        let mut store = Self { shared, janitor: janitor.clone(), threads: Vec::new(), active, floor };
+        let mut store = Self { shared, compactor: compactor.clone(), threads: Vec::new(), active, floor };
         store.threads.push(thread::Builder::new().name("store-writer".into()).spawn(move || writer.run())?);
-        store.threads.push(thread::Builder::new().name("store-janitor".into()).spawn(move || janitor.run())?);
+        store.threads.push(thread::Builder::new().name("store-compactor".into()).spawn(move || compactor.run())?);
         Ok(store)
     }
 
     /// From now on, looks for damage in the background, by reading every finished segment once in each `period`.
     pub fn start_scrubbing(&self, period: Duration) {
-        self.janitor.scrub_period.get_or_init(|| period);
+        self.compactor.scrub_period.get_or_init(|| period);
     }
 
     /// A handle for other threads.
@@ -153,9 +153,9 @@ impl Store {
         let mut catalog = self.shared.catalog();
         catalog.expire_before(slice);
         self.floor = catalog.floor();
-        let damaged = catalog.needs_mending(self.active.segment.number());
+        let damaged = catalog.needs_repair(self.active.segment.number());
         drop(catalog);
-        // The janitor leaves the active segment alone, so one that needs it must end.
+        // The compactor leaves the active segment alone, so one that needs it must end.
         let aged = self.floor.0.abs_diff(self.active.since.0) >= self.shared.config.segment_slices();
         if self.active.records_end == 0 {
             self.active.since = self.floor;
@@ -204,12 +204,13 @@ impl Store {
         self.shared.tail().failure()
     }
 
-    /// Syncs, and then does on this thread whatever sealing, deleting and mending would soon be done in the background.
+    /// Syncs, and then does on this thread whatever sealing, deleting and repairing would soon be done in the
+    /// background.
     pub fn tidy(&self) -> Result<(), DiskError> {
         self.shared.flush()?;
-        self.janitor.check_files();
-        self.janitor.work(BadSectors::GiveUp)?;
-        self.janitor.check_ancestry(Duration::MAX);
+        self.compactor.check_files();
+        self.compactor.work(BadSectors::GiveUp)?;
+        self.compactor.check_ancestry(Duration::MAX);
         Ok(())
     }
 

@@ -218,7 +218,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_that_succeeds_does_not_clear_a_failure_that_the_janitor_met_meanwhile() {
+    fn a_write_that_succeeds_does_not_clear_a_failure_that_the_compactor_met_meanwhile() {
         let (mut tail, failure) = (Tail::new(1), Some(DiskError::Failed("input/output error".into())));
         tail.set_trouble(failure.clone());
         tail.set_trouble(None);

@@ -1,9 +1,9 @@
 //! Reads that fail, and telling a bad sector from a disk that is away for a moment.
 //!
 //! A failed checksum proves that a record is gone. A failed read proves nothing: the cable may be back in a second. So
-//! it ends a question with a [`ReadError`], and nothing is concluded or cached. Only to mend a file is it worth reading
-//! around what does not answer, and whoever does must [confirm](Unreadable::confirm) that it never will before doing
-//! anything that cannot be undone.
+//! it ends a question with a [`ReadError`], and nothing is concluded or cached. Only to repair a file is it worth
+//! reading around what does not answer, and whoever does must [confirm](Unreadable::confirm) that it never will before
+//! doing anything that cannot be undone.
 
 use std::io;
 use std::ops::Range;
@@ -38,7 +38,7 @@ pub(crate) struct Unreadable(Vec<Range<u64>>);
 
 impl Unreadable {
     /// How long sectors must have been failing before it is worth asking whether they are lost.
-    pub const PATIENCE: Duration = Duration::from_secs(5);
+    pub const TIMEOUT: Duration = Duration::from_secs(5);
 
     /// Reads what it can. For the rest it leaves zeros, which are no record, and makes a note.
     pub fn read_around(&mut self, file: &dyn File, mut offset: u64, buffer: &mut [u8]) {
@@ -60,14 +60,14 @@ impl Unreadable {
         self.0.is_empty()
     }
 
-    /// Succeeds if every sector still fails, each between two good reads of a `witness` that has just been synced.
-    pub fn confirm(&self, file: &dyn File, witness: &dyn File) -> io::Result<()> {
+    /// Succeeds if every sector still fails, each between two good reads of a `reference` that has just been synced.
+    pub fn confirm(&self, file: &dyn File, reference: &dyn File) -> io::Result<()> {
         for sector in &self.0 {
-            witness.read(0, &mut [0])?;
+            reference.read(0, &mut [0])?;
             if read_into(file, sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok() {
                 return Err(io::Error::other("reads from the disk fail now and then"));
             }
-            witness.read(0, &mut [0])?;
+            reference.read(0, &mut [0])?;
         }
         Ok(())
     }

@@ -66,7 +66,7 @@ impl Walk {
     }
 
     /// The same from the files. It reports the damage that it steps over, and stops at a read that fails, since to go on
-    /// might skip intact records. The disk will come back, or the janitor will give them up.
+    /// might skip intact records. The disk will come back, or the compactor will give them up.
     pub fn step_on_disk(
         &mut self,
         shared: &Shared,

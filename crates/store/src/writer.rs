@@ -115,7 +115,7 @@ impl Writer {
         self.segment.set_file(file);
         (self.written, self.synced) = (0, 0);
         catalog.set_writing(number);
-        self.shared.janitor_bell.notify_one();
+        self.shared.compactor_bell.notify_one();
         Ok(())
     }
 }

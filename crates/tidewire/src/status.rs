@@ -18,7 +18,7 @@ pub use peers::name;
 const UNREACHABLE: u8 = 1;
 const NOT_READY: u8 = 3;
 /// The kernel accepts connections even for a process that is paused.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 #[group(id = "view")]
@@ -67,12 +67,10 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
 
 /// Gives a node some seconds to answer, and says what to do if it does not.
 pub async fn patiently<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
-    let answer = tokio::time::timeout(PATIENCE, request).await;
-    answer.map_err(|_| anyhow!("there was no answer within {PATIENCE:?}"))?.map_err(|error| {
-        match error.downcast_ref() {
-            Some(Error::Refused { status: 401, detail }) => anyhow!("{detail}; name its file with --api-token-file"),
-            Some(Error::Connection(_)) => anyhow!("{}; is a node running, with its API there?", error.root_cause()),
-            _ => error,
-        }
+    let answer = tokio::time::timeout(TIMEOUT, request).await;
+    answer.map_err(|_| anyhow!("there was no answer within {TIMEOUT:?}"))?.map_err(|error| match error.downcast_ref() {
+        Some(Error::Refused { status: 401, detail }) => anyhow!("{detail}; name its file with --api-token-file"),
+        Some(Error::Connection(_)) => anyhow!("{}; is a node running, with its API there?", error.root_cause()),
+        _ => error,
     })
 }

@@ -9,15 +9,15 @@
 //! All of them say that they are idle, take every subscription, and open links of their own, each under a new key. Most give a
 //! receipt for whatever an origin sends them. Those that deliver nothing hang up now and then, to start afresh.
 
+mod injector;
 mod insider;
 mod later;
 mod outsider;
 mod stage;
-mod wares;
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Report, Strain};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Backpressure, Report};
 use tidewire_protocol::{Config, Input, Instant, Message, Now, Output};
 use tidewire_scenario::{Plan, Way};
 
@@ -125,7 +125,7 @@ impl Attacker {
         match &mut input {
             Input::Received { message: Message::Subscribe { insists }, .. } => *insists = true,
             &mut Input::Received { link, message: Message::Probe(_) } if stage.role.way == Way::Alarmist => {
-                stage.send(link, Message::Strain(alarm(Way::Alarmist)));
+                stage.send(link, Message::Backpressure(alarm(Way::Alarmist)));
             }
             Input::Received { link, message } if gives_receipts => stage.forge_receipt(*link, message),
             _ => {}
@@ -163,7 +163,7 @@ impl Attacker {
                 *addresses = (0..ADDRESSES_MAX).map(|_| stage.make_up_address()).collect();
             }
             Output::Send { message: Message::Echo(echo), .. } => echo.report = BOAST,
-            Output::Send { message: Message::Strain(strain), .. } => *strain = alarm(stage.role.way),
+            Output::Send { message: Message::Backpressure(backpressure), .. } => *backpressure = alarm(stage.role.way),
             &mut Output::Send { link, message: Message::Ack { credit, .. } } => {
                 stage.links.entry(link).and_modify(|link| link.credit = credit);
             }
@@ -172,7 +172,7 @@ impl Attacker {
         }
         match (output, &mut self.actor) {
             (Output::Send { link, message: Message::Hello(hello) }, _) => stage.greet(link, hello),
-            (Output::Serve { link, parcel }, Actor::Insider(insider)) => insider.serve(stage, link, parcel),
+            (Output::Serve { link, body_batch }, Actor::Insider(insider)) => insider.serve(stage, link, body_batch),
             (Output::Send { link, message: end @ Message::PullEnd(_) }, Actor::Insider(insider)) => {
                 insider.end_pull(stage, link, end);
             }
@@ -183,9 +183,9 @@ impl Attacker {
 }
 
 /// What makes it the first choice as an upstream peer.
-const BOAST: Report = Report { places_taken: 0 };
+const BOAST: Report = Report { slots_taken: 0 };
 
 /// What it says of the load.
-fn alarm(way: Way) -> Strain {
-    Strain { is_behind: way == Way::Alarmist, sees_overload: way == Way::Alarmist }
+fn alarm(way: Way) -> Backpressure {
+    Backpressure { is_behind: way == Way::Alarmist, sees_overload: way == Way::Alarmist }
 }

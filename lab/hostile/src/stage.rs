@@ -147,7 +147,7 @@ impl Stage {
 
     pub fn greet(&mut self, link: LinkId, mut hello: Hello) {
         self.lifetime = Some(hello.lifetime);
-        // A downstream peer that does not listen takes two places, and can be pushed to.
+        // A downstream peer that does not listen takes two slots, and can be pushed to.
         hello.listens &= !self.is_own(link) || Insider::plays(self.role.way);
         if self.role.way == Way::Addresses {
             hello.advertised = Some(self.make_up_address());

@@ -18,7 +18,7 @@ use crate::traffic::{MEAN_SIZE, PEAK_RATE};
 pub const DIFFERENCES: usize = 100;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Long after any measurement would have been a miss.
-const PATIENCE: Duration = Duration::from_secs(1200);
+const TIMEOUT: Duration = Duration::from_secs(1200);
 
 /// Gives each of two like pools half of the strays, and counts all that their nodes send until both have them all.
 pub async fn reconcile(data_dirs: [&PathBuf; 2], lifetime: Lifetime, strays: &[Transaction]) -> Result<()> {
@@ -49,7 +49,7 @@ pub async fn join(data_dir: &Path, peers: &[Node; 3], load: &Load) -> Result<Nod
     while joiner.held().await? + PEAK_RATE < peers[0].held().await?
         || joiner.client.readiness().await? != Readiness::Ready
     {
-        ensure!(began.elapsed() < PATIENCE, "the new node has not caught up");
+        ensure!(began.elapsed() < TIMEOUT, "the new node has not caught up");
         sleep(SAMPLE_INTERVAL).await;
         if let Some(id) = load.last_accepted() {
             live.spawn(arrival(joiner.client.clone(), id));
@@ -73,7 +73,7 @@ pub async fn join(data_dir: &Path, peers: &[Node; 3], load: &Load) -> Result<Nod
 async fn arrival(client: Client, id: TransactionId) -> Result<Duration> {
     let began = Instant::now();
     while !holds(&client, &id).await? {
-        ensure!(began.elapsed() < PATIENCE, "{id} did not arrive");
+        ensure!(began.elapsed() < TIMEOUT, "{id} did not arrive");
         sleep(POLL_INTERVAL).await;
     }
     Ok(began.elapsed())

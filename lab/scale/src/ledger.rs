@@ -9,7 +9,7 @@ use tidewire_client::{Digest, TransactionId};
 use crate::node::Node;
 use crate::traffic::now_ms;
 
-/// The digests of stretches of time.
+/// The digests of ranges of time.
 #[derive(Default)]
 pub struct Ledger(Vec<(Range<u64>, Digest)>);
 

@@ -14,9 +14,9 @@ mod delivery;
 mod index;
 mod judge;
 mod merge;
+mod overload;
 mod recovery;
 mod service;
-mod strain;
 mod targets;
 mod testimony;
 #[cfg(test)]

@@ -352,9 +352,9 @@ impl<'w, P: Protocol> Host<'w, P> {
         }
         while let Some(action) = self.process.as_mut().and_then(|process| process.protocol.poll()) {
             match action {
-                Action::Send { link, message, size, is_parcel } => {
+                Action::Send { link, message, size, is_body_batch } => {
                     self.spy.iter_mut().for_each(|spy| spy.say(&message));
-                    self.stack.write(link, message, size, is_parcel);
+                    self.stack.write(link, message, size, is_body_batch);
                 }
                 Action::Other(Output::Dial(address)) => self.stack.dial(address),
                 Action::Other(Output::Close { link, reason }) => self.close(link, reason),
@@ -376,7 +376,7 @@ impl<'w, P: Protocol> Host<'w, P> {
                 let how = format!("closed a link to an honest peer: {reason}");
                 self.world.checker.failed(scenario_time(self.now), self.node, how);
             }
-            CloseReason::Visited => {}
+            CloseReason::FeelerDone => {}
             _ => self.tally.events.add("links_closed_as_surplus", 1),
         }
     }

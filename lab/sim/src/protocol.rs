@@ -55,23 +55,23 @@ pub(crate) struct Boot {
 
 /// Something for the host to do.
 pub(crate) enum Action<M> {
-    /// Send a message that takes `size` bytes. If it is a parcel, report [`Input::Served`].
-    Send { link: LinkId, message: M, size: usize, is_parcel: bool },
+    /// Send a message that takes `size` bytes. If it is a body batch, report [`Input::Served`].
+    Send { link: LinkId, message: M, size: usize, is_body_batch: bool },
     /// Any output but those that send.
     Other(Output),
 }
 
 impl Action<Message> {
     pub fn of(output: Output, pool: &LeanPool) -> Self {
-        let (link, message, is_parcel) = match output {
+        let (link, message, is_body_batch) = match output {
             Output::Send { link, message } => (link, message, false),
-            Output::Serve { link, parcel } => {
-                let read = parcel.entries.iter().filter_map(|entry| pool.read(&entry.id).cloned()).collect();
-                (link, parcel.into_message(read), true)
+            Output::Serve { link, body_batch } => {
+                let read = body_batch.entries.iter().filter_map(|entry| pool.read(&entry.id).cloned()).collect();
+                (link, body_batch.into_message(read), true)
             }
             other => return Self::Other(other),
         };
-        Self::Send { link, size: message.encoded_size(), message, is_parcel }
+        Self::Send { link, size: message.encoded_size(), message, is_body_batch }
     }
 }
 

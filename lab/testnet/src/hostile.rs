@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use std::sync::Arc;
 use tidewire_hostile::{Attacker, Role};
-use tidewire_node::{Config, Directory, GoBetween, Node, POOL_FOLDER, SystemClock};
+use tidewire_node::{Config, Directory, Interceptor, Node, POOL_FOLDER, SystemClock};
 use tidewire_protocol::{Input, Now, Output};
 
 /// Starts an attacker, whose role the test network writes to this process's standard input.
@@ -18,7 +18,7 @@ pub fn start_hostile_node(mut config: Config) -> Result<Node> {
 
 struct Puppeteer(Attacker);
 
-impl GoBetween for Puppeteer {
+impl Interceptor for Puppeteer {
     fn handle(&mut self, now: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
         self.0.handle(now, input, protocol);
     }

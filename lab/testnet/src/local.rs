@@ -20,7 +20,7 @@ use crate::watch::Watch;
 use crate::{faults, load, progress};
 
 /// The load starts when all links are up, or their number has not risen for this long.
-const LINKING_PATIENCE: Duration = Duration::from_secs(8);
+const LINKING_TIMEOUT: Duration = Duration::from_secs(8);
 /// About how many bodies are read back from each node. One node is read in full.
 const BODIES_AUDITED: u64 = 5000;
 
@@ -56,7 +56,7 @@ pub(crate) async fn run(plan: Arc<Plan>, programs: &Programs, folder: &Path, wir
 
 async fn await_links(wan: &Wan, possible: usize) {
     let (mut most, mut rose_at) = (0, Instant::now());
-    while most < possible && rose_at.elapsed() < LINKING_PATIENCE {
+    while most < possible && rose_at.elapsed() < LINKING_TIMEOUT {
         if wan.links_held() > most {
             (most, rose_at) = (wan.links_held(), Instant::now());
         }

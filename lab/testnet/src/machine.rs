@@ -112,7 +112,7 @@ impl Gauges {
         let own = self.meters.pop().unwrap_or_default().usage;
         let usage = self.meters.iter().map(|meter| meter.usage).collect();
         let mut measurements = Measurements { usage, footprints: self.footprints, ..Measurements::default() };
-        let Measurements { driver, overloads, strains, .. } = &mut measurements;
+        let Measurements { driver, overloads, heal_overloads, .. } = &mut measurements;
         // A machine that came back after the deadline has measured nothing.
         self.measured = self.measured.max(PULSE);
         driver.insert("cores used".into(), own.cpu.div_duration_f64(self.measured));
@@ -121,7 +121,7 @@ impl Gauges {
 
         // A heal takes all the cores that it can get, so finding them busy then is no fault in the run.
         for (percents, when, findings) in
-            [(self.busy.steady, "", &mut *overloads), (self.busy.healing, " in a heal", strains)]
+            [(self.busy.steady, "", &mut *overloads), (self.busy.healing, " in a heal", heal_overloads)]
         {
             let stretches = percents.windows(BUSY_READINGS).map(|it| it.iter().sum::<f64>() / BUSY_READINGS as f64);
             let Some(busiest) = stretches.reduce(f64::max) else { continue };

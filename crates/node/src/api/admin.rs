@@ -16,8 +16,8 @@ use utoipa::IntoParams;
 use super::answer::{Code, JSON, Problem, respond, to_json};
 use super::operator::Operator;
 use super::{Api, Query, Shared};
-use crate::crowd::{Client, Purpose};
 use crate::driver::Request;
+use crate::limiter::{Client, Purpose};
 use crate::peering::TooMany;
 use crate::status::Ban;
 

@@ -17,8 +17,8 @@ use super::feed::{Feed, Manner, Selection};
 use super::lines::{Framing, Line, Style};
 use super::query::Wait;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared};
-use crate::crowd::{Client, Purpose};
 use crate::driver::LACKS_ANCESTORS;
+use crate::limiter::{Client, Purpose};
 use crate::milestones::CaughtUp;
 
 /// Well within the minute after which proxies close a quiet connection.

@@ -3,7 +3,7 @@
 //! A feed is only a position in the log and a filter. One that is not being read is not polled, and holds nothing back.
 //!
 //! However many feeds are busy, they keep a submitter waiting for three steps at most: they take turns on the API's
-//! thread, and what they need from the disk comes through two places.
+//! thread, and what they need from the disk comes through two permits.
 
 use serde::Deserialize;
 use std::num::NonZeroU64;
@@ -18,7 +18,7 @@ use super::keys::Key;
 use super::portable::{Portable, Resumed};
 use super::waiters::Topic;
 use super::{Api, read_step, stopping, too_many_waiters};
-use crate::crowd::{Client, Purpose, Reservation};
+use crate::limiter::{Client, Purpose, Reservation};
 
 /// How often a follower looks for more. Waking it for each admission would cost the relay's thread a system call.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);

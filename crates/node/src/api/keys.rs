@@ -2,7 +2,7 @@
 //!
 //! The pool has no index by key, so a client that resumes has the log searched from its cursor on. After a restart all
 //! waiters do so at once, and if each read the log for itself they would fall further behind with every second. So
-//! whoever reads a stretch leaves a filter of the keys in it, and the others skip the stretches that lack theirs.
+//! whoever reads a range leaves a filter of the keys in it, and the others skip the ranges that lack theirs.
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 use std::collections::{BTreeMap, VecDeque};
@@ -16,7 +16,7 @@ use crate::Validator;
 
 /// Ten minutes of the peak. Beyond it, the filters that were made first are dropped.
 const FILTERS_SIZE_MAX: usize = 16 << 20;
-/// A filter of fewer keys takes in the stretch that follows it.
+/// A filter of fewer keys takes in the range that follows it.
 const FILTER_KEYS_MIN: usize = 1024;
 const FILTER_OVERHEAD: usize = 128;
 
@@ -34,7 +34,7 @@ pub(crate) struct Keys {
 
 #[derive(Default)]
 struct Filters {
-    /// By the position after which their stretch begins.
+    /// By the position after which their range begins.
     by_start: BTreeMap<u64, Filter>,
     oldest_first: VecDeque<u64>,
     size: usize,
@@ -80,7 +80,7 @@ impl Keys {
         (found, progress)
     }
 
-    /// These are all the admissions in a stretch.
+    /// These are all the admissions in a range.
     pub(super) fn record(&self, start: Cursor, end: Cursor, found: &[Admission]) {
         if start.position() >= end.position() || self.filters().covering(start).is_some() {
             return;

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::answer::Hex;
 use super::feed::Feed;
 use super::portable::Portable;
-use crate::crowd::{Client, Purpose};
+use crate::limiter::{Client, Purpose};
 
 /// More than one step through the log makes of ordinary traffic, with its bodies.
 const CHUNK_SIZE: usize = 1 << 20;

@@ -83,7 +83,7 @@ impl Metrics {
         self.gauge(
             "api_waiters",
             "Clients that wait for a transaction, or for a peer's receipt",
-            api.crowd.waiters() as u64,
+            api.limiter.waiters() as u64,
         );
         self.counter("admitted_transactions", "Transactions admitted, from anyone", snapshot.totals.admitted);
         let (ages, bounds) = (&snapshot.totals.ages, ages::BOUNDS_MS.map(|bound| bound as f64 / 1000.0));
@@ -127,9 +127,9 @@ impl Metrics {
     }
 
     fn add_validator(&mut self, api: &Api) {
-        let Some(effort) = api.checker.as_ref().map(|checker| &checker.effort) else { return };
-        self.counter("validator_transactions", "Transactions put to the rule", effort.transactions.load(Relaxed));
-        let seconds = effort.nanoseconds.load(Relaxed) as f64 / 1e9;
+        let Some(usage) = api.checker.as_ref().map(|checker| &checker.usage) else { return };
+        self.counter("validator_transactions", "Transactions put to the rule", usage.transactions.load(Relaxed));
+        let seconds = usage.nanoseconds.load(Relaxed) as f64 / 1e9;
         self.counter("validator_seconds", "How long the rule's threads have worked, all together", seconds);
     }
 

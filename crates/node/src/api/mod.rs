@@ -41,9 +41,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::crowd::{Client, Crowd, Purpose};
+use crate::blocking::BlockingPool;
 use crate::driver::{Request, STOPPING};
-use crate::errands::Errands;
+use crate::limiter::{Client, Limiter, Purpose};
 use crate::link::Meter;
 use crate::milestones::{CaughtUp, Milestones};
 use crate::pace::Pace;
@@ -75,11 +75,11 @@ pub(crate) struct Api {
     pub driver: mpsc::Sender<Request>,
     pub pace: Arc<Pace>,
     pub milestones: Arc<Milestones>,
-    pub crowd: Crowd,
+    pub limiter: Limiter,
     pub pool: Reader,
-    pub reads: Errands,
+    pub reads: BlockingPool,
     /// Reading through the log, which may take minutes. It has fewer threads, so that other reads always find one.
-    pub searches: Errands,
+    pub searches: BlockingPool,
     /// Whoever reads the log on the API's thread holds this, so that all of them together delay others by one step.
     pub turn: tokio::sync::Mutex<()>,
     pub checkpointer: Checkpointer,
@@ -120,7 +120,7 @@ impl Api {
         loop {
             for _ in 0..NEWCOMERS_PER_TURN {
                 let ((stream, from), routes) = (socket::accept(&listener).await, routes.clone());
-                tokio::spawn(self.crowd.seat(move |client| converse(stream, from, client, routes)));
+                tokio::spawn(self.limiter.seat(move |client| converse(stream, from, client, routes)));
             }
             // Those who are in get their turn between newcomers, or a request could lose its seat unread.
             tokio::task::yield_now().await;
@@ -180,14 +180,14 @@ async fn converse(mut stream: TcpStream, from: SocketAddr, client: Client, route
     let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }
 
-/// Reads a step of the log: on this thread if that part is in memory, and otherwise as an errand.
-async fn read_step(log: &mut Admissions, errands: &Errands) -> Result<(Vec<Admission>, Progress), Problem> {
+/// Reads a step of the log: on this thread if that part is in memory, and otherwise as a blocking task.
+async fn read_step(log: &mut Admissions, blocking_pool: &BlockingPool) -> Result<(Vec<Admission>, Progress), Problem> {
     let mut found = Vec::new();
     if let Some(progress) = log.read_recent(&mut found) {
         return Ok((found, progress));
     }
     let mut copy = log.clone();
-    let step = errands.run(move || (copy.read(&mut found), found, copy));
+    let step = blocking_pool.run(move || (copy.read(&mut found), found, copy));
     let (progress, found, advanced) = step.await.map_err(|_| stopping())?;
     *log = advanced;
     Ok((found, progress))

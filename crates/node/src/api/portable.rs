@@ -16,7 +16,7 @@ use crate::driver::Request;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// If the last is older than this, a new follower waits for another, but only for a moment.
 const CHECKPOINT_AGE_MAX: Duration = Duration::from_secs(60);
-const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that has just started has had time to dial its seeds twice.
 const FIRST_LINK_TIME: Duration = DIAL_TIMEOUT.saturating_mul(2);
 
@@ -59,7 +59,7 @@ impl Checkpointer {
     pub(super) async fn have_a_recent_one(&self) {
         self.want_another();
         let is_recent = |taken_at: &Option<Instant>| taken_at.is_some_and(|at| at.elapsed() < CHECKPOINT_AGE_MAX);
-        let _ = timeout(CHECKPOINT_PATIENCE, self.taken_at.subscribe().wait_for(is_recent)).await;
+        let _ = timeout(CHECKPOINT_TIMEOUT, self.taken_at.subscribe().wait_for(is_recent)).await;
     }
 }
 

@@ -15,7 +15,7 @@ use super::answer::{Binary, Hex, JSON, Problem, respond, to_json};
 use super::query::Wait;
 use super::waiters::Topic;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared, too_many_waiters};
-use crate::crowd::{Client, Purpose};
+use crate::limiter::{Client, Purpose};
 
 /// A digest of the whole pool takes seconds. After this many IDs it lets other readers in, and ends if the client has.
 const DIGEST_STEP: usize = 32_768;
@@ -67,9 +67,9 @@ async fn wait_for(api: &Api, client: &Client, id: TransactionId, deadline: Insta
 async fn look_up(api: &Api, id: TransactionId) -> Result<Transaction, Problem> {
     let (pool, caught_up) = (api.pool.clone(), api.milestones.caught_up());
     let found = api.off_thread(move || pool.get(&id)).await?.map_err(Problem::busy)?;
-    // No peer can bring back what has expired, whatever else from that time is still in doubt.
-    let doubtful_ms = if api.pool.has_expired(id.created_ms) { u64::MAX } else { id.created_ms };
-    found.ok_or_else(|| match caught_up.holds_from(doubtful_ms, &api.pool) {
+    // No peer can bring back what has expired, whatever else from that time is still unverified.
+    let unverified_ms = if api.pool.has_expired(id.created_ms) { u64::MAX } else { id.created_ms };
+    found.ok_or_else(|| match caught_up.holds_from(unverified_ms, &api.pool) {
         true => Problem::not_found("this node does not hold it, or not any more"),
         false => Problem::not_ready(format_args!("{NOT_CAUGHT_UP}, and may yet get it; ask again later, or elsewhere")),
     })
@@ -77,7 +77,7 @@ async fn look_up(api: &Api, id: TransactionId) -> Result<Transaction, Problem> {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Stretch {
+pub(super) struct TimeRange {
     /// The earliest stamp to count.
     from_ms: Option<u64>,
     /// The earliest stamp not to count. At least `from_ms`.
@@ -96,21 +96,21 @@ struct Summary {
     sha256: String,
 }
 
-/// Sum up a stretch of time
+/// Sum up a range of time
 ///
-/// Two nodes that give the same digest hold the same transactions with stamps in that stretch.
-#[utoipa::path(get, path = "/v1/digest", tag = "Reading", params(Stretch), responses(
+/// Two nodes that give the same digest hold the same transactions with stamps in that range.
+#[utoipa::path(get, path = "/v1/digest", tag = "Reading", params(TimeRange), responses(
     (status = 200, description = "What the node holds", body = Summary),
     (status = 400, description = "`invalid`: a bound is malformed, or they are the wrong way round"),
     (status = 503, description = "`not_ready`: the node has not caught up since it started. `busy`: reads fail"),
 ))]
-pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -> Result<Response, Problem> {
-    let (from_ms, to_ms) = (stretch.from_ms.unwrap_or(0), stretch.to_ms.unwrap_or(u64::MAX));
+pub(super) async fn digest(State(api): Shared, Query(time_range): Query<TimeRange>) -> Result<Response, Problem> {
+    let (from_ms, to_ms) = (time_range.from_ms.unwrap_or(0), time_range.to_ms.unwrap_or(u64::MAX));
     if from_ms > to_ms {
         return Err(Problem::invalid("from_ms is later than to_ms"));
     }
     let caught_up = api.milestones.caught_up();
-    api.require_whole_pool(caught_up, from_ms, stretch.partial)?;
+    api.require_whole_pool(caught_up, from_ms, time_range.partial)?;
     let (mut ids, mut hasher, mut count) = (api.pool.ids(from_ms..to_ms), Sha256::new(), 0);
     loop {
         let step = move || {
@@ -125,7 +125,7 @@ pub(super) async fn digest(State(api): Shared, Query(stretch): Query<Stretch>) -
         (hashed, ids, hasher) = api.off_thread(step).await??;
         count += hashed;
         if hashed < DIGEST_STEP {
-            api.require_whole_pool(caught_up, from_ms, stretch.partial)?;
+            api.require_whole_pool(caught_up, from_ms, time_range.partial)?;
             return Ok(respond(JSON, to_json(&Summary { count, sha256: HEXLOWER.encode(&hasher.finalize()) })));
         }
     }

@@ -21,8 +21,8 @@ use super::ancestors::Children;
 use super::answer::{Accepted, Answer, Binary, JSON, Problem, respond, to_json};
 use super::batch::split_batch;
 use super::{Api, NOT_CAUGHT_UP, Query, Shared, stopping};
-use crate::crowd::{Client, Loan, Purpose};
-use crate::driver::{AwaitReceipts, Judgement, Request, SYNC_PATIENCE, Submission, Synced};
+use crate::driver::{AwaitReceipts, Judgement, Request, SYNC_TIMEOUT, Submission, Synced};
+use crate::limiter::{Client, Loan, Purpose};
 use crate::milestones::CaughtUp;
 
 const BATCH_SIZE_MAX: usize = 4 << 20;
@@ -31,9 +31,9 @@ const MEMBER_COST: usize = 256;
 /// How long a body may take to arrive: the largest batch at 600 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the relay's thread may take to come to a submission, so that a starved node says `busy` within a second.
-const QUEUE_PATIENCE: Duration = Duration::from_millis(900);
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(900);
 /// How long a client that asks for it waits for a peer's receipt.
-const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -172,7 +172,7 @@ impl Api {
         let unconfirmed = async {
             let has_room = !ids.is_empty() && client.make_room(Purpose::Waiting);
             let _reservation = client.reserve_seat(Purpose::Waiting).filter(|_| has_room)?;
-            let (_loan, deadline) = (client.lend(Purpose::Waiting, size).secure(), Instant::now() + RELAY_PATIENCE);
+            let (_loan, deadline) = (client.lend(Purpose::Waiting, size).secure(), Instant::now() + RELAY_TIMEOUT);
             self.ask(|reply| Request::AwaitReceipts(AwaitReceipts { ids, deadline, reply })).await.ok()
         };
         let unconfirmed = unconfirmed.await.map(BTreeSet::from_iter);
@@ -193,7 +193,7 @@ impl Api {
             Ok(judgement.await.ok())
         };
         let mut judged = pin!(judged);
-        match timeout(QUEUE_PATIENCE, &mut judged).await {
+        match timeout(QUEUE_TIMEOUT, &mut judged).await {
             Ok(judged) => judged,
             Err(_) if ours.take().is_some() => Err(Problem::busy("the node is short of processor time")),
             // The driver has limits of its own, of which that for a parent is much longer.
@@ -249,7 +249,7 @@ impl Api {
             ids.retain(|id| !matches!(pool.get(id), Ok(Some(_))));
             ids
         });
-        timeout(SYNC_PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or(all)
+        timeout(SYNC_TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or(all)
     }
 
     fn answer(&self, id: TransactionId, verdict: Verdict, durable: &Result<(), Problem>) -> Answer {
@@ -302,7 +302,7 @@ async fn receive(client: &Client, mut body: Body, what: &str, size_max: usize) -
 mod tests {
     use super::*;
     use crate::api::answer::Code;
-    use crate::crowd::Crowd;
+    use crate::limiter::Limiter;
     use std::convert::Infallible;
 
     /// A body that does not say beforehand how long it is.
@@ -319,7 +319,7 @@ mod tests {
             let refusal = receive(&client, in_chunks(11, 10), "batch", 100).await.err();
             assert_eq!(refusal.map(|why| why.code()), Some(Code::Invalid));
         };
-        Crowd::default().seat(serve).await;
+        Limiter::default().seat(serve).await;
     }
 
     #[tokio::test]
@@ -334,14 +334,14 @@ mod tests {
             waiting.pop();
             assert!(largest().await.is_ok());
         };
-        Crowd::default().seat(serve).await;
+        Limiter::default().seat(serve).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_comes_may_be_sent_again() {
         let (body, mut code) = (Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>()), None);
         let serve = async |client| code = receive(&client, body, "batch", 100).await.err().map(|why| why.code());
-        Crowd::default().seat(serve).await;
+        Limiter::default().seat(serve).await;
         assert_eq!(code, Some(Code::Busy));
     }
 }

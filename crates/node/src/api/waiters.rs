@@ -37,7 +37,7 @@ pub(super) struct News {
     pub read_to: Cursor,
 }
 
-/// Everyone who waits. Each has a seat in the [crowd](crate::crowd), which is what limits them.
+/// Everyone who waits. Each has a seat in the [limiter](crate::limiter), which is what limits them.
 #[derive(Default)]
 pub(crate) struct Waiters {
     table: Mutex<Table>,

@@ -10,7 +10,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::oneshot;
 
 use super::pool::{DiskPool, Synced};
-use crate::crowd::Loan;
+use crate::limiter::Loan;
 
 /// The loans of all the batches that wait: a third of what the API lends to submitters.
 const WAITING_BYTES_MAX: usize = 8 << 20;

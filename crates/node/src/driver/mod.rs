@@ -4,7 +4,7 @@
 //! and the store's writer answers for syncs.
 
 mod batches;
-mod go_between;
+mod interceptor;
 mod pool;
 mod receipts;
 mod snapshot;
@@ -30,8 +30,8 @@ use crate::peering::Peering;
 use crate::{RelayConfig, WallClock};
 use batches::Batches;
 pub(crate) use batches::Judgement;
-pub use go_between::GoBetween;
-pub(crate) use pool::{DiskPool, LACKS_ANCESTORS, SYNC_PATIENCE, Synced};
+pub use interceptor::Interceptor;
+pub(crate) use pool::{DiskPool, LACKS_ANCESTORS, SYNC_TIMEOUT, Synced};
 pub(crate) use receipts::AwaitReceipts;
 use receipts::Receipts;
 pub(crate) use snapshot::Snapshot;
@@ -59,7 +59,7 @@ pub(crate) enum Request {
 
 pub(crate) struct Driver {
     relay: Relay<DiskPool>,
-    pub go_between: Option<Box<dyn GoBetween>>,
+    pub interceptor: Option<Box<dyn Interceptor>>,
     network: Network,
     addresses: AddressFile,
     peering: Arc<Peering>,
@@ -90,7 +90,7 @@ impl Driver {
         let clocks = Clocks { start: Instant::now(), wall };
         Self {
             relay: Relay::new(config, network.identity.key, rand::random(), pool, clocks.now()),
-            go_between: None,
+            interceptor: None,
             network,
             addresses,
             peering,
@@ -267,7 +267,8 @@ impl Driver {
     /// Tells the protocol of the operator's wishes, of damage and of the time, and the API if the node has caught up.
     fn tick_relay(&mut self, now: Now) {
         self.apply_policy(now);
-        // In this order, the protocol hears of all that the counted damage has cost, unless the store is still mending.
+        // In this order, the protocol hears of all that the counted damage has cost, unless the store is still
+        // repairing.
         let (store, pool) = (self.relay.pool_mut().store.flush(), &self.network.bodies);
         let was_caught_up = self.vitals.milestones.caught_up().holds_for(pool);
         let mended = (!was_caught_up).then(|| pool.stats().damage_found).filter(|_| !store.is_mending());
@@ -278,7 +279,7 @@ impl Driver {
             if self.vitals.knows_no_other(&status) {
                 self.vitals.milestones.note_caught_up(damage_found, 0);
             } else if status.caught_up {
-                self.vitals.milestones.note_caught_up(damage_found, status.doubted_before_ms.unwrap_or(0));
+                self.vitals.milestones.note_caught_up(damage_found, status.unverified_before_ms.unwrap_or(0));
             }
         }
     }
@@ -290,12 +291,12 @@ impl Driver {
 
     /// Does what the protocol says, and lets links and clients see what it has admitted.
     fn carry_out(&mut self, now: Now) {
-        while let Some(output) = self.relay.poll_output().or_else(|| self.go_between.as_mut()?.poll_output()) {
+        while let Some(output) = self.relay.poll_output().or_else(|| self.interceptor.as_mut()?.poll_output()) {
             match output {
                 Output::Answer { ticket, verdict } => self.batches.judge(ticket, verdict, self.relay.pool_mut()),
                 Output::Dial(address) => drop(tokio::spawn(self.dialler().dial(address))),
                 Output::Send { link, message } => self.send(now, link, message.into()),
-                Output::Serve { link, parcel } => self.send(now, link, Outgoing::Parcel(parcel)),
+                Output::Serve { link, body_batch } => self.send(now, link, Outgoing::BodyBatch(body_batch)),
                 Output::Close { link, reason } => self.close(link, reason),
             }
         }
@@ -303,8 +304,8 @@ impl Driver {
     }
 
     fn give(&mut self, now: Now, input: Input) {
-        let Some(go_between) = &mut self.go_between else { return self.relay.handle(now, input) };
-        go_between.handle(now, input, &mut |input| {
+        let Some(interceptor) = &mut self.interceptor else { return self.relay.handle(now, input) };
+        interceptor.handle(now, input, &mut |input| {
             self.relay.handle(now, input);
             std::iter::from_fn(|| self.relay.poll_output()).collect()
         });
@@ -312,7 +313,7 @@ impl Driver {
 
     fn dialler(&self) -> Network {
         let mut network = self.network.clone();
-        if self.go_between.is_some() {
+        if self.interceptor.is_some() {
             network.identity = Identity::from_secret(rand::random());
         }
         network

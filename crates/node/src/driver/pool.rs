@@ -12,7 +12,7 @@ use crate::time_file::TimeFile;
 
 /// How long a client is kept waiting for a sync. It is looked at ten times a second, so that the client has one answer or
 /// the other within a second.
-pub(crate) const SYNC_PATIENCE: Duration = Duration::from_millis(800);
+pub(crate) const SYNC_TIMEOUT: Duration = Duration::from_millis(800);
 /// Once a sync has been pending this long, newcomers are not even made to wait.
 const SYNC_OVERDUE: Duration = Duration::from_millis(700);
 
@@ -78,7 +78,7 @@ impl DiskPool {
 
     /// Releases those who have waited too long for a sync.
     pub fn end_long_waits(&self) {
-        let overdue = self.syncs.iter().take_while(|(asked_at, _)| asked_at.elapsed() >= SYNC_PATIENCE);
+        let overdue = self.syncs.iter().take_while(|(asked_at, _)| asked_at.elapsed() >= SYNC_TIMEOUT);
         overdue.filter_map(|(_, waiter)| waiter.upgrade()).for_each(|waiter| waiter.tell(Synced::Overdue));
     }
 

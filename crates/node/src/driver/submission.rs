@@ -9,7 +9,7 @@ use tidewire_transaction::Transaction;
 use tokio::sync::oneshot;
 
 use super::Judgement;
-use crate::crowd::Loan;
+use crate::limiter::Loan;
 
 /// The loans go with it, since work that the driver has begun goes on even if the client hangs up.
 pub(crate) struct Submission {

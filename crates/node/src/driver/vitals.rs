@@ -60,7 +60,7 @@ pub(crate) struct Vitals {
     unreadiness: Complaint,
     wrong_clock: Complaint,
     unreachable: Complaint,
-    doubt: Complaint,
+    unverified: Complaint,
 }
 
 impl Vitals {
@@ -86,7 +86,7 @@ impl Vitals {
             unreadiness: Complaint::default(),
             wrong_clock: Complaint::default(),
             unreachable: Complaint::default(),
-            doubt: Complaint::default(),
+            unverified: Complaint::default(),
         }
     }
 
@@ -119,10 +119,10 @@ impl Vitals {
             Remark::Nothing if !is_first => {}
             _ => info!(peers = status.peers.len(), "ready"),
         }
-        match self.doubt.review(now, status.caught_up && status.doubted_before_ms.is_some()) {
+        match self.unverified.review(now, status.caught_up && status.unverified_before_ms.is_some()) {
             Remark::Complain => {
-                let doubters = status.peers.iter().filter(|peer| peer.is_doubter);
-                let links: Vec<_> = doubters.map(|peer| peer.link.0).collect();
+                let unverified_peers = status.peers.iter().filter(|peer| peer.is_unverified_peer);
+                let links: Vec<_> = unverified_peers.map(|peer| peer.link.0).collect();
                 warn!(?links, "some peers show older transactions and do not send them, so none is called absent");
             }
             Remark::AllClear => info!("no peer shows any more that the node lacks"),

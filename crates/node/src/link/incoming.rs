@@ -50,18 +50,18 @@ impl Network {
     /// A list of short IDs can be a hundred times larger in memory than on the wire. So nothing is decoded until the driver
     /// has room for it, or every link could be holding one.
     async fn pass_on_next(&self, link: LinkId, plain: &mut BytesMut) -> Result<bool, LinkError> {
-        let Ok(place) = self.inbox.reserve().await else { return Ok(false) };
+        let Ok(permit) = self.inbox.reserve().await else { return Ok(false) };
         let Some(message) = Message::decode(plain)? else { return Ok(false) };
         let must_wait = message.is_backlog() || self.checker.is_some() && matches!(message, Message::Bodies { .. });
         if message.is_backlog() || self.checker.is_some() {
             self.pace.hurry();
         }
         if must_wait {
-            drop(place);
+            drop(permit);
             self.validate(link, &message).await?;
             self.pass_on(link, message).await;
         } else {
-            place.send(News::OnLink(link, Input::Received { link, message }));
+            permit.send(News::OnLink(link, Input::Received { link, message }));
         }
         Ok(true)
     }
@@ -71,8 +71,8 @@ impl Network {
         if !is_backlog {
             return self.report(News::OnLink(link, input)).await;
         }
-        let _place = self.backlog_places.clone().acquire_owned().await.expect("it is never closed");
-        self.report(News::Backlog { link, input, _place }).await;
+        let _permit = self.backlog_permits.clone().acquire_owned().await.expect("it is never closed");
+        self.report(News::Backlog { link, input, _permit }).await;
     }
 
     /// Holds a message back, and so all behind it, until the transactions in it have passed the network's rule.

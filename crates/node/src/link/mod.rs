@@ -26,7 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tracing::debug;
 
-use crate::errands::Errands;
+use crate::blocking::BlockingPool;
 use crate::identity::Identity;
 use crate::pace::Pace;
 use crate::validator::{Checker, Refusal};
@@ -37,9 +37,9 @@ pub use source::{BadSource, Source};
 /// How long a link that we close gets to say its last words, so that the peer can tell why.
 const FAREWELL: Duration = Duration::from_secs(1);
 
-/// The parcels of a backlog that may wait for the driver. Each is a hundred times the work of the flood's usual
+/// The body batches of a backlog that may wait for the driver. Each is a hundred times the work of the flood's usual
 /// message, so if links simply took turns, an upstream peer could not get its many small ones through.
-pub(crate) const BACKLOG_PARCELS_MAX: usize = 2;
+pub(crate) const BACKLOG_BODY_BATCHES_MAX: usize = 2;
 
 /// What all links share.
 #[derive(Clone)]
@@ -48,12 +48,12 @@ pub(crate) struct Network {
     pub proxy: Option<SocketAddr>,
     pub source: Option<Source>,
     pub bodies: Reader,
-    pub reads: Errands,
-    pub lookups: Errands,
+    pub reads: BlockingPool,
+    pub lookups: BlockingPool,
     pub meter: Arc<Meter>,
     pub checker: Option<Arc<Checker>>,
     pub inbox: mpsc::Sender<News>,
-    pub backlog_places: Arc<Semaphore>,
+    pub backlog_permits: Arc<Semaphore>,
     pub pace: Arc<Pace>,
 }
 
@@ -65,8 +65,8 @@ pub(crate) enum News {
     Resolved { name: Address, addresses: Vec<Address> },
     /// A dial came to nothing, for this reason.
     DialFailed(Address, String),
-    /// A parcel of a backlog, with its place among the [`BACKLOG_PARCELS_MAX`].
-    Backlog { link: LinkId, input: Input, _place: OwnedSemaphorePermit },
+    /// A body batch of a backlog, with its permit among the [`BACKLOG_BODY_BATCHES_MAX`].
+    Backlog { link: LinkId, input: Input, _permit: OwnedSemaphorePermit },
     /// Something else happened on a link. It means nothing once the link is closed.
     OnLink(LinkId, Input),
 }
@@ -203,12 +203,12 @@ mod tests {
             proxy: None,
             source: None,
             bodies: store.reader(),
-            reads: Errands::at_most(1),
-            lookups: Errands::at_most(1),
+            reads: BlockingPool::at_most(1),
+            lookups: BlockingPool::at_most(1),
             meter: Arc::default(),
             checker: None,
             inbox,
-            backlog_places: Arc::new(Semaphore::new(BACKLOG_PARCELS_MAX)),
+            backlog_permits: Arc::new(Semaphore::new(BACKLOG_BODY_BATCHES_MAX)),
             pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
         };
         let port = TcpListener::bind("127.0.0.1:0").await.unwrap();

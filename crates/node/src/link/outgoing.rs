@@ -1,13 +1,13 @@
 //! From the driver to a socket.
 //!
 //! A link's task runs only once the driver has ended its turn, and then sends all that is queued in one frame and one
-//! write. A parcel waits in the queue as a list of entries: its bodies are read when the socket is ready for them.
+//! write. A body batch waits in the queue as a list of entries: its bodies are read when the socket is ready for them.
 
 use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use tidewire_protocol::{Input, LinkId, Message, Parcel};
+use tidewire_protocol::{BodyBatch, Input, LinkId, Message};
 use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::WriteHalf;
 use tokio::sync::{mpsc, oneshot};
@@ -26,7 +26,7 @@ thread_local! {
 /// Something to send.
 pub(crate) enum Outgoing {
     Encoded(Vec<u8>),
-    Parcel(Parcel),
+    BodyBatch(BodyBatch),
 }
 
 impl From<Message> for Outgoing {
@@ -64,7 +64,7 @@ impl Outbox {
         let bytes = size_of::<Outgoing>()
             + match &item {
                 Outgoing::Encoded(encoded) => encoded.len(),
-                Outgoing::Parcel(parcel) => size_of_val(&parcel.entries[..]),
+                Outgoing::BodyBatch(body_batch) => size_of_val(&body_batch.entries[..]),
             };
         if self.queued_bytes.fetch_add(bytes, Relaxed) > QUEUED_BYTES_MAX {
             return Err(Overflow);
@@ -91,15 +91,15 @@ impl Network {
         mut socket: WriteHalf<'_>,
     ) -> Result<(), LinkError> {
         while let Some(first) = queue.items.recv().await {
-            let (mut next, mut plain, mut parcels) = (Some(first), Vec::new(), 0);
+            let (mut next, mut plain, mut body_batches) = (Some(first), Vec::new(), 0);
             while let Some((item, bytes)) = next {
                 queue.queued_bytes.fetch_sub(bytes, Relaxed);
                 match item {
                     Outgoing::Encoded(encoded) if plain.is_empty() => plain = encoded,
                     Outgoing::Encoded(encoded) => plain.extend(encoded),
-                    Outgoing::Parcel(parcel) => {
-                        parcels += 1;
-                        self.unpack(parcel).await?.encode(&mut plain);
+                    Outgoing::BodyBatch(body_batch) => {
+                        body_batches += 1;
+                        self.unpack(body_batch).await?.encode(&mut plain);
                     }
                 }
                 next = if plain.len() < frame::PAYLOAD_MAX { queue.items.try_recv().ok() } else { None };
@@ -108,24 +108,24 @@ impl Network {
             socket.write_all(&rest).await?;
             self.meter.count_sent(size);
             facts.sent.fetch_add(size as u64, Relaxed);
-            for _ in 0..parcels {
+            for _ in 0..body_batches {
                 self.report(News::OnLink(link, Input::Served(link))).await;
             }
         }
         Ok(socket.shutdown().await?)
     }
 
-    async fn unpack(&self, parcel: Parcel) -> io::Result<Message> {
-        if parcel.is_backlog() {
+    async fn unpack(&self, body_batch: BodyBatch) -> io::Result<Message> {
+        if body_batch.is_backlog() {
             self.pace.hurry();
         }
-        if let Some(transactions) = self.bodies.read_recent(&parcel.entries) {
-            return Ok(parcel.into_message(transactions));
+        if let Some(transactions) = self.bodies.read_recent(&body_batch.entries) {
+            return Ok(body_batch.into_message(transactions));
         }
         let bodies = self.bodies.clone();
         let read = move || {
-            let transactions = bodies.read(&parcel.entries);
-            parcel.into_message(transactions)
+            let transactions = bodies.read(&body_batch.entries);
+            body_batch.into_message(transactions)
         };
         self.pace.hurry();
         Ok(self.reads.run(read).await?)

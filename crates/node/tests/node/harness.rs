@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
-use tidewire_node::{Config, Directory, Disk, File, GoBetween, Node, SystemClock, WallClock};
+use tidewire_node::{Config, Directory, Disk, File, Interceptor, Node, SystemClock, WallClock};
 use tidewire_protocol::wire::Hello;
 use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
@@ -32,11 +32,11 @@ impl TestNode {
         Self::start_behind(Some(Box::new(Tapped { tap: tap.clone(), outputs: VecDeque::new() })), adjust)
     }
 
-    pub fn start_behind(go_between: Option<Box<dyn GoBetween>>, adjust: impl FnOnce(&mut Config)) -> Self {
+    pub fn start_behind(interceptor: Option<Box<dyn Interceptor>>, adjust: impl FnOnce(&mut Config)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut config = Config::local(folder.path());
         adjust(&mut config);
-        Self::start_in(folder, go_between, config, Arc::default())
+        Self::start_in(folder, interceptor, config, Arc::default())
     }
 
     /// Stops it, lets the caller change its settings or its folder, and starts it again.
@@ -46,9 +46,14 @@ impl TestNode {
         Self::start_in(self.folder, None, self.config, self.faults)
     }
 
-    fn start_in(folder: TempDir, go_between: Option<Box<dyn GoBetween>>, config: Config, faults: Arc<Faults>) -> Self {
+    fn start_in(
+        folder: TempDir,
+        interceptor: Option<Box<dyn Interceptor>>,
+        config: Config,
+        faults: Arc<Faults>,
+    ) -> Self {
         let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
-        let node = Node::start_behind(go_between, config.clone(), Box::new(disk), faults.clone()).unwrap();
+        let node = Node::start_behind(interceptor, config.clone(), Box::new(disk), faults.clone()).unwrap();
         Self { node, faults, config, folder }
     }
 
@@ -174,7 +179,7 @@ struct Tapped {
     outputs: VecDeque<Output>,
 }
 
-impl GoBetween for Tapped {
+impl Interceptor for Tapped {
     fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
         self.tap.is_at_gate.store(true, SeqCst);
         let gate = self.tap.gate.lock();

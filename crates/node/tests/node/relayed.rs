@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io::Write;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
-use tidewire_node::GoBetween;
+use tidewire_node::Interceptor;
 use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
@@ -82,7 +82,7 @@ fn clients_that_wait_for_receipts_are_answered_before_a_stop() {
 #[derive(Default)]
 struct Swallower(VecDeque<Output>);
 
-impl GoBetween for Swallower {
+impl Interceptor for Swallower {
     fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
         let (link, receipt) = match input {
             Input::Received { link, message: Message::Announce(announcement) } => (link, announcement.receipt),

@@ -1,7 +1,7 @@
 //! Who may subscribe to a listener.
 //!
-//! 1. It has ten places. A downstream peer that does not listen takes two, since it needs every body and a listener
-//!    only some. Beyond that only those get in who insist, having found no place nearly as good elsewhere.
+//! 1. It has ten slots. A downstream peer that does not listen takes two, since it needs every body and a listener
+//!    only some. Beyond that only those get in who insist, having found no slot nearly as good elsewhere.
 //! 2. Subscribing brings a rewind, which is much for one small message. So a peer may do it only once a second.
 //! 3. Each downstream peer hears something at least every [`QUIET_INTERVAL`], so it can tell a dead peer from a lull.
 
@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::stream::QUIET_INTERVAL;
 use crate::{Instant, LinkId};
 
-pub(super) const PLACES: u8 = 10;
+pub(super) const SLOTS: u8 = 10;
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,13 +24,13 @@ pub(super) struct Downstream {
 }
 
 struct Subscription {
-    places: u8,
+    slots: u8,
     /// Since the last round of keep-alives.
     is_spoken_to: bool,
 }
 
-/// How many places a node takes at its upstream peer.
-pub(super) fn places_for(listens: bool) -> u8 {
+/// How many slots a node takes at its upstream peer.
+pub(super) fn slots_for(listens: bool) -> u8 {
     if listens { 1 } else { 2 }
 }
 
@@ -38,12 +38,12 @@ impl Downstream {
     /// Returns whether there was room.
     pub fn subscribe(&mut self, now: Instant, link: LinkId, listens: bool, insists: bool, peers_max: usize) -> bool {
         self.subscribed_at.retain(|_, at| now - *at < SUBSCRIPTION_INTERVAL);
-        let places = places_for(listens);
-        let fits = insists || self.places_taken() + places <= PLACES;
+        let slots = slots_for(listens);
+        let fits = insists || self.slots_taken() + slots <= SLOTS;
         let is_taken = fits && self.peers.len() < peers_max && !self.subscribed_at.contains_key(&link);
         if is_taken {
             self.subscribed_at.insert(link, now);
-            self.peers.insert(link, Subscription { places, is_spoken_to: false });
+            self.peers.insert(link, Subscription { slots, is_spoken_to: false });
         }
         is_taken
     }
@@ -60,8 +60,8 @@ impl Downstream {
         self.peers.keys().copied()
     }
 
-    pub fn places_taken(&self) -> u8 {
-        self.peers.values().fold(0, |sum: u8, peer| sum.saturating_add(peer.places)).min(100)
+    pub fn slots_taken(&self) -> u8 {
+        self.peers.values().fold(0, |sum: u8, peer| sum.saturating_add(peer.slots)).min(100)
     }
 
     /// A peer has been sent part of the flood.

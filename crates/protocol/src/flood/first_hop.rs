@@ -1,16 +1,17 @@
 //! Getting what clients submitted here off this node.
 //!
-//! 1. Each batch goes to a few *carriers*: an upstream peer, and others at unlike distances, so that it floods on
-//!    several continents at once. It is *unbroadcast* until a peer sends its receipt. One that stays so is announced
+//! 1. Each batch goes to a few *first-hop peers*: an upstream peer, and others at unlike distances, so that it floods
+//!    on several continents at once. It is *unbroadcast* until a peer sends its receipt. One that stays so is announced
 //!    again to another, for a few seconds, and then left to the repair. A peer keeps only so many announcements, so
-//!    a burst waits here for a carrier with room.
-//! 2. A carrier whose receipt is late is replaced, and so is one that says that it is behind.
+//!    a burst waits here for a first-hop peer with room.
+//! 2. A first-hop peer whose receipt is late is replaced, and so is one that says that it is behind.
 //!    While no peer's is prompt, each batch is divided among a few, and each
 //!    among others. That finds one honest peer among 32 in half a second, and sends nothing twice over a thin line.
 //! 3. If none is prompt even then, the [uplink](super::uplink) is the bottleneck, and each batch is sent only once.
 //!    The links that were given much are closed, since their queues would go on filling the line.
 //! 4. Receipts can be forged, and peers that keep the flood from a node will swallow what it sends as well. So a peer
-//!    that has to mend the flood's gaps becomes a carrier, and is told of the last few seconds, whatever their receipts.
+//!    that has to fill the flood's gaps becomes a first-hop peer, and is told of the last few seconds, whatever their
+//!    receipts.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,7 +24,7 @@ use crate::links::{Links, Peer};
 use crate::wire::{Receipt, SHORT_IDS_MAX};
 use crate::{Instant, LinkId};
 
-/// How long a live carrier is given before a batch goes to another.
+/// How long a live first-hop peer is given before a batch goes to another.
 const REBROADCAST_AFTER: Duration = Duration::from_secs(3);
 /// Peers must still know a batch by its short IDs.
 const REBROADCAST_FOR: Duration = Duration::from_secs(9);
@@ -44,7 +45,7 @@ pub(crate) struct FirstHop {
     pending: Vec<Item>,
     flushed_at: Instant,
     next_receipt: u16,
-    carriers: Vec<Carrier>,
+    hops: Vec<Hop>,
     /// Those of the last few seconds, oldest first.
     batches: VecDeque<Sent>,
     pub uplink: Uplink,
@@ -58,7 +59,7 @@ pub(crate) struct FirstHop {
     tried: Option<LinkId>,
 }
 
-struct Carrier {
+struct Hop {
     link: LinkId,
     /// When it was sent the first batch since its last prompt receipt.
     owes_since: Option<Instant>,
@@ -109,10 +110,10 @@ impl FirstHop {
         // Trying several peers at once finds a prompt one sooner, and in pieces that costs no second copy.
         let pieces = if self.is_late(now, links) && !self.uplink.is_limited(now) { SEARCH_WIDTH } else { 1 };
         for batch in items.chunks(items.len().div_ceil(pieces).clamp(1, SHORT_IDS_MAX)).map(Batch::from) {
-            self.choose_carriers(now, links, upstream, fanout);
+            self.choose_hops(now, links, upstream, fanout);
             let receipt = Receipt(self.next_receipt);
             self.next_receipt = self.next_receipt.wrapping_add(1);
-            if !self.carriers.is_empty() {
+            if !self.hops.is_empty() {
                 self.unanswered_since.get_or_insert(now);
             }
             let mut sent = Sent {
@@ -124,9 +125,9 @@ impl FirstHop {
                 is_piece: pieces > 1,
                 is_confirmed: false,
             };
-            for at in 0..self.carriers.len() {
-                if self.has_room(now, self.carriers[at].link) {
-                    dispatches.push(sent.tell(&mut self.carriers[at], now, false));
+            for at in 0..self.hops.len() {
+                if self.has_room(now, self.hops[at].link) {
+                    dispatches.push(sent.tell(&mut self.hops[at], now, false));
                 }
             }
             self.batches.push_back(sent);
@@ -148,25 +149,25 @@ impl FirstHop {
         let flowed_at = if sent.is_piece { self.uplink.flowed_at } else { self.uplink.flowed_at.max(sent.at) };
         if now - told_at <= patience(peer) {
             (self.unanswered_since, self.uplink.flowed_at) = (None, flowed_at);
-            let is_searching = self.carriers.len() <= 1;
-            match self.carriers.iter_mut().find(|carrier| carrier.link == link) {
-                Some(carrier) => carrier.owes_since = None,
-                None if is_searching => self.carriers.insert(0, Carrier { link, owes_since: None }),
+            let is_searching = self.hops.len() <= 1;
+            match self.hops.iter_mut().find(|hop| hop.link == link) {
+                Some(hop) => hop.owes_since = None,
+                None if is_searching => self.hops.insert(0, Hop { link, owes_since: None }),
                 None => {}
             }
         }
     }
 
-    /// Makes a peer the first carrier. Returns what to announce to it, since even one that was a carrier may not have been
-    /// for long.
+    /// Makes a peer the first first-hop peer. Returns what to announce to it, since even one that was a first-hop peer
+    /// may not have been for long.
     pub(super) fn adopt(&mut self, now: Instant, link: LinkId, fanout: usize) -> Vec<Dispatch> {
         if fanout == 0 || self.uplink.is_limited(now) {
             return Vec::new();
         }
-        let known = self.carriers.extract_if(.., |carrier| carrier.link == link).next();
-        self.carriers.insert(0, known.unwrap_or(Carrier { link, owes_since: None }));
+        let known = self.hops.extract_if(.., |hop| hop.link == link).next();
+        self.hops.insert(0, known.unwrap_or(Hop { link, owes_since: None }));
         let untold = self.batches.iter_mut().filter(|sent| sent.told.iter().all(|(told, _)| *told != link));
-        untold.map(|sent| sent.tell(&mut self.carriers[0], now, true)).collect()
+        untold.map(|sent| sent.tell(&mut self.hops[0], now, true)).collect()
     }
 
     /// A peer has been found to hold all that this node does.
@@ -209,12 +210,12 @@ impl FirstHop {
         };
         let due: Vec<_> = (0..self.batches.len()).filter(|&at| is_due(&self.batches[at])).collect();
         if !due.is_empty() {
-            self.choose_carriers(now, links, upstream, fanout);
+            self.choose_hops(now, links, upstream, fanout);
         }
         let dispatch = |at: usize| {
             let is_untold = |link| self.batches[at].told.iter().all(|(told, _)| *told != link);
-            let carrier = self.carriers.iter().position(|it| is_untold(it.link) && self.has_room(now, it.link))?;
-            Some(self.batches[at].tell(&mut self.carriers[carrier], now, true))
+            let hop = self.hops.iter().position(|it| is_untold(it.link) && self.has_room(now, it.link))?;
+            Some(self.batches[at].tell(&mut self.hops[hop], now, true))
         };
         due.into_iter().filter_map(dispatch).collect()
     }
@@ -264,31 +265,32 @@ impl FirstHop {
         self.unanswered_since.is_some_and(|since| is_long(now - since, links))
     }
 
-    /// Whether a peer has answered lately, and lies in a third of the distances in which no carrier does. Going for the
-    /// very farthest would let anybody become a carrier by answering late.
+    /// Whether a peer has answered lately, and lies in a third of the distances in which no first-hop peer does. Going
+    /// for the very farthest would let anybody become a first-hop peer by answering late.
     fn would_spread(&self, now: Instant, links: &Links, peer: &Peer) -> bool {
         let third = |peer| (3.0 * links.remoteness(peer)) as u8;
-        let mut carriers = self.carriers.iter().filter_map(|carrier| links.get(carrier.link));
-        now - peer.answered_at < ANSWERED_LATELY && carriers.all(|carrier| third(carrier) != third(peer))
+        let mut hops = self.hops.iter().filter_map(|hop| links.get(hop.link));
+        now - peer.answered_at < ANSWERED_LATELY && hops.all(|hop| third(hop) != third(peer))
     }
 
-    fn choose_carriers(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
+    fn choose_hops(&mut self, now: Instant, links: &Links, upstream: Option<LinkId>, fanout: usize) {
         let is_late = self.is_late(now, links);
         // One that is behind passes nothing on. If all are, a change gains nothing.
-        let is_fit = |peer: &Peer| !peer.strain.is_behind || links.outbound().all(|(_, it)| it.strain.is_behind);
-        let is_prompt = |it: &Carrier| {
+        let is_fit =
+            |peer: &Peer| !peer.backpressure.is_behind || links.outbound().all(|(_, it)| it.backpressure.is_behind);
+        let is_prompt = |it: &Hop| {
             links
                 .get(it.link)
                 .filter(|peer| is_fit(peer))
                 .is_some_and(|peer| it.owes_since.is_none_or(|since| now - since <= patience(peer)))
         };
-        let failed: Vec<_> = self.carriers.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
+        let failed: Vec<_> = self.hops.extract_if(.., |it| is_late || !is_prompt(it)).map(|it| it.link).collect();
         // With a single copy, the link to the upstream peer is better kept clear for the node's own requests.
         let (fanout, upstream) =
             if is_late || self.uplink.is_limited(now) { (fanout.min(1), None) } else { (fanout, upstream) };
-        self.carriers.truncate(fanout);
-        while self.carriers.len() < fanout {
-            let is_new = |link: &LinkId| !failed.contains(link) && self.carriers.iter().all(|it| it.link != *link);
+        self.hops.truncate(fanout);
+        while self.hops.len() < fanout {
+            let is_new = |link: &LinkId| !failed.contains(link) && self.hops.iter().all(|it| it.link != *link);
             // The probes go round, so the peer that last echoed is alive, and as good as random.
             let rank = |it: &Peer| (it.is_outbound(), is_fit(it), self.would_spread(now, links, it), it.answered_at);
             let latest = links.iter().filter(|(link, _)| is_new(link)).max_by_key(|(_, peer)| rank(peer));
@@ -301,20 +303,20 @@ impl FirstHop {
                 .or(next)
                 .or(latest.map(|(link, _)| link));
             let Some(link) =
-                choice.or(failed.first().copied().filter(|&it| self.carriers.is_empty() && links.get(it).is_some()))
+                choice.or(failed.first().copied().filter(|&it| self.hops.is_empty() && links.get(it).is_some()))
             else {
                 break;
             };
-            self.carriers.push(Carrier { link, owes_since: None });
+            self.hops.push(Hop { link, owes_since: None });
         }
     }
 }
 
 impl Sent {
-    fn tell(&mut self, carrier: &mut Carrier, now: Instant, is_repeat: bool) -> Dispatch {
-        carrier.owes_since.get_or_insert(now);
-        self.told.push((carrier.link, now));
-        Dispatch { link: carrier.link, batch: self.batch.clone(), receipt: self.receipt, is_repeat }
+    fn tell(&mut self, hop: &mut Hop, now: Instant, is_repeat: bool) -> Dispatch {
+        hop.owes_since.get_or_insert(now);
+        self.told.push((hop.link, now));
+        Dispatch { link: hop.link, batch: self.batch.clone(), receipt: self.receipt, is_repeat }
     }
 }
 

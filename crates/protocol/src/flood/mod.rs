@@ -42,7 +42,7 @@ use outbox::{Batch, Offering, Outbox};
 pub(crate) use requests::ANNOUNCEMENT_LIFE;
 use requests::{Requests, Standing};
 use seen::Seen;
-pub(crate) use seen::{SEEN_FOR, Sighting};
+pub(crate) use seen::{SEEN_FOR, SeenIndex};
 use stream::Stream;
 use upstream::{Change, Outlook, Upstream};
 
@@ -144,7 +144,7 @@ impl Flood {
     }
 
     /// A transaction has come, from a peer or a client.
-    pub fn sight(&mut self, id: &TransactionId, from: Option<LinkId>, is_pulled: bool) -> Sighting {
+    pub fn note_seen(&mut self, id: &TransactionId, from: Option<LinkId>, is_pulled: bool) -> SeenIndex {
         let holder = from.map(|link| self.seen.holder(link)).unwrap_or_default();
         self.seen.add(id, if is_pulled { holder.unnamed() } else { holder })
     }
@@ -243,7 +243,7 @@ impl Flood {
     /// Forgets what is old. Returns the peers that may now be [asked](Self::request) for more.
     pub fn expire(&mut self, context: &mut Context, links: &Links, pace: Pace) -> Vec<LinkId> {
         self.seen.tick(context.now);
-        self.stream.release(context.now, |item| self.seen.is_flooded(item.sighting));
+        self.stream.release(context.now, |item| self.seen.is_flooded(item.seen_index));
         self.outbox.tick(context.now, self.first_hop.uplink.is_limited(context.now));
         if pace == Pace::Behind {
             self.requests.shed();
@@ -251,7 +251,7 @@ impl Flood {
         self.requests.tick(context, links)
     }
 
-    /// Changes upstream peers and carriers, if there is cause.
+    /// Changes upstream peers and first-hop peers, if there is cause.
     pub fn review(&mut self, sender: &mut Sender, pace: Pace, rate: f64, unix_ms: u64) {
         let (links, now) = (sender.links, sender.context.now);
         self.stream.unix_ms = unix_ms;
@@ -327,9 +327,9 @@ impl Flood {
         established.unwrap_or_default()
     }
 
-    pub fn places_taken(&self, context: &Context) -> u8 {
+    pub fn slots_taken(&self, context: &Context) -> u8 {
         let has_room = self.downstream.links().len() < context.config.max_downstream;
-        if has_room { self.downstream.places_taken() } else { Report::NO_PLACES }
+        if has_room { self.downstream.slots_taken() } else { Report::NO_SLOTS }
     }
 
     /// The transactions a second that the flood would bring, if the node took none of them and so all were announced.
@@ -386,21 +386,21 @@ impl Flood {
 
     fn stream_to(&mut self, sender: &mut Sender, link: LinkId, batch: &Batch, is_new: bool) {
         let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
-        let lacks = |&at: &u16| !self.seen.is_held_by(batch[usize::from(at)].sighting, holder);
-        let places: Vec<_> = (0..batch.len() as u16).filter(lacks).collect();
-        if !places.is_empty() {
+        let lacks = |&at: &u16| !self.seen.is_held_by(batch[usize::from(at)].seen_index, holder);
+        let indices: Vec<_> = (0..batch.len() as u16).filter(lacks).collect();
+        if !indices.is_empty() {
             self.downstream.spoke_to(link);
         }
         // A listener has other neighbours, so any push to it could be a duplicate.
         let may_push = is_new && !peer.listens;
-        self.offer(sender, Offering { link, naming: peer.naming, batch, places, may_push, receipt: None });
+        self.offer(sender, Offering { link, naming: peer.naming, batch, indices, may_push, receipt: None });
     }
 
     fn dispatch(&mut self, sender: &mut Sender, &Dispatch { link, ref batch, receipt, is_repeat }: &Dispatch) {
         let (Some(peer), holder) = (sender.links.get(link), self.seen.holder(link)) else { return };
-        batch.iter().for_each(|item| self.seen.mark(item.sighting, holder.unnamed()));
-        let (naming, places) = (peer.naming, (0..batch.len() as u16).collect());
-        self.offer(sender, Offering { link, naming, batch, places, may_push: !is_repeat, receipt: Some(receipt) });
+        batch.iter().for_each(|item| self.seen.mark(item.seen_index, holder.unnamed()));
+        let (naming, indices) = (peer.naming, (0..batch.len() as u16).collect());
+        self.offer(sender, Offering { link, naming, batch, indices, may_push: !is_repeat, receipt: Some(receipt) });
     }
 
     fn offer(&mut self, sender: &mut Sender, offering: Offering) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
-use super::Sighting;
+use super::SeenIndex;
 use crate::context::{Context, Violation};
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
@@ -27,7 +27,7 @@ pub(super) type Batch = Arc<[Item]>;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Item {
     pub entry: Entry,
-    pub sighting: Sighting,
+    pub seen_index: SeenIndex,
     /// What the repair brought is only announced, since peers may have got it the same way.
     pub may_push: bool,
     /// Whether it is announced by its wide tag.
@@ -40,7 +40,7 @@ pub(super) struct Offering<'a> {
     pub naming: Naming,
     pub batch: &'a Batch,
     /// Which members, in ascending order.
-    pub places: Vec<u16>,
+    pub indices: Vec<u16>,
     pub may_push: bool,
     pub receipt: Option<Receipt>,
 }
@@ -63,25 +63,25 @@ struct Outlet {
 struct Announced {
     at: Instant,
     batch: Batch,
-    /// For each short ID, its place in the batch, until it has been asked for.
-    places: Vec<u16>,
+    /// For each short ID, its index in the batch, until it has been asked for.
+    indices: Vec<u16>,
     /// It has wide tags because the peer asked for them.
     is_repeat: bool,
 }
 
-/// Stands for the place of what has been asked for, so that nothing is sent twice.
+/// Stands for the index of what has been asked for, so that nothing is sent twice.
 const TAKEN: u16 = u16::MAX;
 
 const _: () = assert!(SHORT_IDS_MAX < TAKEN as usize);
 
 impl Outbox {
     pub fn send(&mut self, context: &mut Context, uploads: &mut Uploads, offering: Offering) -> Result<(), Violation> {
-        let Offering { link, naming, batch, mut places, may_push, receipt } = offering;
+        let Offering { link, naming, batch, mut indices, may_push, receipt } = offering;
         let outlet = self.links.entry(link).or_default();
         let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
         // A receipt is for a whole batch, so that goes one way or the other.
-        if credit >= if receipt.is_some() { places.len() } else { 1 } {
-            let pushed = places.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit);
+        if credit >= if receipt.is_some() { indices.len() } else { 1 } {
+            let pushed = indices.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit);
             let entries: Vec<_> = pushed.map(|at| batch[usize::from(at)].entry).collect();
             outlet.pushed += entries.len() as u64;
             if !entries.is_empty() {
@@ -89,8 +89,8 @@ impl Outbox {
                 uploads.add(context, link, Purpose::Push(receipt), entries)?;
             }
         }
-        if !places.is_empty() {
-            let announced = Announced { at: context.now, batch: batch.clone(), places, is_repeat: false };
+        if !indices.is_empty() {
+            let announced = Announced { at: context.now, batch: batch.clone(), indices, is_repeat: false };
             outlet.announce(context, link, naming, announced, receipt);
         }
         Ok(())
@@ -99,8 +99,8 @@ impl Outbox {
     /// What a peer has asked for. That is nothing if it asks too late.
     pub fn requested(&mut self, now: Instant, link: LinkId, number: u16, selection: &Selection) -> Vec<Entry> {
         let Some(outlet) = self.links.get_mut(&link) else { return Vec::new() };
-        let Some(Announced { batch, places, .. }) = outlet.find(number) else { return Vec::new() };
-        let taken = selection.apply(places.iter_mut()).map(|at| std::mem::replace(at, TAKEN));
+        let Some(Announced { batch, indices, .. }) = outlet.find(number) else { return Vec::new() };
+        let taken = selection.apply(indices.iter_mut()).map(|at| std::mem::replace(at, TAKEN));
         let entries: Vec<_> = taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect();
         outlet.give(now, &entries);
         entries
@@ -115,9 +115,9 @@ impl Outbox {
     pub fn reannounce(&mut self, context: &mut Context, link: LinkId, naming: Naming, number: u16) {
         let Some(outlet) = self.links.get_mut(&link) else { return };
         let Some(old) = outlet.find(number).filter(|old| !old.is_repeat) else { return };
-        let places: Vec<_> = old.places.drain(..).filter(|&at| at != TAKEN).collect();
-        let new = Announced { at: context.now, batch: old.batch.clone(), places, is_repeat: true };
-        if !new.places.is_empty() {
+        let indices: Vec<_> = old.indices.drain(..).filter(|&at| at != TAKEN).collect();
+        let new = Announced { at: context.now, batch: old.batch.clone(), indices, is_repeat: true };
+        if !new.indices.is_empty() {
             outlet.announce(context, link, naming, new, None);
         }
     }
@@ -170,7 +170,7 @@ impl Outlet {
 }
 
 impl Announced {
-    /// Also puts the places in the order of the short IDs.
+    /// Also puts the indices in the order of the short IDs.
     fn name(&mut self, naming: Naming, receipt: Option<Receipt>) -> Announcement {
         let mut checksum = 0;
         // One number sorts faster than three fields.
@@ -181,9 +181,9 @@ impl Announced {
             let tag = if *is_crowded || self.is_repeat { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
             u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
         };
-        let mut packed: Vec<_> = self.places.iter().map(pack).collect();
+        let mut packed: Vec<_> = self.indices.iter().map(pack).collect();
         packed.sort_unstable();
-        self.places.iter_mut().zip(&packed).for_each(|(at, &packed)| *at = packed as u16);
+        self.indices.iter_mut().zip(&packed).for_each(|(at, &packed)| *at = packed as u16);
         let unpack = |&it: &u128| ShortId { slice: Slice((it >> 64) as u64), tag: (it >> 16) as u32 };
         Announcement { short_ids: packed.iter().map(unpack).collect(), checksum, receipt }
     }

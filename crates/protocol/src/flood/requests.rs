@@ -12,7 +12,7 @@
 //!    and it sends those that it has not. Failing all that, it is asked to announce the rest again, by wide tags.
 //!
 //! So a peer that announces and withholds can delay one window's floor of transactions, until the repair brings them.
-//! One that answers with a twin of its own making delays nothing.
+//! One that answers with a collision of its own making delays nothing.
 //!
 //! [window]: crate::measure::Window
 
@@ -103,7 +103,7 @@ struct Waiting {
     repeated: Vec<u16>,
 }
 
-/// A place in an announcement that has no long ID yet.
+/// A index in an announcement that has no long ID yet.
 struct Unmatched {
     at: u16,
     /// Of this peer.
@@ -171,7 +171,7 @@ impl Requests {
                 return true;
             }
             source.lookups += waiting.long_ids.len();
-            let (mut places, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
+            let (mut indices, is_starved) = waiting.resolve(seen, holder, &mut self.owed, &mut room, &is_wanted);
             source.starved_since = is_starved.then_some(waiting.at.max(starved_since));
             let mut receipt = None;
             let is_done = waiting.unmatched.is_empty()
@@ -193,18 +193,18 @@ impl Requests {
                     Check::Repeats if room < waiting.repeated.len() => false,
                     Check::Repeats => {
                         room -= waiting.repeated.len();
-                        places = std::mem::take(&mut waiting.repeated);
-                        places.sort_unstable();
-                        places.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(naming, at)));
-                        (context.count(Event::Collision, places.len()), true).1
+                        indices = std::mem::take(&mut waiting.repeated);
+                        indices.sort_unstable();
+                        indices.iter().for_each(|&at| _ = self.owed.take(waiting.short_id(naming, at)));
+                        (context.count(Event::Collision, indices.len()), true).1
                     }
                     Check::Sound => (source.receipts.extend(waiting.announcement.receipt), true).1,
                     Check::Collision(at) if room == 0 || !self.owed.take(waiting.short_id(naming, at as u16)) => false,
                     Check::Collision(at) => {
                         context.count(Event::Collision, 1);
-                        (places, receipt) = (waiting.twins_of(at), waiting.announcement.receipt);
-                        places.truncate(room);
-                        room -= places.len();
+                        (indices, receipt) = (waiting.collisions_of(at), waiting.announcement.receipt);
+                        indices.truncate(room);
+                        room -= indices.len();
                         true
                     }
                     Check::Unsolved => {
@@ -213,9 +213,9 @@ impl Requests {
                         true
                     }
                 };
-            if !places.is_empty() {
-                peer.flood.owed += places.len();
-                let request = waiting.request(context, (link, naming), &places, receipt);
+            if !indices.is_empty() {
+                peer.flood.owed += indices.len();
+                let request = waiting.request(context, (link, naming), &indices, receipt);
                 source.open.push_back(Request { hold: Some(self.owed.begin_hold()), ..request });
             }
             source.waiting_count -= if is_done { waiting.long_ids.len() } else { 0 };
@@ -325,7 +325,7 @@ impl Requests {
 /// What a checksum says of an announcement's matches.
 enum Check {
     Sound,
-    /// The one at this place is false.
+    /// The one at this index is false.
     Collision(usize),
     /// Several seem to be, since the peer has named them before.
     Repeats,
@@ -334,7 +334,7 @@ enum Check {
 }
 
 impl Waiting {
-    /// Matches what has been seen. Returns the places to ask for, and whether more would be if there were room.
+    /// Matches what has been seen. Returns the indices to ask for, and whether more would be if there were room.
     fn resolve(
         &mut self,
         seen: &mut Seen,
@@ -343,7 +343,7 @@ impl Waiting {
         room: &mut usize,
         is_wanted: impl Fn(Slice) -> bool,
     ) -> (Vec<u16>, bool) {
-        let (mut places, mut is_starved, mut verdict) = (Vec::new(), false, None);
+        let (mut indices, mut is_starved, mut verdict) = (Vec::new(), false, None);
         self.unmatched.retain_mut(|Unmatched { at, is_asked, hold }| {
             // It will hardly come before that request ends. But a peer that wants a receipt is waiting to hear if it does.
             if owed.lasts(*hold) && self.announcement.receipt.is_none() {
@@ -363,13 +363,13 @@ impl Waiting {
             let short_id = ShortId { tag: seen.naming.narrow(short_id.tag), ..short_id };
             if *room > 0 && owed.take(short_id) {
                 (*room, *is_asked) = (*room - 1, true);
-                places.push(*at);
+                indices.push(*at);
             }
             *hold = owed.hold_of(short_id);
             is_starved |= hold.is_none();
             true
         });
-        (places, is_starved)
+        (indices, is_starved)
     }
 
     fn check(&self, seen: &Seen) -> Check {
@@ -396,8 +396,8 @@ impl Waiting {
         ShortId { slice, tag: naming.narrow(tag) }
     }
 
-    /// The places with the same short ID as this one, which is the first of them.
-    fn twins_of(&self, at: usize) -> Vec<u16> {
+    /// The indices with the same short ID as this one, which is the first of them.
+    fn collisions_of(&self, at: usize) -> Vec<u16> {
         let short_ids = &self.announcement.short_ids;
         (at..short_ids.len()).take_while(|&other| short_ids[other] == short_ids[at]).map(|at| at as u16).collect()
     }
@@ -406,15 +406,15 @@ impl Waiting {
         &self,
         context: &mut Context,
         (link, naming): (LinkId, Naming),
-        places: &[u16],
+        indices: &[u16],
         receipt: Option<Receipt>,
     ) -> Request {
-        let selection = Selection::of_places(places, self.long_ids.len());
+        let selection = Selection::of_indices(indices, self.long_ids.len());
         context.send(link, Message::Request { announcement: self.number, selection });
-        let mut short_ids: Vec<_> = places.iter().map(|&at| self.short_id(naming, at)).collect();
+        let mut short_ids: Vec<_> = indices.iter().map(|&at| self.short_id(naming, at)).collect();
         short_ids.sort_unstable();
         short_ids.dedup();
-        let (asked_at, unanswered) = (context.now, places.len());
+        let (asked_at, unanswered) = (context.now, indices.len());
         Request { asked_at, short_ids, unanswered, hold: None, receipt }
     }
 }

@@ -20,7 +20,7 @@ pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
 const RECORDS_MAX: usize = 1 << 20;
 /// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
 /// beyond so many are left out of it, and to the checksum.
-const TWINS_MAX: usize = 4;
+const COLLISIONS_MAX: usize = 4;
 /// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
 /// Ten times the peak stays below it.
 const CROWDED_FROM: usize = 8192;
@@ -31,7 +31,7 @@ const ROWS_PER_RECORD_MAX: usize = 8;
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[cfg_attr(test, derive(Default))]
-pub(crate) struct Sighting(u32);
+pub(crate) struct SeenIndex(u32);
 
 /// A peer's bit in each record. Only the flood's neighbours have one.
 #[derive(Debug, Clone, Copy, Default)]
@@ -52,18 +52,18 @@ impl Holder {
 pub(super) struct Seen {
     pub naming: Naming,
     records: VecDeque<Record>,
-    /// The sighting of the first record. The numbers wrap.
+    /// The index of the first record. The numbers wrap.
     first: u32,
     tables: HashMap<Slice, Table, FixedState>,
     hasher: FixedState,
-    /// When the records up to each sighting had come.
+    /// When the records up to each index had come.
     marks: VecDeque<(Instant, u32)>,
     holders: Vec<Option<LinkId>>,
 }
 
 #[derive(Default)]
 struct Table {
-    /// Tags and their sightings. Some of those may have been forgotten.
+    /// Tags and their indices. Some of those may have been forgotten.
     rows: HashTable<(u32, u32)>,
     /// How many of the records are in this slice.
     count: usize,
@@ -82,40 +82,42 @@ impl Seen {
     }
 
     /// A repeat makes no second record.
-    pub fn add(&mut self, id: &TransactionId, holder: Holder) -> Sighting {
+    pub fn add(&mut self, id: &TransactionId, holder: Holder) -> SeenIndex {
         if self.records.len() == RECORDS_MAX {
             self.forget_oldest();
         }
-        let (slice, long_id, mut twins) = (id.slice(), self.naming.long_id(id), 0);
+        let (slice, long_id, mut collisions) = (id.slice(), self.naming.long_id(id), 0);
         let tag = self.naming.tag(long_id);
-        let repeat =
-            self.twins(ShortId { slice, tag }).inspect(|_| twins += 1).find(|&at| self.records[at].long_id == long_id);
+        let repeat = self
+            .collisions(ShortId { slice, tag })
+            .inspect(|_| collisions += 1)
+            .find(|&at| self.records[at].long_id == long_id);
         if let Some(at) = repeat {
             self.records[at].holders |= holder.0 | if holder.0 & UNNAMED == 0 { FLOODED } else { 0 };
-            return Sighting(self.first.wrapping_add(at as u32));
+            return SeenIndex(self.first.wrapping_add(at as u32));
         }
         let number = self.first.wrapping_add(self.records.len() as u32);
         self.records.push_back(Record { slice, long_id, holders: holder.0 });
         let Table { rows, count } = self.tables.entry(slice).or_default();
         *count += 1;
-        if twins < TWINS_MAX {
+        if collisions < COLLISIONS_MAX {
             rows.insert_unique(self.hasher.hash_one(tag), (tag, number), |(tag, _)| self.hasher.hash_one(tag));
         }
-        Sighting(number)
+        SeenIndex(number)
     }
 
     /// The long ID of what a peer most likely means by a short ID, and whether the peer has named or pushed that before.
     /// It counts as having it from now on.
     pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<(u64, bool)> {
-        // A peer names each transaction once, so of two twins it means the one that it has not named.
-        let at = self.twins(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
+        // A peer names each transaction once, so of two that collide it means the one that it has not named.
+        let at = self.collisions(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
         let is_repeat = holder.0 != 0 && self.records[at].holders & holder.unnamed().0 == holder.0;
         self.records[at].holders |= holder.0 | FLOODED;
         Some((self.records[at].long_id, is_repeat))
     }
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
-        self.twins(short_id).any(|at| self.records[at].long_id == long_id)
+        self.collisions(short_id).any(|at| self.records[at].long_id == long_id)
     }
 
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
@@ -123,17 +125,17 @@ impl Seen {
         self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM)
     }
 
-    pub fn is_held_by(&self, sighting: Sighting, holder: Holder) -> bool {
-        self.records.get(self.place(sighting.0)).is_some_and(|record| record.holders & holder.0 != 0)
+    pub fn is_held_by(&self, seen_index: SeenIndex, holder: Holder) -> bool {
+        self.records.get(self.index_of(seen_index.0)).is_some_and(|record| record.holders & holder.0 != 0)
     }
 
     /// Whether the flood has brought what came first by some other way.
-    pub fn is_flooded(&self, sighting: Sighting) -> bool {
-        self.is_held_by(sighting, Holder(FLOODED))
+    pub fn is_flooded(&self, seen_index: SeenIndex) -> bool {
+        self.is_held_by(seen_index, Holder(FLOODED))
     }
 
-    pub fn mark(&mut self, sighting: Sighting, holder: Holder) {
-        let at = self.place(sighting.0);
+    pub fn mark(&mut self, seen_index: SeenIndex, holder: Holder) {
+        let at = self.index_of(seen_index.0);
         self.records.get_mut(at).into_iter().for_each(|record| record.holders |= holder.0);
     }
 
@@ -161,20 +163,21 @@ impl Seen {
     pub fn tick(&mut self, now: Instant) {
         self.marks.push_back((now, self.first.wrapping_add(self.records.len() as u32)));
         while let Some((_, end)) = self.marks.pop_front_if(|(at, _)| now - *at > SEEN_FOR) {
-            while (1..=self.records.len()).contains(&self.place(end)) {
+            while (1..=self.records.len()).contains(&self.index_of(end)) {
                 self.forget_oldest();
             }
         }
     }
 
-    fn twins(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
+    fn collisions(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
         let narrow = self.naming.narrow(tag);
         let rows = self.tables.get(&slice).map(|table| table.rows.iter_hash(self.hasher.hash_one(narrow)));
-        let places = rows.unwrap_or_default().filter(move |row| row.0 == narrow).map(|&(_, number)| self.place(number));
-        places.filter(move |&at| self.records.get(at).is_some_and(|record| self.naming.is_tag_of(tag, record.long_id)))
+        let indices =
+            rows.unwrap_or_default().filter(move |row| row.0 == narrow).map(|&(_, number)| self.index_of(number));
+        indices.filter(move |&at| self.records.get(at).is_some_and(|record| self.naming.is_tag_of(tag, record.long_id)))
     }
 
-    fn place(&self, number: u32) -> usize {
+    fn index_of(&self, number: u32) -> usize {
         number.wrapping_sub(self.first) as usize
     }
 

@@ -6,8 +6,8 @@
 //! seem to have room. A peer that is full counts as farther away, by how full it is.
 //!
 //! 1. **One that falls silent is replaced at once.** Nobody asks whose fault it was, since a change loses nothing.
-//! 2. **Any other doubt is settled by a trial.** If the flood lags, or the repair has to bring what it should have, one
-//!    more peer is subscribed to for a while: the one that brought it, if any did. Then whichever upstream peer is
+//! 2. **Any other suspicion is settled by a trial.** If the flood lags, or the repair has to bring what it should have,
+//!    one more peer is subscribed to for a while: the one that brought it, if any did. Then whichever upstream peer is
 //!    [worth](crate::measure::Window) least goes. That is how the sides of a partition mix again, and how a node under
 //!    siege finds its honest peer. Anybody can get a trial by making up a gap, but can stay only by delivering more.
 //! 3. **A peer that is much nearer takes a near one's place,** unless that one has lately won it.
@@ -18,7 +18,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::downstream::{PLACES, places_for};
+use super::downstream::{SLOTS, slots_for};
 use super::stream::QUIET_INTERVAL;
 use crate::context::Context;
 use crate::links::{Links, Peer};
@@ -37,9 +37,9 @@ const VERDICT_LIFE: Duration = Duration::from_secs(60);
 const REMOTENESS_MAX: f64 = 0.75;
 /// Less than this is not worth a change, however it compares.
 const NEARER_BY: Duration = Duration::from_millis(20);
-/// How much farther away a peer counts for each place that it is short of. So a node crosses an ocean rather than
+/// How much farther away a peer counts for each slot that it is short of. So a node crosses an ocean rather than
 /// crowd a listener, but crowds one rather than go by satellite.
-const DISTANCE_PER_PLACE: Duration = Duration::from_millis(100);
+const DISTANCE_PER_SLOT: Duration = Duration::from_millis(100);
 /// A full peer is not chosen until its link is this old. At a start the nearest answer first, and would be crowded for
 /// good while others, with room, had yet to answer.
 const INSISTING_FROM: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ const INSISTING_FROM: Duration = Duration::from_secs(1);
 const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
 
 pub(super) struct Upstream {
-    /// The places to fill. A trial comes on top.
+    /// The slots to fill. A trial comes on top.
     wanted: Vec<Role>,
     chosen: Vec<Choice>,
     changed_at: Instant,
@@ -233,7 +233,7 @@ impl Upstream {
         exposed.find(|it| outlook.links.get(it.link).is_some_and(|peer| is_worse(it, peer, best))).map(|it| it.link)
     }
 
-    /// Of some peers, the one that has mended most of the gap, if that is large enough to doubt the flood for.
+    /// Of some peers, the one that has filled most of the gap, if that is large enough to doubt the flood for.
     fn supplier(&self, now: Instant, rate: f64, is_among: impl Fn(LinkId) -> bool) -> Option<LinkId> {
         let best = self.gaps.iter().filter(|(link, _)| is_among(**link)).max_by_key(|(_, gap)| gap.count(now) as u64);
         let gap: f64 = self.gaps.values().map(|gap| gap.per_second(now)).sum();
@@ -244,8 +244,8 @@ impl Upstream {
         let (now, listens) = (context.now, context.config.listens);
         let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
-        let is_in_doubt = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
-        let role = self.vacancy().or((may_try && is_in_doubt).then_some(Role::Trial))?;
+        let wants_trial = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
+        let role = self.vacancy().or((may_try && wants_trial).then_some(Role::Trial))?;
         // A peer that was passed over only if there is no other.
         let is_desperate = self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN;
         let candidates = self.candidates(now, outlook).map(|(link, peer)| (self.passed_over.get(&link), link, peer));
@@ -283,7 +283,7 @@ impl Upstream {
             return false;
         };
         let is_neighbour = downstream.iter().any(|&it| links.get(it).is_some_and(|it| it.link.key == peer.link.key));
-        !is_neighbour && peer.report.is_some_and(|report| report.places_taken != Report::NO_PLACES)
+        !is_neighbour && peer.report.is_some_and(|report| report.slots_taken != Report::NO_SLOTS)
     }
 }
 
@@ -296,10 +296,10 @@ fn distance(peer: &Peer) -> Duration {
     peer.round_trip().least()
 }
 
-/// The distance that a peer's lack of places counts as.
+/// The distance that a peer's lack of slots counts as.
 fn crowding(peer: &Peer, listens: bool) -> Duration {
-    let places_taken = peer.report.map_or(0, |report| report.places_taken);
-    DISTANCE_PER_PLACE * places_taken.saturating_sub(PLACES - places_for(listens)).into()
+    let slots_taken = peer.report.map_or(0, |report| report.slots_taken);
+    DISTANCE_PER_SLOT * slots_taken.saturating_sub(SLOTS - slots_for(listens)).into()
 }
 
 fn is_much_longer(this: Duration, other: Duration) -> bool {

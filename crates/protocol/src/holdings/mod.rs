@@ -10,7 +10,7 @@ use tidewire_transaction::{Entry, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::flood::Sighting;
+use crate::flood::SeenIndex;
 use crate::wire::{Fingerprint, Method, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Event, Instant, Key, LinkId, Pool, Room, Salt, SliceRange, Unreadable};
@@ -34,7 +34,7 @@ pub(crate) struct Source {
     pub is_pulled: bool,
     /// Whether the flood is to pass it on.
     pub is_flooded: bool,
-    pub sighting: Option<Sighting>,
+    pub seen_index: Option<SeenIndex>,
 }
 
 /// Everything that this node has: admitted, or an orphan.

@@ -1,9 +1,9 @@
 //! The listeners that a node knows of.
 //!
-//! Addresses cost nothing to invent and little to rent, but ranges are dear. So nothing here counts addresses:
+//! Addresses cost nothing to invent and little to rent, but netgroups are dear. So nothing here counts addresses:
 //!
-//! - A source is a range too, and has a quota of untried entries. Beyond it, it displaces only its own.
-//! - A draw gives each range one chance, however many entries it has and however often they were repeated.
+//! - A source is a netgroup too, and has a quota of untried entries. Beyond it, it displaces only its own.
+//! - A draw gives each netgroup one chance, however many entries it has and however often they were repeated.
 //! - Anyone can dial in and introduce himself. Such entries are dialled only when there is nothing else.
 //! - Hearsay is never passed on, so an invented address travels no further than its inventor can send it.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::bans::Bans;
 use super::remembered::{Remembered, Trust};
-use crate::address::Range;
+use crate::address::Netgroup;
 use crate::context::Context;
 use crate::wire::ADDRESSES_MAX;
 use crate::{Address, Instant};
@@ -25,8 +25,8 @@ const ENTRIES_MAX: usize = 16_384;
 const HEARD_PER_SOURCE_MIN: usize = 2 * ADDRESSES_MAX;
 const HEARD_PER_SOURCE_ONE_IN: usize = 6;
 const INTRODUCED_PER_SOURCE_MAX: usize = 4;
-/// Further addresses that answer in a range stay on their source's quota.
-const REACHED_PER_RANGE_MAX: usize = 4;
+/// Further addresses that answer in a netgroup stay on their source's quota.
+const REACHED_PER_NETGROUP_MAX: usize = 4;
 /// Until it has reached this many, a node has little but introductions to pass on. From then on they are one in eight.
 const REACHED_WHEN_MATURE: usize = 256;
 const INTRODUCED_ONE_IN: usize = 8;
@@ -45,17 +45,17 @@ const REACHED_FAILURES_MAX: u8 = 64;
 
 #[derive(Default)]
 pub(super) struct Book {
-    /// In order of range, and then of address.
+    /// In order of netgroup, and then of address.
     entries: Vec<Entry>,
     bans: Bans,
 }
 
 struct Entry {
     address: Address,
-    range: Range,
-    source: Range,
+    netgroup: Netgroup,
+    source: Netgroup,
     trust: Trust,
-    /// The operator named it. It is never forgotten, and may share its range.
+    /// The operator named it. It is never forgotten, and may share its netgroup.
     is_seed: bool,
     /// It is neither dialled nor passed on. The answer is kept, since every draw asks it of every entry.
     is_banned: bool,
@@ -89,9 +89,9 @@ impl Book {
         self.entries.len()
     }
 
-    /// How many ranges have an address that is free to be dialled, with no reason to doubt it.
+    /// How many netgroups have an address that is free to be dialled, with no reason to doubt it.
     pub fn promising(&self) -> usize {
-        self.ranges().filter(|(_, entries)| entries.iter().any(Entry::is_promising)).count()
+        self.netgroups().filter(|(_, entries)| entries.iter().any(Entry::is_promising)).count()
     }
 
     /// Whether a draw from it is no better than one from what a single listener names.
@@ -99,8 +99,8 @@ impl Book {
         self.entries.iter().filter(|entry| entry.trust != Trust::Introduced).count() < HEARD_WHEN_BROAD
     }
 
-    pub fn has_heard_of(&self, range: Range) -> bool {
-        self.within(range).any(|entry| entry.trust != Trust::Introduced)
+    pub fn has_heard_of(&self, netgroup: Netgroup) -> bool {
+        self.within(netgroup).any(|entry| entry.trust != Trust::Introduced)
     }
 
     pub fn is_seed(&self, address: &Address) -> bool {
@@ -114,7 +114,7 @@ impl Book {
     pub fn add_seed(&mut self, address: Address) {
         let at = self.find(&address).or_else(|at| {
             let has_room = self.len() < ENTRIES_MAX / 2;
-            has_room.then(|| self.insert(at, address.range(), Trust::Heard, address)).ok_or(())
+            has_room.then(|| self.insert(at, address.netgroup(), Trust::Heard, address)).ok_or(())
         });
         if let Ok(at) = at {
             self.entries[at].is_seed = true;
@@ -131,9 +131,9 @@ impl Book {
     }
 
     /// Takes the addresses of a seed's name. They have its quota and no privilege, or whoever answers for the name
-    /// could fill every slot from one range.
+    /// could fill every slot from one netgroup.
     pub fn add_from_seed(&mut self, random: &mut impl Rng, name: &Address, addresses: impl Iterator<Item = Address>) {
-        self.add(random, name.range(), Trust::Heard, addresses);
+        self.add(random, name.netgroup(), Trust::Heard, addresses);
     }
 
     pub fn is_banned(&self, address: &Address) -> bool {
@@ -153,7 +153,7 @@ impl Book {
     pub fn add(
         &mut self,
         random: &mut impl Rng,
-        source: Range,
+        source: Netgroup,
         trust: Trust,
         addresses: impl IntoIterator<Item = Address>,
     ) -> bool {
@@ -206,15 +206,15 @@ impl Book {
         })
     }
 
-    /// Hands out addresses to link to, from ranges that are free. With `seeds_only`, no others.
-    pub fn draw(&mut self, context: &mut Context, count: usize, taken: &[Range], seeds_only: bool) -> Vec<Address> {
+    /// Hands out addresses to link to, from netgroups that are free. With `seeds_only`, no others.
+    pub fn draw(&mut self, context: &mut Context, count: usize, taken: &[Netgroup], seeds_only: bool) -> Vec<Address> {
         let (mut candidates, now) = (Vec::new(), context.now);
-        for (start, range) in self.ranges() {
-            let ready = (start..).zip(range).filter(|(_, entry)| entry.is_ready(now));
+        for (start, netgroup) in self.netgroups() {
+            let ready = (start..).zip(netgroup).filter(|(_, entry)| entry.is_ready(now));
             let mut lot = |(at, entry): (usize, &Entry)| (entry.lot(context), at);
             candidates.extend(ready.clone().filter(|(_, entry)| entry.is_seed).map(&mut lot));
-            if !seeds_only && !taken.contains(&range[0].range) {
-                // The winner within the range draws again, or a range would gain by having many entries.
+            if !seeds_only && !taken.contains(&netgroup[0].netgroup) {
+                // The winner within the netgroup draws again, or a netgroup would gain by having many entries.
                 let winner = ready.filter(|(_, entry)| !entry.is_seed).map(&mut lot).min();
                 candidates.extend(winner.map(|(_, at)| lot((at, &self.entries[at]))));
             }
@@ -231,8 +231,8 @@ impl Book {
             _ => Trust::Heard,
         };
         let is_wanted = |entry: &Entry| entry.trust == wanted && entry.is_ready(*now);
-        let (start, range) = self.ranges().filter(|(_, entries)| entries.iter().any(is_wanted)).choose(random)?;
-        let (at, _) = (start..).zip(range).filter(|(_, entry)| is_wanted(entry)).choose(random)?;
+        let (start, netgroup) = self.netgroups().filter(|(_, entries)| entries.iter().any(is_wanted)).choose(random)?;
+        let (at, _) = (start..).zip(netgroup).filter(|(_, entry)| is_wanted(entry)).choose(random)?;
         Some(self.hand_out(at))
     }
 
@@ -244,8 +244,8 @@ impl Book {
     /// Notes that a listener of this network has answered at an address.
     pub fn reached(&mut self, address: &Address) {
         let Ok(at) = self.find(address) else { return };
-        let reached = self.within(self.entries[at].range).filter(|entry| entry.is_vouched_for());
-        if reached.count() < REACHED_PER_RANGE_MAX {
+        let reached = self.within(self.entries[at].netgroup).filter(|entry| entry.is_vouched_for());
+        if reached.count() < REACHED_PER_NETGROUP_MAX {
             self.entries[at].trust = Trust::Reached;
         }
         self.entries[at].is_silent = false;
@@ -311,28 +311,28 @@ impl Book {
         worst.map(|at| self.entries.remove(at)).is_some()
     }
 
-    fn insert(&mut self, at: usize, source: Range, trust: Trust, address: Address) -> usize {
+    fn insert(&mut self, at: usize, source: Netgroup, trust: Trust, address: Address) -> usize {
         // Doubling would waste a third of it, and a simulation has 60,000 books.
         if self.len() == self.entries.capacity() {
             self.entries.reserve_exact(ADDRESSES_MAX.max(self.len() / 8));
         }
-        let (range, (is_seed, is_out, is_silent, failures, not_before)) = (address.range(), Default::default());
+        let (netgroup, (is_seed, is_out, is_silent, failures, not_before)) = (address.netgroup(), Default::default());
         let is_banned = self.is_banned(&address);
         let entry =
-            Entry { address, range, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
+            Entry { address, netgroup, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
         self.entries.insert(at, entry);
         at
     }
 
-    /// The entries of each range, with the place of the first.
-    fn ranges(&self) -> impl Iterator<Item = (usize, &[Entry])> {
-        let ranges = self.entries.chunk_by(|one, next| one.range == next.range);
-        ranges.scan(0, |start, entries| Some((std::mem::replace(start, *start + entries.len()), entries)))
+    /// The entries of each netgroup, with the place of the first.
+    fn netgroups(&self) -> impl Iterator<Item = (usize, &[Entry])> {
+        let netgroups = self.entries.chunk_by(|one, next| one.netgroup == next.netgroup);
+        netgroups.scan(0, |start, entries| Some((std::mem::replace(start, *start + entries.len()), entries)))
     }
 
-    fn within(&self, range: Range) -> impl Iterator<Item = &Entry> {
-        let start = self.entries.partition_point(|entry| entry.range < range);
-        self.entries[start..].iter().take_while(move |entry| entry.range == range)
+    fn within(&self, netgroup: Netgroup) -> impl Iterator<Item = &Entry> {
+        let start = self.entries.partition_point(|entry| entry.netgroup < netgroup);
+        self.entries[start..].iter().take_while(move |entry| entry.netgroup == netgroup)
     }
 
     fn hand_out(&mut self, at: usize) -> Address {
@@ -345,7 +345,7 @@ impl Book {
     }
 
     fn find(&self, address: &Address) -> Result<usize, usize> {
-        self.entries.binary_search_by_key(&(address.range(), address), |entry| (entry.range, &entry.address))
+        self.entries.binary_search_by_key(&(address.netgroup(), address), |entry| (entry.netgroup, &entry.address))
     }
 }
 

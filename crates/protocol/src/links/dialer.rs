@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::book::{Book, Finding};
+use super::feelers::Feelers;
 use super::referral::Referral;
 use super::remembered::Remembered;
-use super::visits::Visits;
-use crate::address::Range;
+use crate::address::Netgroup;
 use crate::context::Context;
 use crate::{Address, CloseReason, DIAL_TIMEOUT, Instant, NodeKey, Output};
 
@@ -28,7 +28,7 @@ const HOPED_FOR_MAX: usize = 2;
 /// A node that has lost most of its peers is probably on the small side of a partition, where most dials hang. So it makes
 /// this many at once, however few links it wants.
 const STRANDED_DIALS: usize = 32;
-/// With fewer promising ranges than this, a node asks the listeners that it dials for more.
+/// With fewer promising netgroups than this, a node asks the listeners that it dials for more.
 const PROMISING_MIN: usize = 64;
 /// A node that a listener has turned away so often has evidently found no room elsewhere.
 const REFUSALS_TO_INSIST: u8 = 4;
@@ -40,9 +40,9 @@ const ANCHORS_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct Dialer {
     pub book: Book,
-    pub visits: Visits,
+    pub feelers: Feelers,
     /// Addresses that fill a slot: linked, or being dialled.
-    busy: BTreeMap<Address, Place>,
+    busy: BTreeMap<Address, Outbound>,
     /// Those of them that are being replaced, since they do not answer.
     silent: Vec<Address>,
     /// Peers that went away without being told to. Dialling them fills no slot.
@@ -56,9 +56,9 @@ pub(super) struct Dialer {
     first_dial_at: Option<Instant>,
 }
 
-struct Place {
+struct Outbound {
     slot: usize,
-    range: Range,
+    netgroup: Netgroup,
     /// How many referrals in a row led to this dial. Zero, once it is linked.
     hops: u8,
     /// Where to go next, should the listener have no room.
@@ -83,10 +83,10 @@ pub(super) enum Ending {
     /// It broke the protocol, or the operator does not want it.
     Misbehaved,
     Foreign,
-    /// It led to this node, to a peer that it has already, or into such a peer's range.
+    /// It led to this node, to a peer that it has already, or into such a peer's netgroup.
     AliasOf(NodeKey),
-    /// A visit did what it was for.
-    Visited,
+    /// A feeler did what it was for.
+    FeelerDone,
     Lost {
         seniority: Instant,
     },
@@ -124,11 +124,11 @@ impl Dialer {
     ///
     /// Nor is one that is only being tested. An attacker names his own kind, who would be tested and asked in turn, until
     /// the book held little else. The same goes for one that the node was referred to.
-    pub fn wants_addresses(&self, random: &mut impl Rng, address: &Address, is_visit: bool) -> bool {
-        if is_visit {
+    pub fn wants_addresses(&self, random: &mut impl Rng, address: &Address, is_feeler: bool) -> bool {
+        if is_feeler {
             return self.expects(address);
         }
-        let is_referred = self.busy.get(address).is_some_and(|place| place.hops > 0);
+        let is_referred = self.busy.get(address).is_some_and(|outbound| outbound.hops > 0);
         let is_first_try = !self.lost.contains_key(address) && self.book.failures(address) == 0;
         (is_first_try || self.linked_addresses().next().is_none() || random.random_ratio(1, 8))
             && !is_referred
@@ -148,9 +148,9 @@ impl Dialer {
     }
 
     /// Notes whom a listener has named, before it is known whether it has room.
-    pub fn referred(&mut self, random: &mut impl Rng, listener: &Address, source: Range, named: Vec<Address>) {
-        if let Some(place) = self.busy.get_mut(listener) {
-            place.onward = Referral::choose(random, source, named, place.hops + 1);
+    pub fn referred(&mut self, random: &mut impl Rng, listener: &Address, source: Netgroup, named: Vec<Address>) {
+        if let Some(outbound) = self.busy.get_mut(listener) {
+            outbound.onward = Referral::choose(random, source, named, outbound.hops + 1);
         }
     }
 
@@ -158,22 +158,25 @@ impl Dialer {
     pub fn linked(
         &mut self,
         address: &Address,
-        range: Range,
+        netgroup: Netgroup,
         seniority: Instant,
         slots: usize,
     ) -> Option<(Address, CloseReason)> {
         let lost = self.lost.remove(address).map(|lost| lost.slot);
         let vacated = self.silent.iter().find_map(|silent| self.busy.get(silent));
         let slot = lost.or_else(|| Some(vacated.or(self.busy.get(address))?.slot)).unwrap_or(0);
-        self.busy.insert(address.clone(), Place { slot, range, hops: 0, onward: None, seniority: Some(seniority) });
+        self.busy
+            .insert(address.clone(), Outbound { slot, netgroup, hops: 0, onward: None, seniority: Some(seniority) });
         self.book.reached(address);
         self.book.note(address, Finding::Sound);
-        let linked = || self.busy.iter().filter(|(_, place)| place.seniority.is_some());
+        let linked = || self.busy.iter().filter(|(_, outbound)| outbound.seniority.is_some());
         if linked().count() <= slots {
             return None;
         }
-        let rivals = linked().filter(|(_, place)| linked().filter(|(_, other)| other.slot == place.slot).count() > 1);
-        let (is_silent, _, loser) = rivals.map(|(it, place)| (self.silent.contains(it), place.seniority, it)).max()?;
+        let rivals =
+            linked().filter(|(_, outbound)| linked().filter(|(_, other)| other.slot == outbound.slot).count() > 1);
+        let (is_silent, _, loser) =
+            rivals.map(|(it, outbound)| (self.silent.contains(it), outbound.seniority, it)).max()?;
         Some((loser.clone(), if is_silent { CloseReason::Silent } else { CloseReason::NoRoom }))
     }
 
@@ -198,7 +201,7 @@ impl Dialer {
         self.forget_surplus_lost(context);
     }
 
-    pub fn visit_ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
+    pub fn feeler_ended(&mut self, context: &mut Context, address: &Address, ending: Ending) {
         if !self.expects(address) {
             self.give_back(context, address, ending);
         }
@@ -237,7 +240,7 @@ impl Dialer {
         let dials_max = context.config.outbound.max(if is_stranded { STRANDED_DIALS } else { 0 });
         let vacancies = (dials_max + self.silent.len()).saturating_sub(self.busy.len());
         if vacancies > 0 {
-            let drawn = self.book.draw(context, vacancies, &self.taken_ranges(), self.awaits_seeds(now));
+            let drawn = self.book.draw(context, vacancies, &self.taken_netgroups(), self.awaits_seeds(now));
             drawn.into_iter().for_each(|address| self.dial(context, address, 0));
         }
         if !self.busy.is_empty() {
@@ -245,21 +248,21 @@ impl Dialer {
         }
         // Slots that are being dialled do not count, since they may go round the same full listeners for ever.
         let is_short = self.linked_addresses().count() < context.config.outbound && self.needs_addresses();
-        if context.config.discovers && self.visits.is_due(context, is_short) {
-            self.visit(context, is_short);
+        if context.config.discovers && self.feelers.is_due(context, is_short) {
+            self.dial_feeler(context, is_short);
         }
     }
 
     /// Otherwise the seed that answers first would choose all of a new node's links.
     fn awaits_seeds(&self, now: Instant) -> bool {
         self.first_dial_at.is_some_and(|at| now - at < DIAL_TIMEOUT)
-            && self.busy.iter().any(|(address, place)| place.seniority.is_none() && self.book.is_seed(address))
+            && self.busy.iter().any(|(address, outbound)| outbound.seniority.is_none() && self.book.is_seed(address))
     }
 
     fn follow_referrals(&mut self, context: &mut Context) {
         let vacancies = context.config.outbound.saturating_sub(self.busy.len());
         for referral in std::mem::take(&mut self.referrals).into_iter().take(vacancies) {
-            let (taken, hops) = (self.taken_ranges(), referral.hops);
+            let (taken, hops) = (self.taken_netgroups(), referral.hops);
             if let Some(address) = referral.follow(&mut context.random, &mut self.book, &taken) {
                 self.dial(context, address, hops);
             }
@@ -267,29 +270,32 @@ impl Dialer {
     }
 
     fn dial(&mut self, context: &mut Context, address: Address, hops: u8) {
-        let is_free = |slot: &usize| self.busy.values().all(|place| place.slot != *slot);
+        let is_free = |slot: &usize| self.busy.values().all(|outbound| outbound.slot != *slot);
         let slot = (0..context.config.outbound).find(is_free).unwrap_or(0);
-        self.busy.insert(address.clone(), Place { slot, range: address.range(), hops, onward: None, seniority: None });
+        self.busy.insert(
+            address.clone(),
+            Outbound { slot, netgroup: address.netgroup(), hops, onward: None, seniority: None },
+        );
         context.output(Output::Dial(address));
     }
 
-    fn taken_ranges(&self) -> Vec<Range> {
-        self.busy.values().map(|place| place.range).collect()
+    fn taken_netgroups(&self) -> Vec<Netgroup> {
+        self.busy.values().map(|outbound| outbound.netgroup).collect()
     }
 
     /// Asks a peer for addresses, or tests one of them. A node that has run out has none to test.
-    fn visit(&mut self, context: &mut Context, is_short: bool) {
+    fn dial_feeler(&mut self, context: &mut Context, is_short: bool) {
         let host = match is_short || context.random.random() {
             true => self.linked_addresses().choose(&mut context.random).cloned(),
             false => self.book.draw_to_test(context),
         };
         if let Some(address) = host {
-            self.visits.begin(context, address);
+            self.feelers.begin(context, address);
         }
     }
 
     fn linked_addresses(&self) -> impl Iterator<Item = &Address> {
-        self.busy.iter().filter(|(_, place)| place.seniority.is_some()).map(|(address, _)| address)
+        self.busy.iter().filter(|(_, outbound)| outbound.seniority.is_some()).map(|(address, _)| address)
     }
 
     fn give_back(&mut self, context: &mut Context, address: &Address, ending: Ending) {
@@ -301,7 +307,7 @@ impl Dialer {
                 }
                 return;
             }
-            Ending::Visited => Finding::Sound,
+            Ending::FeelerDone => Finding::Sound,
             Ending::Unwelcome => Finding::Unwelcoming,
             Ending::Misbehaved => Finding::Misbehaving,
             Ending::Foreign => Finding::Foreign,

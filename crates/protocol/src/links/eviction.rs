@@ -1,10 +1,10 @@
 //! Whom a full listener lets in, and who makes way.
 //!
 //! Refusing all newcomers would leave the slots for good to whoever came first, and admitting all would hand them to
-//! whoever dials fastest. So there are three ways in, and none lets a crowded range gain on a rarer one:
+//! whoever dials fastest. So there are three ways in, and none lets a crowded netgroup gain on a rarer one:
 //!
 //! - A peer that was lost to silence displaces the most junior one, which is how a partition heals.
-//! - A newcomer displaces a peer from a range that holds at least two more slots than its own.
+//! - A newcomer displaces a peer from a netgroup that holds at least two more slots than its own.
 //! - Every 10 s a stranger that insists displaces a peer that is neither senior nor useful. Otherwise, where slots are
 //!   scarce, a node that restarts would find its own all taken, and never get in again.
 
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Link;
-use crate::address::Range;
+use crate::address::Netgroup;
 use crate::context::Context;
 use crate::{Instant, LinkId, NodeKey};
 
@@ -39,21 +39,21 @@ impl Eviction {
         self.missed.remove(at).map(|(_, seniority)| seniority)
     }
 
-    /// Which of the inbound peers makes way for a newcomer from this range, if any does.
+    /// Which of the inbound peers makes way for a newcomer from this netgroup, if any does.
     pub fn choose(
         &mut self,
         context: &mut Context,
         mut inbound: Vec<(LinkId, &Link)>,
-        range: Range,
+        netgroup: Netgroup,
         is_missed: bool,
         insists: bool,
     ) -> Option<LinkId> {
-        let crowds = crowds(inbound.iter().map(|(_, link)| link.range));
-        let (own_crowd, crowd) = (crowds.get(&range).copied().unwrap_or(0), |link: &Link| crowds[&link.range]);
+        let crowds = crowds(inbound.iter().map(|(_, link)| link.netgroup));
+        let (own_crowd, crowd) = (crowds.get(&netgroup).copied().unwrap_or(0), |link: &Link| crowds[&link.netgroup]);
         inbound.sort_unstable_by_key(|&(id, link)| (link.seniority, id));
         let useful = most_useful(&inbound);
         let (junior_half, ranked) = (inbound.len().div_ceil(2), inbound.into_iter().enumerate());
-        let fair = ranked.filter(|(_, (_, link))| link.range == range || crowd(link) > own_crowd);
+        let fair = ranked.filter(|(_, (_, link))| link.netgroup == netgroup || crowd(link) > own_crowd);
         if is_missed {
             return fair.map(|(_, (id, _))| id).next_back();
         }
@@ -78,9 +78,9 @@ fn most_useful(inbound: &[(LinkId, &Link)]) -> Vec<LinkId> {
     useful.into_iter().take(inbound.len() / 4).map(|(_, id)| id).collect()
 }
 
-/// How often each range occurs.
-pub(super) fn crowds(ranges: impl Iterator<Item = Range>) -> BTreeMap<Range, usize> {
+/// How often each netgroup occurs.
+pub(super) fn crowds(netgroups: impl Iterator<Item = Netgroup>) -> BTreeMap<Netgroup, usize> {
     let mut crowds = BTreeMap::new();
-    ranges.for_each(|range| *crowds.entry(range).or_default() += 1);
+    netgroups.for_each(|netgroup| *crowds.entry(netgroup).or_default() += 1);
     crowds
 }

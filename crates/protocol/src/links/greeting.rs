@@ -1,7 +1,7 @@
 //! From a finished handshake to a peer, or to a parting.
 //!
 //! The dialler greets first. The listener then sends addresses if it is asked or full, and greets in turn only if it has
-//! room. So a full listener still points the way, and nobody is displaced for a visitor or a node of another network.
+//! room. So a full listener still points the way, and nobody is displaced for a feeler or a node of another network.
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use super::dialer::Ending;
 use super::eviction::crowds;
 use super::remembered::Trust;
 use super::{Link, Links, Peer};
-use crate::address::{Range, is_local};
+use crate::address::{Netgroup, is_local};
 use crate::context::{Context, Violation};
 use crate::measure::RoundTrip;
 use crate::wire::{Features, Hello};
@@ -27,7 +27,7 @@ impl Links {
     pub fn connected(&mut self, context: &mut Context, connection: Connection) -> Unwanted {
         let id = connection.link;
         if connection.dialled.as_ref().is_some_and(|address| self.reachability.take(address)) {
-            context.output(Output::Close { link: id, reason: CloseReason::Visited });
+            context.output(Output::Close { link: id, reason: CloseReason::FeelerDone });
             return None;
         }
         let link = self.new_link(context, connection);
@@ -57,24 +57,24 @@ impl Links {
     fn new_link(&mut self, context: &mut Context, Connection { dialled, key, ip, round_trip, .. }: Connection) -> Link {
         // A name is judged by where it led.
         let is_local = ip.map_or_else(|| dialled.as_ref().is_some_and(Address::is_local), is_local);
-        let range = match (ip, &dialled) {
-            (Some(ip), _) if !is_local => Range::around(ip),
-            (None, Some(address)) => address.range(),
-            _ => Range::of(&key.0),
+        let netgroup = match (ip, &dialled) {
+            (Some(ip), _) if !is_local => Netgroup::around(ip),
+            (None, Some(address)) => address.netgroup(),
+            _ => Netgroup::of(&key.0),
         };
         let is_for_pin = dialled.as_ref().is_some_and(|address| self.pins.take(context, address, Some(key)));
-        let is_visit = !is_for_pin && dialled.as_ref().is_some_and(|address| self.dialer.visits.take(address));
+        let is_feeler = !is_for_pin && dialled.as_ref().is_some_and(|address| self.dialer.feelers.take(address));
         let greets_first = dialled.is_some();
-        let dialled = dialled.filter(|address| is_for_pin || is_visit || self.dialer.expects(address));
+        let dialled = dialled.filter(|address| is_for_pin || is_feeler || self.dialer.expects(address));
         let seniority = dialled.as_ref().and_then(|address| self.dialer.seniority(address)).unwrap_or(context.now);
-        let is_wanting = |address| self.dialer.wants_addresses(&mut context.random, address, is_visit);
+        let is_wanting = |address| self.dialer.wants_addresses(&mut context.random, address, is_feeler);
         let has_asked = context.config.discovers && dialled.as_ref().is_some_and(is_wanting);
         let (fingerprint_salt, heard_at) = (context.new_salt(), context.now);
         let round_trip = RoundTrip::new(context.now, round_trip);
         let (has_answered, supplied_at, dialled_back_at) = Default::default();
         #[rustfmt::skip]
         let link = Link {
-            key, dialled, ip, round_trip, fingerprint_salt, heard_at, range, is_local, greets_first, is_visit, is_for_pin,
+            key, dialled, ip, round_trip, fingerprint_salt, heard_at, netgroup, is_local, greets_first, is_feeler, is_for_pin,
             has_asked, has_answered, seniority, supplied_at, dialled_back_at,
         };
         link
@@ -90,7 +90,7 @@ impl Links {
             }
             Message::Hello(hello) if hello.network != context.config.network => Mismatch::Network(hello.network),
             Message::Hello(hello) if hello.lifetime != context.config.lifetime => Mismatch::Lifetime(hello.lifetime),
-            Message::Hello(_) if link.is_visit => return Ok(Some((id, CloseReason::Visited))),
+            Message::Hello(_) if link.is_feeler => return Ok(Some((id, CloseReason::FeelerDone))),
             Message::Hello(hello) if link.dialled.is_some() => return Ok(self.welcomed(context, id, hello)),
             Message::Hello(hello) => return Ok(self.called_on(context, id, hello)),
             Message::Addresses(addresses) if link.dialled.is_some() && !link.has_answered => {
@@ -117,7 +117,7 @@ impl Links {
             naming: self.naming,
             fingerprint_salt: link.fingerprint_salt,
             wants_addresses: false,
-            is_visit: link.is_visit,
+            is_feeler: link.is_feeler,
             insists: false,
             advertised: None,
         }
@@ -128,24 +128,25 @@ impl Links {
         if link.key == self.key {
             return Some((self.key, CloseReason::SelfDial));
         }
-        let address = link.dialled.as_ref().filter(|_| !link.is_visit)?;
-        let outbound = || self.all().map(|(_, other)| other).filter(|other| other.dialled.is_some() && !other.is_visit);
+        let address = link.dialled.as_ref().filter(|_| !link.is_feeler)?;
+        let outbound =
+            || self.all().map(|(_, other)| other).filter(|other| other.dialled.is_some() && !other.is_feeler);
         if outbound().any(|other| other.key == link.key) {
             return Some((link.key, CloseReason::Duplicate));
         }
-        let neighbour = outbound().find(|other| other.range == link.range);
+        let neighbour = outbound().find(|other| other.netgroup == link.netgroup);
         let is_operators = link.is_for_pin || self.dialer.book.is_seed(address);
         neighbour.filter(|_| !is_operators).map(|other| (other.key, CloseReason::SameRange))
     }
 
-    /// The range with the most links that have not greeted loses its oldest.
+    /// The netgroup with the most links that have not greeted loses its oldest.
     fn surplus_ungreeted(&self) -> Unwanted {
         let waiting = || self.greeting.iter().filter(|(_, link)| link.dialled.is_none());
         if waiting().count() <= UNGREETED_MAX {
             return None;
         }
-        let crowds = crowds(waiting().map(|(_, link)| link.range));
-        let oldest = waiting().max_by_key(|(_, link)| (crowds[&link.range], Reverse(link.heard_at)));
+        let crowds = crowds(waiting().map(|(_, link)| link.netgroup));
+        let oldest = waiting().max_by_key(|(_, link)| (crowds[&link.netgroup], Reverse(link.heard_at)));
         oldest.map(|(&id, _)| (id, CloseReason::NoRoom))
     }
 
@@ -157,11 +158,11 @@ impl Links {
         let config = &context.config;
         addresses.retain(|it| link.may_name(it) && Some(it) != config.advertised.as_ref());
         if !link.has_asked && config.discovers {
-            self.dialer.referred(&mut context.random, link.dialled.as_ref()?, link.range, addresses);
-        } else if link.has_asked && self.dialer.book.add(&mut context.random, link.range, Trust::Heard, addresses) {
-            self.dialer.visits.heard_news(context.now);
+            self.dialer.referred(&mut context.random, link.dialled.as_ref()?, link.netgroup, addresses);
+        } else if link.has_asked && self.dialer.book.add(&mut context.random, link.netgroup, Trust::Heard, addresses) {
+            self.dialer.feelers.heard_news(context.now);
         }
-        link.is_visit.then_some((id, CloseReason::Visited))
+        link.is_feeler.then_some((id, CloseReason::FeelerDone))
     }
 
     /// A listener has greeted, and so has room. Only now may the link displace another.
@@ -169,7 +170,7 @@ impl Links {
         let link = self.greeting.remove(&id)?;
         let in_slot = link.dialled.as_ref().filter(|_| !link.is_for_pin);
         let surplus =
-            in_slot.and_then(|it| self.dialer.linked(it, link.range, link.seniority, context.config.outbound));
+            in_slot.and_then(|it| self.dialer.linked(it, link.netgroup, link.seniority, context.config.outbound));
         self.peers.insert(id, Peer::new(context, link, &hello));
         let (surplus, reason) = surplus?;
         self.iter().find(|(_, peer)| peer.link.dialled.as_ref() == Some(&surplus)).map(|it| (it.0, reason))
@@ -178,21 +179,21 @@ impl Links {
     /// A dialler has greeted.
     fn called_on(&mut self, context: &mut Context, id: LinkId, theirs: Hello) -> Unwanted {
         let mut link = self.greeting.remove(&id)?;
-        let room = if theirs.is_visit {
-            Err(CloseReason::Visited)
+        let room = if theirs.is_feeler {
+            Err(CloseReason::FeelerDone)
         } else {
             self.find_room(context, &mut link, theirs.insists)
         };
         // Even an empty list tells a dialler that is turned away that the address is good.
         if theirs.wants_addresses || room.is_err() {
-            let is_told = context.config.discovers && (theirs.wants_addresses || !theirs.is_visit);
+            let is_told = context.config.discovers && (theirs.wants_addresses || !theirs.is_feeler);
             let addresses = is_told.then(|| self.dialer.book.sample(&mut context.random, link.is_local));
             context.send(id, Message::Addresses(addresses.unwrap_or_default()));
         }
         if let Some(address) =
             theirs.advertised.clone().and_then(|it| link.locate(it)).filter(|_| context.config.discovers)
         {
-            self.dialer.book.add(&mut context.random, link.range, Trust::Introduced, [address]);
+            self.dialer.book.add(&mut context.random, link.netgroup, Trust::Introduced, [address]);
         }
         match room {
             Ok(displaced) => {
@@ -223,13 +224,14 @@ impl Links {
         if inbound.len() < context.config.max_inbound || self.is_pinned(link) {
             return Ok(None);
         }
-        let displaced = self.eviction.choose(context, inbound, link.range, missed_since.is_some(), insists);
+        let displaced = self.eviction.choose(context, inbound, link.netgroup, missed_since.is_some(), insists);
         displaced.map(|id| Some((id, CloseReason::NoRoom))).ok_or(CloseReason::NoRoom)
     }
 }
 
 impl Link {
-    /// A peer on the open network must not steer the node into its own private one, where no rule about ranges holds.
+    /// A peer on the open network must not steer the node into its own private one, where no rule about netgroups
+    /// holds.
     fn may_name(&self, address: &Address) -> bool {
         address.is_unicast() && (self.is_local || !address.is_local())
     }

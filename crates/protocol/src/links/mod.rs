@@ -15,22 +15,22 @@ mod bans;
 mod book;
 mod dialer;
 mod eviction;
+mod feelers;
 mod greeting;
 mod operator;
 mod pins;
 mod reachability;
 mod referral;
 mod remembered;
-mod visits;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use crate::address::Range;
+use crate::address::Netgroup;
 use crate::context::Context;
 use crate::measure::{RoundTrip, Window};
-use crate::wire::{Features, Hello, Naming, Report, Strain};
+use crate::wire::{Backpressure, Features, Hello, Naming, Report};
 use crate::{Address, CloseReason, Event, Instant, LinkId, NodeKey, Policy, Salt};
 use bans::Bans;
 use dialer::{Dialer, Ending};
@@ -69,12 +69,12 @@ pub(crate) struct Link {
     /// This node's half of the salt of the link's fingerprints.
     fingerprint_salt: Salt,
     pub heard_at: Instant,
-    range: Range,
+    netgroup: Netgroup,
     /// Whether the peer is on the same machine or private network.
     is_local: bool,
     greets_first: bool,
     /// This node dialled without wanting a link.
-    is_visit: bool,
+    is_feeler: bool,
     /// This node dialled for a pin, so the dialer knows nothing of it.
     is_for_pin: bool,
     /// This node has asked for addresses. It keeps none that come unasked, though it may dial one.
@@ -101,7 +101,7 @@ pub(crate) struct Peer {
     pub features: Features,
     /// As of its last echo, if there has been one.
     pub report: Option<Report>,
-    pub strain: Strain,
+    pub backpressure: Backpressure,
     /// When its last echo came.
     pub answered_at: Instant,
     /// How far its clock is ahead of this node's, if at all.
@@ -115,17 +115,17 @@ impl Peer {
     fn new(context: &Context, link: Link, hello: &Hello) -> Self {
         let salt = link.fingerprint_salt.mixed_with(&hello.fingerprint_salt);
         let features = context.config.features.common(hello.features);
-        let (report, strain, answered_at, clock_lead, flood, repair) = Default::default();
+        let (report, backpressure, answered_at, clock_lead, flood, repair) = Default::default();
         let Hello { listens, naming, .. } = *hello;
-        Self { link, listens, naming, salt, features, report, strain, answered_at, clock_lead, flood, repair }
+        Self { link, listens, naming, salt, features, report, backpressure, answered_at, clock_lead, flood, repair }
     }
 
     pub fn is_outbound(&self) -> bool {
         self.link.dialled.is_some()
     }
 
-    pub fn netgroup(&self) -> Range {
-        self.link.range
+    pub fn netgroup(&self) -> Netgroup {
+        self.link.netgroup
     }
 
     pub fn round_trip(&self) -> &RoundTrip {
@@ -229,8 +229,8 @@ impl Links {
         if self.reachability.take(address) || self.pins.take(context, address, None) {
             return;
         }
-        match self.dialer.visits.take(address) {
-            true => self.dialer.visit_ended(context, address, Ending::Unanswered),
+        match self.dialer.feelers.take(address) {
+            true => self.dialer.feeler_ended(context, address, Ending::Unanswered),
             false => self.dialer.ended(context, address, Ending::Unanswered),
         }
     }
@@ -246,7 +246,7 @@ impl Links {
                 Ending::Lost { seniority: link.seniority }
             }
             Some(CloseReason::Silent) => Ending::Unanswered,
-            Some(CloseReason::Visited) => Ending::Visited,
+            Some(CloseReason::FeelerDone) => Ending::FeelerDone,
             Some(CloseReason::Incompatible(_)) => Ending::Foreign,
             Some(CloseReason::Violation(_) | CloseReason::Dropped | CloseReason::Banned) => Ending::Misbehaved,
             _ => Ending::Unwelcome,
@@ -254,7 +254,7 @@ impl Links {
         context.counters.count(Event::PeerIncompatible, matches!(ending, Ending::Foreign).into());
         self.dial_ended(context, &link, ending);
         match link.dialled {
-            Some(_) if !link.is_visit => self.dialer.free_aliases(context, link.key),
+            Some(_) if !link.is_feeler => self.dialer.free_aliases(context, link.key),
             None if was_greeted && reason == Some(CloseReason::Silent) => {
                 self.eviction.miss(&link, context.config.max_inbound);
             }
@@ -266,7 +266,7 @@ impl Links {
     fn dial_ended(&mut self, context: &mut Context, link: &Link, ending: Ending) {
         match &link.dialled {
             Some(_) if link.is_for_pin => {}
-            Some(address) if link.is_visit => self.dialer.visit_ended(context, address, ending),
+            Some(address) if link.is_feeler => self.dialer.feeler_ended(context, address, ending),
             Some(address) => self.dialer.ended(context, address, ending),
             None => {}
         }

@@ -66,7 +66,7 @@ impl Links {
     pub(super) fn dial_pins(&mut self, context: &mut Context) {
         let greeted = self.peers.values().map(|peer| (&peer.link, true));
         let all = greeted.chain(self.greeting.values().map(|link| (link, false)));
-        let outbound = all.filter(|(link, _)| link.dialled.is_some() && !link.is_visit);
+        let outbound = all.filter(|(link, _)| link.dialled.is_some() && !link.is_feeler);
         // A list of pins may be shared by all the nodes in it.
         self.pins.tick(context, outbound, |address, key| {
             !self.bans.has_address(address) && key.is_none_or(|key| key != self.key && !self.bans.has_key(key))

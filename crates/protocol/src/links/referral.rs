@@ -14,31 +14,31 @@ use std::collections::BTreeMap;
 use super::book::Book;
 use super::remembered::Trust;
 use crate::Address;
-use crate::address::Range;
+use crate::address::Netgroup;
 
 /// After so many in a row the slot goes back to the book, or hostile listeners could keep it empty for ever.
 const HOPS_MAX: u8 = 8;
 
 pub(super) struct Referral {
     address: Address,
-    source: Range,
+    source: Netgroup,
     /// How many referrals in a row this makes.
     pub hops: u8,
 }
 
 impl Referral {
-    /// One of the addresses that a listener has named, with one chance for each range.
-    pub fn choose(random: &mut impl Rng, source: Range, named: Vec<Address>, hops: u8) -> Option<Self> {
-        let by_range: BTreeMap<_, _> = named.into_iter().map(|address| (address.range(), address)).collect();
-        let address = by_range.into_values().choose(random)?;
+    /// One of the addresses that a listener has named, with one chance for each netgroup.
+    pub fn choose(random: &mut impl Rng, source: Netgroup, named: Vec<Address>, hops: u8) -> Option<Self> {
+        let by_netgroup: BTreeMap<_, _> = named.into_iter().map(|address| (address.netgroup(), address)).collect();
+        let address = by_netgroup.into_values().choose(random)?;
         (hops <= HOPS_MAX).then_some(Self { address, source, hops })
     }
 
-    /// Has the book hand out the address. A range that it has heard of has its chance in the draw, and gets no second one.
-    /// Nor is another chosen instead, which would favour whoever has the newest addresses.
-    pub fn follow(self, random: &mut impl Rng, book: &mut Book, taken: &[Range]) -> Option<Address> {
-        let range = self.address.range();
-        if !book.is_small() || book.has_heard_of(range) || taken.contains(&range) {
+    /// Has the book hand out the address. A netgroup that it has heard of has its chance in the draw, and gets no
+    /// second one. Nor is another chosen instead, which would favour whoever has the newest addresses.
+    pub fn follow(self, random: &mut impl Rng, book: &mut Book, taken: &[Netgroup]) -> Option<Address> {
+        let netgroup = self.address.netgroup();
+        if !book.is_small() || book.has_heard_of(netgroup) || taken.contains(&netgroup) {
             return None;
         }
         book.add(random, self.source, Trust::Heard, [self.address.clone()]);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::Address;
-use crate::address::Range;
+use crate::address::Netgroup;
 
 /// One entry of the address book. As text it is a line like `192.0.2.1:7400 reached 5f3a09c1`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub struct Remembered {
     pub is_anchor: bool,
     pub(super) trust: Trust,
     /// Who told of it, so that a restart renews nobody's quota.
-    pub(super) source: Range,
+    pub(super) source: Netgroup,
 }
 
 /// How a node knows of an address, from the least reliable way up.
@@ -56,7 +56,7 @@ impl FromStr for Remembered {
         let mut read = || {
             let (address, kind) = (words.next()?.parse().ok()?, words.next()?);
             let &(_, trust, is_anchor) = KINDS.iter().find(|(name, ..)| *name == kind)?;
-            Some(Self { address, is_anchor, trust, source: Range(u32::from_str_radix(words.next()?, 16).ok()?) })
+            Some(Self { address, is_anchor, trust, source: Netgroup(u32::from_str_radix(words.next()?, 16).ok()?) })
         };
         read().ok_or(MalformedEntry)
     }

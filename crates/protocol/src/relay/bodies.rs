@@ -62,9 +62,9 @@ impl<P: Pool> Relay<P> {
             let age_ms = unix_ms.checked_sub(body.id().created_ms);
             let is_flooded = !is_pulled || age_ms.is_some_and(|age_ms| age_ms < FLOODED_AGE_MAX_MS);
             let is_sighted = !is_history || age_ms.is_none_or(|age_ms| age_ms < 2 * FLOODED_AGE_MAX_MS);
-            let sighting =
-                (is_sighted && !gate.holdings.is_full()).then(|| self.flood.sight(body.id(), Some(link), is_pulled));
-            let is_new = self.intake.receive(gate, body, Source { link, is_pulled, is_flooded, sighting })?;
+            let seen_index = (is_sighted && !gate.holdings.is_full())
+                .then(|| self.flood.note_seen(body.id(), Some(link), is_pulled));
+            let is_new = self.intake.receive(gate, body, Source { link, is_pulled, is_flooded, seen_index })?;
             gate.context
                 .counters
                 .receive(if is_new { Traffic::Transactions } else { Traffic::Duplicates }, body.size());
@@ -88,12 +88,14 @@ impl<P: Pool> Relay<P> {
             let is_crowded = self.flood.is_crowded(entry.id.slice());
             match source {
                 None => {
-                    let sighting = self.flood.sight(&entry.id, None, false);
-                    self.flood.submitted(Item { entry, sighting, may_push: true, is_crowded });
+                    let seen_index = self.flood.note_seen(&entry.id, None, false);
+                    self.flood.submitted(Item { entry, seen_index, may_push: true, is_crowded });
                     self.repair.accepted(now);
                 }
-                Some(Source { is_flooded, sighting: Some(sighting), is_pulled, .. }) if self.context.config.listens => {
-                    let item = Item { entry, sighting, may_push: !is_pulled, is_crowded };
+                Some(Source { is_flooded, seen_index: Some(seen_index), is_pulled, .. })
+                    if self.context.config.listens =>
+                {
+                    let item = Item { entry, seen_index, may_push: !is_pulled, is_crowded };
                     if is_flooded { self.flood.pass_on(item) } else { self.flood.hold_back(now, item) }
                 }
                 Some(_) => {}

@@ -159,7 +159,7 @@ impl<P: Pool> Relay<P> {
             round_trip: peer.round_trip().smoothed(),
             is_upstream: self.flood.is_upstream(link),
             is_downstream: self.flood.is_downstream(link),
-            is_doubter: self.repair.is_doubter(link),
+            is_unverified_peer: self.repair.is_unverified_peer(link),
         });
         Status {
             peers: peers.collect(),
@@ -169,7 +169,7 @@ impl<P: Pool> Relay<P> {
             backlog: self.repair.backlog(self.context.now, &self.links),
             // A node that is wrong about the time may be leaving out, or turning down, what its peers hold.
             caught_up: self.repair.is_caught_up() && self.clock.refutation().is_none(),
-            doubted_before_ms: self.repair.doubted_before(&self.context).map(Slice::start_ms),
+            unverified_before_ms: self.repair.unverified_before(&self.context).map(Slice::start_ms),
             busy: self.busy(),
             unbroadcast: self.flood.first_hop().unbroadcast(),
             orphan_bytes: self.holdings.orphans.size(),
@@ -187,8 +187,8 @@ impl<P: Pool> Relay<P> {
     pub fn rebroadcast(&mut self, entry: Entry) {
         if self.links.iter().next().is_some() && !self.flood.first_hop().uplink.is_full(self.context.now) {
             let is_crowded = self.flood.is_crowded(entry.id.slice());
-            let sighting = self.flood.sight(&entry.id, None, false);
-            self.flood.submitted(Item { entry, sighting, may_push: false, is_crowded });
+            let seen_index = self.flood.note_seen(&entry.id, None, false);
+            self.flood.submitted(Item { entry, seen_index, may_push: false, is_crowded });
         }
     }
 
@@ -261,7 +261,7 @@ impl<P: Pool> Relay<P> {
         claimants.into_iter().for_each(|link| self.pull(link));
     }
 
-    /// Finds the node's pace, moves its door, and tells its peers of any change in its strain.
+    /// Finds the node's pace, moves its throttle, and tells its peers of any change in its backpressure.
     fn judge_load(&mut self) {
         let now = self.context.now;
         let (lag, backlog) = (self.flood.lag(now, &self.links), self.repair.backlog(now, &self.links));
@@ -272,8 +272,8 @@ impl<P: Pool> Relay<P> {
             served: self.repair.served(now),
         };
         let symptom = self.pace.update(&mut self.context, lag, backlog.unwrap_or(0), load);
-        if let Some(strain) = self.admission.tick(&mut self.context, &self.links, symptom, load) {
-            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Strain(strain)));
+        if let Some(backpressure) = self.admission.tick(&mut self.context, &self.links, symptom, load) {
+            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Backpressure(backpressure)));
         }
     }
 
@@ -328,13 +328,13 @@ impl<P: Pool> Relay<P> {
     fn conditions(&self) -> Conditions {
         Conditions {
             pace: self.pace.pace,
-            has_arrears: self.pace.has_arrears,
+            is_recovering: self.pace.is_recovering,
             rate: self.rate.per_second(self.context.now),
         }
     }
 
     fn report(&self) -> Report {
-        let places_taken = if self.is_available() { self.flood.places_taken(&self.context) } else { Report::NO_PLACES };
-        Report { places_taken }
+        let slots_taken = if self.is_available() { self.flood.slots_taken(&self.context) } else { Report::NO_SLOTS };
+        Report { slots_taken }
     }
 }

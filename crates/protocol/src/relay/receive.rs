@@ -7,7 +7,7 @@ use super::Relay;
 use crate::context::Violation;
 use crate::flood::Sender;
 use crate::repair::Parties;
-use crate::wire::{Echo, Parts, Pull, Strain};
+use crate::wire::{Backpressure, Echo, Parts, Pull};
 use crate::{LinkId, Message, Pool};
 
 impl<P: Pool> Relay<P> {
@@ -30,7 +30,9 @@ impl<P: Pool> Relay<P> {
             // A sign of life is all that they are.
             Message::KeepAlive | Message::Unknown { .. } => {}
             Message::Subscribe { insists } => self.flood.subscribed(sender, link, insists, is_available),
-            Message::Strain(strain) => self.links.get_mut(link).into_iter().for_each(|peer| peer.strain = strain),
+            Message::Backpressure(backpressure) => {
+                self.links.get_mut(link).into_iter().for_each(|peer| peer.backpressure = backpressure)
+            }
             Message::Unsubscribe => self.flood.unsubscribed(now, link),
             Message::Announce(announcement) => {
                 let conditions = self.conditions();
@@ -112,8 +114,8 @@ impl<P: Pool> Relay<P> {
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
             self.repair.link_up(parties, link);
             self.flood.link_up(&mut self.context, &self.links, link);
-            if self.admission.strain != Strain::default() {
-                self.context.send(link, Message::Strain(self.admission.strain));
+            if self.admission.backpressure != Backpressure::default() {
+                self.context.send(link, Message::Backpressure(self.admission.backpressure));
             }
         }
         Ok(())

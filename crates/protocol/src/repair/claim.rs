@@ -45,8 +45,8 @@ pub(super) struct Claim {
     pub is_newest: bool,
     was_sketched: bool,
     failed_sketches: u8,
-    was_doubtful: bool,
-    /// A doubtful pull has been cut short, so the sets differ by more than their counts show.
+    was_speculative: bool,
+    /// A speculative pull has been cut short, so the sets differ by more than their counts show.
     pub is_proven: bool,
     /// If the slice is too large for one filter, the next page, and the salt that cuts them.
     pub paging: Option<(Page, Salt)>,
@@ -57,7 +57,7 @@ pub(super) struct Claim {
 pub(super) enum Prospect {
     Nothing,
     /// The peer has no more than this node, and its sample is held. But it does not have a subset that can be proven.
-    Doubtful {
+    Speculative {
         surplus: u64,
     },
     /// The peer has so many more.
@@ -71,7 +71,7 @@ impl Prospect {
     pub fn size(self) -> usize {
         match self {
             Self::Nothing => 0,
-            Self::Doubtful { .. } => 1,
+            Self::Speculative { .. } => 1,
             Self::Surplus(count) | Self::Unlike(count) => (count + count / 8) as usize,
         }
     }
@@ -79,7 +79,8 @@ impl Prospect {
 
 impl Claim {
     pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
-        let (waited, was_refused, was_sketched, failed_sketches, was_doubtful, is_proven, paging) = Default::default();
+        let (waited, was_refused, was_sketched, failed_sketches, was_speculative, is_proven, paging) =
+            Default::default();
         Self {
             theirs,
             renewed_at: now,
@@ -91,7 +92,7 @@ impl Claim {
             is_newest: false,
             was_sketched,
             failed_sketches,
-            was_doubtful,
+            was_speculative,
             is_proven,
             paging,
         }
@@ -121,14 +122,15 @@ impl Claim {
         Ok(match whole.count.checked_sub(held) {
             _ if !has_sample || self.is_proven => Prospect::Unlike(whole.count),
             Some(surplus @ 1..) => Prospect::Surplus(surplus),
-            _ => Prospect::Doubtful { surplus: held - whole.count },
+            _ => Prospect::Speculative { surplus: held - whole.count },
         })
     }
 
-    /// Whether to follow up a doubt about a slice in which the node holds so many.
+    /// Whether to speculate on a slice in which the node holds so many.
     ///
     /// A stuffed slice that keeps gaining never agrees, and only reading it shows whether that hides a miss. The odds
-    /// make a doubt cost the same on average, however large the slice. In one that is merely large, they ration filters.
+    /// make a speculative pull cost the same on average, however large the slice. In one that is merely large, they
+    /// ration filters.
     pub fn is_worth_a_look(&self, held: u64, random: &mut impl Rng) -> bool {
         let affordable = if held > STUFFED_FROM { STUFFED_FROM } else { LARGE_FROM as u64 };
         match self.failed_sketches {
@@ -146,7 +148,7 @@ impl Claim {
         salt: &Salt,
         prospect: Prospect,
     ) -> Result<Description, Unreadable> {
-        self.was_doubtful = matches!(prospect, Prospect::Doubtful { .. });
+        self.was_speculative = matches!(prospect, Prospect::Speculative { .. });
         let is_stuffed = holdings.is_stuffed(slice);
         if is_stuffed {
             holdings.afford(slice)?;
@@ -186,7 +188,7 @@ impl Claim {
                 (page.number, self.was_refused) = (page.number + 1, false)
             }
             (Outcome::Done, _) => return false,
-            (Outcome::Truncated, _) => self.is_proven |= self.was_doubtful,
+            (Outcome::Truncated, _) => self.is_proven |= self.was_speculative,
             (Outcome::Undecodable, _) if self.was_sketched => self.failed_sketches += 1,
             (Outcome::Undecodable, _) => return false,
             (Outcome::Refused, _) => {
@@ -200,7 +202,7 @@ impl Claim {
     /// How many syndromes to send, or `None` for a filter.
     fn capacity(&self, prospect: Prospect, held: usize) -> Option<usize> {
         let (gap, is_estimated) = match prospect {
-            Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } => (gap as usize, true),
+            Prospect::Surplus(gap) | Prospect::Speculative { surplus: gap } => (gap as usize, true),
             _ => (held.abs_diff(self.theirs.whole.count as usize), false),
         };
         let fitting = gap.saturating_add(gap / 8 + SYNDROMES_EXTRA);
@@ -215,8 +217,10 @@ impl Claim {
     fn stuffed_capacity(&self, prospect: Prospect) -> Option<usize> {
         let gap = match prospect {
             // Most of that has come since the peer spoke, and it has those too by now.
-            Prospect::Doubtful { surplus } if self.theirs.is_in_flight => surplus as usize,
-            Prospect::Surplus(gap) | Prospect::Doubtful { surplus: gap } if gap <= STUFFED_LIMIT as u64 => gap as usize,
+            Prospect::Speculative { surplus } if self.theirs.is_in_flight => surplus as usize,
+            Prospect::Surplus(gap) | Prospect::Speculative { surplus: gap } if gap <= STUFFED_LIMIT as u64 => {
+                gap as usize
+            }
             _ => return None,
         };
         let parts = match self.failed_sketches {

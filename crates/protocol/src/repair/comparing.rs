@@ -33,17 +33,17 @@ impl Repair {
         let is_idle = |link| !self.comparisons.contains_key(&link);
         let is_fit = |link| is_idle(link) && !self.pulls.has_just_failed(link, now);
         let is_catching_up = self.phase == Phase::CatchingUp;
-        let heirs = self.handover.iter().flat_map(|handover| handover.due(now, links));
+        let successors = self.handover.iter().flat_map(|handover| handover.due(now, links));
         let is_hashing = self.comparisons.values().any(|it| it.depth == Depth::Hashes && it.began_at == now);
-        let witnesses = self.readiness.due(now).filter(|_| !(is_catching_up && is_hashing));
-        if let Some(link) = heirs.chain(witnesses).find(|&link| is_idle(link)) {
+        let sync_peers = self.readiness.due(now).filter(|_| !(is_catching_up && is_hashing));
+        if let Some(link) = successors.chain(sync_peers).find(|&link| is_idle(link)) {
             return Some((link, Depth::Hashes));
         }
         let is_dry = |link| is_catching_up && is_idle(link) && self.pulls.is_running_dry(now, links, link);
         let usual_depth = match self.phase {
             Phase::Calm => Depth::Hashes,
             // Its backlog may be growing, so what it saw a rotation ago would not do.
-            _ if conditions.has_arrears => Depth::Counts,
+            _ if conditions.is_recovering => Depth::Counts,
             _ => Depth::Newest,
         };
         let rate = if is_catching_up { f64::MAX } else { conditions.rate };
@@ -114,7 +114,7 @@ impl Repair {
             self.readiness.compared(now, link, comparison.began_at, comparison.is_exact);
         }
         if let Some(handover) = self.handover.as_mut().filter(|_| comparison.depth == Depth::Hashes) {
-            handover.compared(link, comparison.began_at, comparison.doubts);
+            handover.compared(link, comparison.began_at, comparison.unconfirmed_ranges);
         }
         Ok(comparison.depth == Depth::Hashes && !comparison.is_partial && !comparison.has_offered)
     }

@@ -58,7 +58,7 @@ pub(super) struct Comparison {
     /// This node has something that the peer may lack.
     pub has_offered: bool,
     /// Wherever it may, even if that is only in flight, or has not been looked into. None overlap.
-    pub doubts: Vec<SliceRange>,
+    pub unconfirmed_ranges: Vec<SliceRange>,
 }
 
 /// What one answer has shown.
@@ -71,7 +71,7 @@ pub(super) struct Findings {
     pub surplus: u64,
     /// Those parts.
     pub shown: Shown,
-    doubts: Vec<SliceRange>,
+    unconfirmed_ranges: Vec<SliceRange>,
 }
 
 /// A wide part that differs.
@@ -83,7 +83,7 @@ struct Difference {
 
 impl Comparison {
     pub fn new(now: Instant, depth: Depth, queries: Vec<Query>, live: Option<usize>) -> Self {
-        let (is_exact, is_partial, was_refused, has_offered, doubts) = Default::default();
+        let (is_exact, is_partial, was_refused, has_offered, unconfirmed_ranges) = Default::default();
         Self {
             began_at: now,
             is_probing: true,
@@ -94,7 +94,7 @@ impl Comparison {
             is_partial,
             was_refused,
             has_offered,
-            doubts,
+            unconfirmed_ranges,
         }
     }
 
@@ -113,7 +113,7 @@ impl Comparison {
         if let Some(live) = self.live.take() {
             self.is_exact = std::mem::replace(&mut answers[live], Parts::Same) == Parts::Same;
             let unseen = if self.is_exact { Vec::new() } else { holdings.held_slices(self.queries[live].range) };
-            self.doubts.extend(unseen.into_iter().map(SliceRange::of_slice));
+            self.unconfirmed_ranges.extend(unseen.into_iter().map(SliceRange::of_slice));
         }
         for (query, parts) in std::mem::take(&mut self.queries).into_iter().zip(answers) {
             match parts {
@@ -127,8 +127,8 @@ impl Comparison {
                     }
                     let read =
                         each.try_for_each(|(slice, theirs)| findings.compare(holdings, zones, salt, slice, theirs));
-                    let doubts = std::mem::take(&mut findings.doubts);
-                    if read.is_ok() { self.doubts.extend(doubts) } else { self.refused(query) }
+                    let unconfirmed_ranges = std::mem::take(&mut findings.unconfirmed_ranges);
+                    if read.is_ok() { self.unconfirmed_ranges.extend(unconfirmed_ranges) } else { self.refused(query) }
                 }
                 Parts::Ranges(ranges) if !query.is_narrow() && ranges.len() == query.parts().len() => {
                     let each = query.parts().map(|range| Query { range, ..query }).zip(ranges);
@@ -156,13 +156,13 @@ impl Comparison {
         let ours: Vec<_> = differences.iter().filter(|it| it.ours > 0).map(|it| it.query.range).collect();
         self.follow(context, differences, reach);
         let is_unfollowed = |range: &SliceRange| self.queries.binary_search_by_key(range, |it| it.range).is_err();
-        self.doubts.extend(ours.into_iter().filter(is_unfollowed));
+        self.unconfirmed_ranges.extend(ours.into_iter().filter(is_unfollowed));
         Ok(findings)
     }
 
     fn refused(&mut self, query: Query) {
         self.was_refused = true;
-        self.doubts.push(query.range);
+        self.unconfirmed_ranges.push(query.range);
     }
 
     /// Chooses the next queries, by the three rules above.
@@ -259,7 +259,7 @@ impl Findings {
         if !is_subset {
             self.claims.push((slice, theirs));
         }
-        self.doubts.extend((ours.whole.count > 0).then(|| SliceRange::of_slice(slice)));
+        self.unconfirmed_ranges.extend((ours.whole.count > 0).then(|| SliceRange::of_slice(slice)));
         if ours.whole.count > 0 && !(is_subset && lead <= in_flight) {
             self.offers.push((slice, ours));
         }

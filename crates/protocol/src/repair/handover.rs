@@ -20,12 +20,12 @@ pub(super) struct Handover {
     /// No comparison counts that began by then.
     began_at: Instant,
     /// A peer that has confirmed stays here even if its link ends.
-    peers: BTreeMap<LinkId, Heir>,
+    peers: BTreeMap<LinkId, Successor>,
 }
 
-struct Heir {
+struct Successor {
     /// Where it has not yet been seen to hold all that the node does. In order.
-    doubts: Vec<SliceRange>,
+    unconfirmed_ranges: Vec<SliceRange>,
     due_at: Instant,
 }
 
@@ -36,35 +36,36 @@ impl Handover {
 
     /// The peers that are to be probed.
     pub fn due(&self, now: Instant, links: &Links) -> impl Iterator<Item = LinkId> {
-        self.unconfirmed(links).filter(move |link| self.peers.get(link).is_none_or(|heir| heir.due_at <= now))
+        self.unconfirmed(links).filter(move |link| self.peers.get(link).is_none_or(|successor| successor.due_at <= now))
     }
 
     /// A comparison of everything has shown that a peer holds all that the node does, but perhaps in these ranges.
-    pub fn compared(&mut self, link: LinkId, began_at: Instant, mut doubts: Vec<SliceRange>) {
+    pub fn compared(&mut self, link: LinkId, began_at: Instant, mut unconfirmed_ranges: Vec<SliceRange>) {
         if began_at <= self.began_at {
             return;
         }
-        doubts.sort_unstable();
+        unconfirmed_ranges.sort_unstable();
         if let Some(earlier) = self.peers.get(&link) {
-            doubts = intersection(&earlier.doubts, &doubts);
+            unconfirmed_ranges = intersection(&earlier.unconfirmed_ranges, &unconfirmed_ranges);
         }
-        self.peers.insert(link, Heir { doubts, due_at: began_at + INTERVAL });
+        self.peers.insert(link, Successor { unconfirmed_ranges, due_at: began_at + INTERVAL });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.peers.retain(|other, heir| *other != link || heir.doubts.is_empty());
+        self.peers.retain(|other, successor| *other != link || successor.unconfirmed_ranges.is_empty());
     }
 
     pub fn progress(&self, links: &Links) -> HandoverProgress {
-        let confirmed = self.peers.values().filter(|heir| heir.doubts.is_empty()).count();
+        let confirmed = self.peers.values().filter(|successor| successor.unconfirmed_ranges.is_empty()).count();
         HandoverProgress { confirmed, unconfirmed: self.unconfirmed(links).count() }
     }
 
     /// Of its outbound peers, or of the others if it has none.
     fn unconfirmed(&self, links: &Links) -> impl Iterator<Item = LinkId> {
         let has_outbound = links.outbound_count() > 0;
-        let heirs = links.iter().filter(move |(_, peer)| peer.is_outbound() || !has_outbound).map(|(link, _)| link);
-        heirs.filter(|link| self.peers.get(link).is_none_or(|heir| !heir.doubts.is_empty()))
+        let successors =
+            links.iter().filter(move |(_, peer)| peer.is_outbound() || !has_outbound).map(|(link, _)| link);
+        successors.filter(|link| self.peers.get(link).is_none_or(|successor| !successor.unconfirmed_ranges.is_empty()))
     }
 }
 

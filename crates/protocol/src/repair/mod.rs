@@ -1,5 +1,5 @@
-//! The repair: exact, and never a flood. It mends a collision, a dead upstream peer, a 90 s partition, a damaged disk and
-//! an empty folder alike.
+//! The repair: exact, and never a flood. It fixes a collision, a dead upstream peer, a 90 s partition, a damaged disk
+//! and an empty folder alike.
 //!
 //! | Part         | Decides                                                  |
 //! |--------------|----------------------------------------------------------|
@@ -87,7 +87,7 @@ pub(crate) struct Parties<'a, P> {
 pub(crate) struct Conditions {
     pub pace: Pace,
     /// It has fallen behind the flood, and has yet to make that up.
-    pub has_arrears: bool,
+    pub is_recovering: bool,
     /// Admissions a second.
     pub rate: f64,
 }
@@ -244,7 +244,7 @@ impl Repair {
         };
         self.readiness.write_off(now, |range| parties.holdings.count(range));
         self.readiness.tick(now, has_claims, is_far_behind);
-        if self.is_caught_up() && parties.holdings.span().start >= self.doubt_end(parties.context) {
+        if self.is_caught_up() && parties.holdings.span().start >= self.unverified_end(parties.context) {
             self.readiness.settle();
         }
         self.pulls.tick(parties.context, links, is_owed_in)
@@ -285,13 +285,13 @@ impl Repair {
     }
 
     /// Where the stamps end of which the node may lack some without knowing, though it has stopped waiting for them.
-    pub fn doubted_before(&self, context: &Context) -> Option<Slice> {
-        self.readiness.is_in_doubt().then(|| self.doubt_end(context))
+    pub fn unverified_before(&self, context: &Context) -> Option<Slice> {
+        self.readiness.is_unverified().then(|| self.unverified_end(context))
     }
 
-    /// Whether it is for want of this peer's word that the node is in doubt.
-    pub fn is_doubter(&self, link: LinkId) -> bool {
-        self.readiness.doubters().any(|doubter| doubter == link)
+    /// Whether it is for want of this peer's word that the node is unverified.
+    pub fn is_unverified_peer(&self, link: LinkId) -> bool {
+        self.readiness.unverified_peers().any(|unverified| unverified == link)
     }
 
     /// The transactions a second that pulls are bringing.
@@ -316,7 +316,7 @@ impl Repair {
     }
 
     /// Clients may have stamped ahead while the node was away.
-    fn doubt_end(&self, context: &Context) -> Slice {
+    fn unverified_end(&self, context: &Context) -> Slice {
         Slice(self.absent_until.0 + context.config.lifetime.max_clock_error_ms / Slice::MS)
     }
 }

@@ -3,15 +3,15 @@
 //! 1. **Window.** A peer may owe what its [window] allows. So little waits on any link, whoever is slow.
 //! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
 //!    Parents thus come before their children, and no body comes twice. Only what the flood has just missed goes ahead.
-//! 3. **Patience belongs to the claim.** It waits for what others owe for [`PATIENCE`] in all, however many they are, and
-//!    is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue claims are taken in random order, or an attacker
-//!    could deliver each just before, and keep the honest peer's window shut. What the flood has just missed waits
-//!    that long only for pulls that deliver promptly.
+//! 3. **The timeout belongs to the claim.** It waits for what others owe for [`HEDGE_AFTER`] in all, however many they
+//!    are, and is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue
+//!    claims are taken in random order, or an attacker could deliver each just before, and keep the honest peer's
+//!    window shut. What the flood has just missed waits that long only for pulls that deliver promptly.
 //! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
 //!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window.
 //!    That is not for what the flood has just missed, or what is overdue, which another peer may be sending too.
-//! 5. **Doubt is rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out whether it also has
-//!    something new may cost a kilobyte a second.
+//! 5. **Speculative pulls are rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out
+//!    whether it also has something new may cost a kilobyte a second.
 //! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
 //!    which makes more to pull. So a peer whose answers wait is asked nothing on a doubt, and nothing at all while
 //!    [`SUPPLIERS_MAX`] that deliver more are being pulled from. Others cannot make a peer's answers wait, short of
@@ -19,10 +19,10 @@
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
 //! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
-//! hold that claim up for the patience (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a window
-//! that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other peers do,
-//! short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust to spend.
-//! It does not hold for an overdue claim whose peer never runs out of others.
+//! hold that claim up for the timeout (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a
+//! window that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other
+//! peers do, short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust
+//! to spend. It does not hold for an overdue claim whose peer never runs out of others.
 //!
 //! [window]: crate::measure::Window
 
@@ -47,7 +47,7 @@ use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use source::{Open, Source};
 
 pub(super) const SUPPLIERS_MAX: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(3);
+const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
 /// A window is made to be worked off in this time.
@@ -143,7 +143,7 @@ impl Pulls {
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
-            let is_held_up = claim.held_up + PATIENCE >= patience(peer) + PATIENCE_WITH_THE_FLOOD;
+            let is_held_up = claim.held_up + HEDGE_AFTER >= patience(peer) + PATIENCE_WITH_THE_FLOOD;
             claim.waited >= patience(peer) || claim.is_newest && is_held_up && !self.is_bringing(slice)
         };
         let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
@@ -205,7 +205,7 @@ impl Pulls {
         Ok(is_unmet)
     }
 
-    /// Runs down the patience of the claims that wait. Returns the peers that have any, the best first.
+    /// Runs down the timeout of the claims that wait. Returns the peers that have any, the best first.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
         self.progress.tick(now);
@@ -307,7 +307,7 @@ pub(super) fn expiry_margin(context: &Context, peer: &Peer) -> u64 {
 
 /// If the node is slow itself, every peer's round trip shows it, and those that owe are given longer.
 fn patience(peer: &Peer) -> Duration {
-    PATIENCE + 4 * peer.round_trip().smoothed()
+    HEDGE_AFTER + 4 * peer.round_trip().smoothed()
 }
 
 fn release(busy: &mut BTreeMap<Slice, u32>, open: &mut Open) {

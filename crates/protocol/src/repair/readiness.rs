@@ -1,19 +1,19 @@
 //! Whether the node has caught up.
 //!
 //! After a start, a pause, a time without peers, damage, a wrong clock or a large backlog, it has once no peer that can
-//! be believed shows anything that it lacks. Its *witnesses* are all its outbound peers and a few inbound ones, and each
-//! of them counts: nodes that lack the same agree with each other, so a majority would prove nothing.
+//! be believed shows anything that it lacks. Its *sync peers* are all its outbound peers and a few inbound ones, and
+//! each of them counts: nodes that lack the same agree with each other, so a majority would prove nothing.
 //!
-//! 1. **A witness is done** when a comparison of everything has ended, and all that it claimed there has come. One that
-//!    does not deliver is compared with again, and one that is slow is waited for. Either may be the only holder.
-//! 2. **All must be done at one moment.** What the node missed may be new to the witnesses too, since a fault can keep it
-//!    at its origin. So a word is good for [`WORD_LIFE`], and is asked for again until all are good together. If something
-//!    old does come, every word is void until the rest has had time to spread.
-//! 3. **Liars can keep the node waiting for [`PATIENCE`].** That time is the node's and not theirs, so coming back under a
-//!    new key renews nothing. Only a backlog that really comes does.
-//! 4. **Running out of patience proves nothing.** The node is then fit for use, but stays *in doubt* until every witness is
-//!    done, and must not say that anything from before its return is absent. A witness that leaves without delivering may
-//!    only be restarting, so what it showed is waited for as long again, unless others bring it.
+//! 1. **A sync peer is done** when a comparison of everything has ended, and all that it claimed there has come. One
+//!    that does not deliver is compared with again, and one that is slow is waited for. Either may be the only holder.
+//! 2. **All must be done at one moment.** What the node missed may be new to the sync peers too, since a fault can keep
+//!    it at its origin. So a word is good for [`WORD_LIFE`], and is asked for again until all are good together. If
+//!    something old does come, every word is void until the rest has had time to spread.
+//! 3. **Liars can keep the node waiting for [`TIMEOUT`].** That time is the node's and not theirs, so coming back under
+//!    a new key renews nothing. Only a backlog that really comes does.
+//! 4. **The timeout proves nothing.** The node is then fit for use, but stays *unverified* until every sync peer is
+//!    done, and must not say that anything from before its return is absent. A sync peer that leaves without delivering
+//!    may only be restarting, so what it showed is waited for as long again, unless others bring it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,11 +22,11 @@ use tidewire_transaction::Slice;
 use super::zones::{FLOOD_TIME, LEAD_TIME};
 use crate::{Instant, LinkId, SliceRange};
 
-const INBOUND_WITNESSES_MAX: usize = 8;
+const INBOUND_SYNC_PEERS_MAX: usize = 8;
 /// As long as a heal may take.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// Less than the repair takes to carry something from a few nodes to most. A slow witness has as long again as it took
-/// to answer, which makes no other's word older.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Less than the repair takes to carry something from a few nodes to most. A slow sync peer has as long again as it
+/// took to answer, which makes no other's word older.
 const WORD_LIFE: Duration = Duration::from_millis(500);
 
 /// The ranges in which a peer has more than this node had, each with how many it has.
@@ -37,21 +37,21 @@ const UNKNOWN: (SliceRange, u64) = (SliceRange { start: Slice(0), end: Slice(1) 
 const DEBTS_MAX: usize = 4096;
 
 pub(super) struct Readiness {
-    /// When the node came back, unless every witness has been done since.
+    /// When the node came back, unless every sync peer has been done since.
     returned_at: Option<Instant>,
     is_caught_up: bool,
-    witnesses: BTreeMap<LinkId, Witness>,
+    sync_peers: BTreeMap<LinkId, SyncPeer>,
     /// No comparison counts that began earlier.
     counts_from: Instant,
-    patient_until: Instant,
+    times_out_at: Instant,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
-    /// What witnesses that have left had shown, and until when that is waited for.
+    /// What sync peers that have left had shown, and until when that is waited for.
     debts: Shown,
-    doubted_until: Instant,
+    unverified_until: Instant,
 }
 
-struct Witness {
+struct SyncPeer {
     is_outbound: bool,
     state: State,
     /// When its last comparison ended, and how long that took.
@@ -70,43 +70,46 @@ enum State {
 
 impl Readiness {
     pub fn new(now: Instant) -> Self {
-        let (is_caught_up, witnesses, has_heard, debts, doubted_until) = Default::default();
-        let (returned_at, counts_from, patient_until) = (Some(now), now, now + PATIENCE);
-        Self { returned_at, is_caught_up, witnesses, counts_from, patient_until, has_heard, debts, doubted_until }
+        let (is_caught_up, sync_peers, has_heard, debts, unverified_until) = Default::default();
+        let (returned_at, counts_from, times_out_at) = (Some(now), now, now + TIMEOUT);
+        Self { returned_at, is_caught_up, sync_peers, counts_from, times_out_at, has_heard, debts, unverified_until }
     }
 
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up
     }
 
-    /// The witnesses that still show something from before the node's return, or have yet to say.
-    pub fn doubters(&self) -> impl Iterator<Item = LinkId> {
-        self.witnesses.iter().filter(|(_, witness)| witness.state != State::Done).map(|(&link, _)| link)
+    /// The sync peers that still show something from before the node's return, or have yet to say.
+    pub fn unverified_peers(&self) -> impl Iterator<Item = LinkId> {
+        self.sync_peers.iter().filter(|(_, sync_peer)| sync_peer.state != State::Done).map(|(&link, _)| link)
     }
 
-    pub fn is_in_doubt(&self) -> bool {
+    pub fn is_unverified(&self) -> bool {
         self.returned_at.is_some()
     }
 
     /// The node may have missed something until now. `peers` are its links, with whether each is outbound.
     pub fn lapse(&mut self, now: Instant, peers: impl Iterator<Item = (LinkId, bool)>) {
-        *self = Self { debts: std::mem::take(&mut self.debts), doubted_until: self.doubted_until, ..Self::new(now) };
+        *self =
+            Self { debts: std::mem::take(&mut self.debts), unverified_until: self.unverified_until, ..Self::new(now) };
         peers.for_each(|(link, is_outbound)| self.link_up(now, link, is_outbound));
         self.postpone(now + FLOOD_TIME + LEAD_TIME);
     }
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
-        let inbound = self.witnesses.values().filter(|witness| !witness.is_outbound).count();
-        if self.is_in_doubt() && (is_outbound || inbound < INBOUND_WITNESSES_MAX) {
+        let inbound = self.sync_peers.values().filter(|sync_peer| !sync_peer.is_outbound).count();
+        if self.is_unverified() && (is_outbound || inbound < INBOUND_SYNC_PEERS_MAX) {
             let (answered_at, took, shown) = Default::default();
-            self.witnesses.insert(link, Witness { is_outbound, state: State::Due(now), answered_at, took, shown });
+            self.sync_peers.insert(link, SyncPeer { is_outbound, state: State::Due(now), answered_at, took, shown });
         }
     }
 
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
-        let Some(witness) = self.witnesses.remove(&link).filter(|witness| !witness.shown.is_empty()) else { return };
-        self.debts.extend(witness.shown);
-        self.doubted_until = now + PATIENCE;
+        let Some(sync_peer) = self.sync_peers.remove(&link).filter(|sync_peer| !sync_peer.shown.is_empty()) else {
+            return;
+        };
+        self.debts.extend(sync_peer.shown);
+        self.unverified_until = now + TIMEOUT;
         if self.debts.len() > DEBTS_MAX {
             self.debts = vec![UNKNOWN];
         }
@@ -114,28 +117,30 @@ impl Readiness {
 
     /// An echo has shown what a peer has from before the node's return, or `None` if it would not say.
     pub fn shown(&mut self, link: LinkId, shown: Option<Shown>) {
-        self.witnesses.entry(link).and_modify(|witness| witness.shown = shown.unwrap_or(vec![UNKNOWN]));
+        self.sync_peers.entry(link).and_modify(|sync_peer| sync_peer.shown = shown.unwrap_or(vec![UNKNOWN]));
     }
 
     /// Writes off the debts that others have met, or that are too old. `count` is how many the node holds in a range.
     pub fn write_off(&mut self, now: Instant, mut count: impl FnMut(SliceRange) -> u64) {
-        while self.debts.pop_if(|&mut (range, theirs)| now >= self.doubted_until || count(range) >= theirs).is_some() {}
+        while self.debts.pop_if(|&mut (range, theirs)| now >= self.unverified_until || count(range) >= theirs).is_some()
+        {
+        }
     }
 
-    /// The witnesses that are to be probed.
+    /// The sync peers that are to be probed.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = LinkId> {
         let is_all_but_ready = !self.is_caught_up && self.are_done();
-        let is_due = move |witness: &Witness| match witness.state {
+        let is_due = move |sync_peer: &SyncPeer| match sync_peer.state {
             State::Due(at) => at <= now,
-            _ => is_all_but_ready && now - witness.answered_at >= WORD_LIFE / 2,
+            _ => is_all_but_ready && now - sync_peer.answered_at >= WORD_LIFE / 2,
         };
-        self.witnesses.iter().filter(move |(_, witness)| is_due(witness)).map(|(&link, _)| link)
+        self.sync_peers.iter().filter(move |(_, sync_peer)| is_due(sync_peer)).map(|(&link, _)| link)
     }
 
     /// A pull has brought something from before the node's return, which may be part of a large backlog.
     pub fn gained(&mut self, now: Instant, is_backlog: bool) {
         if is_backlog {
-            self.patient_until = now + PATIENCE;
+            self.times_out_at = now + TIMEOUT;
         }
         self.counts_from = now + FLOOD_TIME;
         self.postpone(self.counts_from);
@@ -143,51 +148,52 @@ impl Readiness {
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
-        self.witnesses.entry(link).and_modify(|witness| witness.state = State::Due(now + FLOOD_TIME));
+        self.sync_peers.entry(link).and_modify(|sync_peer| sync_peer.state = State::Due(now + FLOOD_TIME));
     }
 
     /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
     /// Otherwise it counts only once the stamps of the node's absence have left those.
     pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_exact: bool) {
-        let (Some(returned_at), Some(witness)) = (self.returned_at, self.witnesses.get_mut(&link)) else { return };
+        let (Some(returned_at), Some(sync_peer)) = (self.returned_at, self.sync_peers.get_mut(&link)) else { return };
         let counts_from =
             self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
-        (witness.answered_at, witness.took) = (now, now - began_at);
-        if let State::Due(_) = witness.state {
-            witness.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
+        (sync_peer.answered_at, sync_peer.took) = (now, now - began_at);
+        if let State::Due(_) = sync_peer.state {
+            sync_peer.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
         }
     }
 
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, with or without those that are in
     /// flight. `is_far_behind` says whether there is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId, bool) -> bool, is_far_behind: bool) {
-        for (&link, witness) in self.witnesses.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
+        for (&link, sync_peer) in self.sync_peers.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
             // Late stamps are always in flight. They could hide a miss the first time, but after that they are only news.
-            witness.state = if has_claims(link, witness.state != State::Done) { State::Compared } else { State::Done };
+            sync_peer.state =
+                if has_claims(link, sync_peer.state != State::Done) { State::Compared } else { State::Done };
         }
         if self.has_heard && !is_far_behind {
-            let are_good = self.witnesses.values().all(|it| now - it.answered_at <= WORD_LIFE + it.took);
-            self.is_caught_up |= self.are_done() && are_good || now >= self.patient_until;
+            let are_good = self.sync_peers.values().all(|it| now - it.answered_at <= WORD_LIFE + it.took);
+            self.is_caught_up |= self.are_done() && are_good || now >= self.times_out_at;
             if self.is_caught_up && self.are_done() {
                 self.settle();
             }
         }
     }
 
-    /// There is nothing left to doubt.
+    /// There is nothing left to verify.
     pub fn settle(&mut self) {
         self.returned_at = None;
-        self.witnesses.clear();
+        self.sync_peers.clear();
     }
 
     fn are_done(&self) -> bool {
-        let is_done = |witness: &Witness| witness.state == State::Done;
-        !self.witnesses.is_empty() && self.witnesses.values().all(is_done) && self.debts.is_empty()
+        let is_done = |sync_peer: &SyncPeer| sync_peer.state == State::Done;
+        !self.sync_peers.is_empty() && self.sync_peers.values().all(is_done) && self.debts.is_empty()
     }
 
     fn postpone(&mut self, until: Instant) {
-        self.witnesses.values_mut().for_each(|witness| witness.state = State::Due(until));
+        self.sync_peers.values_mut().for_each(|sync_peer| sync_peer.state = State::Due(until));
     }
 }
 

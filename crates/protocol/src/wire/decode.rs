@@ -9,9 +9,9 @@ use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use super::bits::{BitReader, LENGTH_BITS};
 use super::{
-    ADDRESSES_MAX, Announcement, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX, Message,
-    Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report, SHORT_IDS_MAX,
-    Selection, SliceFingerprint, Strain, TRANSACTIONS_MAX, VERSIONS, WireError, form, tag,
+    ADDRESSES_MAX, Announcement, Backpressure, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX,
+    Message, Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report,
+    SHORT_IDS_MAX, Selection, SliceFingerprint, TRANSACTIONS_MAX, VERSIONS, WireError, form, tag,
 };
 use crate::{Address, Salt, ShortId, SliceRange};
 
@@ -71,9 +71,9 @@ impl Reader {
             tag::SUBSCRIBE => Message::Subscribe { insists: self.byte()? != 0 },
             tag::UNSUBSCRIBE => Message::Unsubscribe,
             tag::KEEP_ALIVE => Message::KeepAlive,
-            tag::STRAIN => {
-                Message::Strain(self.byte().map(|it| Strain { is_behind: it & 1 != 0, sees_overload: it & 2 != 0 })?)
-            }
+            tag::BACKPRESSURE => Message::Backpressure(
+                self.byte().map(|it| Backpressure { is_behind: it & 1 != 0, sees_overload: it & 2 != 0 })?,
+            ),
             tag::ANNOUNCE => self.announcement(None)?,
             tag::ANNOUNCE_WITH_RECEIPT => self.receipt().and_then(|receipt| self.announcement(Some(receipt)))?,
             tag::REQUEST => Message::Request { announcement: self.half_word()?, selection: self.selection()? },
@@ -112,7 +112,7 @@ impl Reader {
         let network = self.text(length, "network name", |name| name.parse().ok())?;
         let lifetime = Lifetime { ttl_ms: self.number()?, max_clock_error_ms: self.number()? };
         let [flags, bits] = self.array()?;
-        let [listens, wants_addresses, is_visit, advertises, insists] = [1, 2, 4, 8, 16].map(|flag| flags & flag != 0);
+        let [listens, wants_addresses, is_feeler, advertises, insists] = [1, 2, 4, 8, 16].map(|flag| flags & flag != 0);
         require(Naming::BITS.contains(&bits), "width of short IDs")?;
         let (naming, fingerprint_salt) = (Naming { salt: self.salt()?, bits }, self.salt()?);
         let advertised = advertises.then(|| self.address()).transpose()?;
@@ -125,7 +125,7 @@ impl Reader {
             naming,
             fingerprint_salt,
             wants_addresses,
-            is_visit,
+            is_feeler,
             insists,
             advertised,
         })
@@ -220,7 +220,7 @@ impl Reader {
 
     fn echo(&mut self) -> Result<Echo> {
         let unix_ms = self.number()?;
-        let report = Report { places_taken: self.byte()? };
+        let report = Report { slots_taken: self.byte()? };
         Ok(Echo { unix_ms, report, zones: self.until_end(Probe::ZONES_MAX, Self::parts)? })
     }
 

@@ -85,7 +85,7 @@ trait Writer {
             Message::Subscribe { insists } => self.bytes(&[tag::SUBSCRIBE, u8::from(*insists)]),
             Message::Unsubscribe => self.byte(tag::UNSUBSCRIBE),
             Message::KeepAlive => self.byte(tag::KEEP_ALIVE),
-            Message::Strain(it) => self.bytes(&[tag::STRAIN, u8::from(it.is_behind) | u8::from(it.sees_overload) << 1]),
+            Message::Backpressure(it) => self.bytes(&[tag::BACKPRESSURE, it.flags()]),
             Message::Announce(announcement) => self.announcement(announcement),
             Message::Request { announcement, selection } => {
                 self.byte(tag::REQUEST);
@@ -143,7 +143,7 @@ trait Writer {
         self.text(hello.network.as_str());
         self.number(hello.lifetime.ttl_ms);
         self.number(hello.lifetime.max_clock_error_ms);
-        let flags = [hello.listens, hello.wants_addresses, hello.is_visit, hello.advertised.is_some(), hello.insists];
+        let flags = [hello.listens, hello.wants_addresses, hello.is_feeler, hello.advertised.is_some(), hello.insists];
         self.bytes(&[flags.into_iter().rfold(0, |byte, flag| byte << 1 | u8::from(flag)), hello.naming.bits]);
         self.salt(&hello.naming.salt);
         self.salt(&hello.fingerprint_salt);
@@ -216,7 +216,7 @@ trait Writer {
     fn echo(&mut self, Echo { unix_ms, report, zones }: &Echo) {
         self.byte(tag::ECHO);
         self.number(*unix_ms);
-        self.byte(report.places_taken);
+        self.byte(report.slots_taken);
         zones.iter().for_each(|parts| self.parts(parts));
     }
 

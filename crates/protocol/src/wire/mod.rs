@@ -47,7 +47,7 @@ pub enum Message {
     Unknown { kind: u8, size: usize },
 
     /// Pass on to me all that the flood brings you. If I listen, I will do the same for you. A node that has found no
-    /// peer with a free place `insists`.
+    /// peer with a free slot `insists`.
     Subscribe { insists: bool },
     /// That is over, or is refused. Either end may say so.
     Unsubscribe,
@@ -79,8 +79,8 @@ pub enum Message {
     /// That was all for the oldest open pull, and this is how each of its slices went.
     PullEnd(Vec<Outcome>),
 
-    /// This is how I am keeping up from now on. Until it says otherwise, a peer is under no strain.
-    Strain(Strain),
+    /// This is how I am keeping up from now on. Until it says otherwise, a peer signals no backpressure.
+    Backpressure(Backpressure),
 }
 
 /// The terms of a link.
@@ -103,7 +103,7 @@ pub struct Hello {
     /// The dialler would like to hear of other listeners.
     pub wants_addresses: bool,
     /// The dialler wants no link.
-    pub is_visit: bool,
+    pub is_feeler: bool,
     /// The dialler would have a full listener displace somebody for it.
     pub insists: bool,
     /// Where the dialler listens. 0.0.0.0 or `::` stands for the IP address that it has dialled from.
@@ -140,11 +140,17 @@ impl Features {
 
 /// What a node says of the load.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Strain {
+pub struct Backpressure {
     /// It cannot keep up with the flood.
     pub is_behind: bool,
     /// It cannot, or many of the nodes that have dialled it cannot.
     pub sees_overload: bool,
+}
+
+impl Backpressure {
+    fn flags(self) -> u8 {
+        u8::from(self.is_behind) | u8::from(self.sees_overload) << 1
+    }
 }
 
 /// Transactions, by short ID.
@@ -213,7 +219,7 @@ mod tag {
     pub const OFFER: u8 = 18;
     pub const PULL: u8 = 19;
     pub const PULL_END: u8 = 20;
-    pub const STRAIN: u8 = 21;
+    pub const BACKPRESSURE: u8 = 21;
     pub const DIAL_BACK: u8 = 22;
     pub const REANNOUNCE: u8 = 23;
 }
@@ -233,7 +239,7 @@ impl Message {
     /// What its bytes count as, the transactions in it aside.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } | Self::Strain(_) => Traffic::Control,
+            Self::Hello(_) | Self::OldHello(_) | Self::Unknown { .. } | Self::Backpressure(_) => Traffic::Control,
             Self::Subscribe { .. } | Self::Unsubscribe | Self::KeepAlive | Self::Ack { .. } => Traffic::Control,
             Self::Addresses(_) | Self::DialBack(_) => Traffic::Addresses,
             Self::Announce(_) => Traffic::Announcements,

@@ -32,13 +32,13 @@ pub struct Echo {
 /// How a node is doing, by its own word.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Report {
-    /// How many of its places for downstream peers are taken, up to [`Self::NO_PLACES`].
-    pub places_taken: u8,
+    /// How many of its slots for downstream peers are taken, up to [`Self::NO_SLOTS`].
+    pub slots_taken: u8,
 }
 
 impl Report {
     /// Said by a node that would take no downstream peer.
-    pub const NO_PLACES: u8 = u8::MAX;
+    pub const NO_SLOTS: u8 = u8::MAX;
 }
 
 /// A range that is to be compared, and how.

@@ -7,13 +7,13 @@
 pub struct Selection(pub Vec<u8>);
 
 impl Selection {
-    /// The members at these places, which are in ascending order, of a list of so many.
-    pub fn of_places(places: &[u16], count: usize) -> Self {
-        if places.len() == count {
+    /// The members at these indices, which are in ascending order, of a list of so many.
+    pub fn of_indices(indices: &[u16], count: usize) -> Self {
+        if indices.len() == count {
             return Self(Vec::new());
         }
-        let mut bytes = vec![0; places.last().map_or(1, |&last| usize::from(last) / 8 + 1)];
-        places.iter().for_each(|&at| bytes[usize::from(at) / 8] |= 1 << (at % 8));
+        let mut bytes = vec![0; indices.last().map_or(1, |&last| usize::from(last) / 8 + 1)];
+        indices.iter().for_each(|&at| bytes[usize::from(at) / 8] |= 1 << (at % 8));
         Self(bytes)
     }
 

@@ -26,7 +26,7 @@ fn link_examples() -> Vec<(Message, String)> {
         naming: Naming { salt: SALT, bits: 20 },
         fingerprint_salt: SALT,
         wants_addresses: true,
-        is_visit: false,
+        is_feeler: false,
         insists: true,
         advertised: Some(addresses[0].clone()),
     };
@@ -49,7 +49,7 @@ fn flood_examples() -> Vec<(Message, String)> {
         (Message::Unsubscribe, "03".into()),
         (Message::KeepAlive, "04".into()),
         (Message::DialBack("192.0.2.1:7400".parse().unwrap()), "16 fe c0000201 e81c".into()),
-        (Message::Strain(Strain { is_behind: false, sees_overload: true }), "15 02".into()),
+        (Message::Backpressure(Backpressure { is_behind: false, sees_overload: true }), "15 02".into()),
         (announce(None), format!("05 {announced}")),
         (announce(Some(receipt)), format!("06 0201 {announced}")),
         (Message::Request { announcement: 0x0304, selection: Selection(vec![5]) }, "07 0403 05".into()),
@@ -70,7 +70,7 @@ fn repair_examples() -> Vec<(Message, String)> {
     let slice = SliceFingerprint { whole, sample: 0x0102, is_in_flight: true };
     let ranges = Parts::Ranges(vec![whole, Fingerprint::default()]);
     let slices = Parts::Slices(vec![slice, SliceFingerprint::default()]);
-    let report = Report { places_taken: 3 };
+    let report = Report { slots_taken: 3 };
     let held = vec![
         Held { slice: Slice(16), description: Description::Sketch(vec![3, 4]) },
         Held {
@@ -228,8 +228,8 @@ proptest! {
 
     #[test]
     fn a_selection_picks_what_was_picked(picks in prop::collection::vec(prop::bool::weighted(0.8), 1..40)) {
-        let places: Vec<_> = (0..picks.len() as u16).filter(|&at| picks[usize::from(at)]).collect();
-        let picked: Vec<_> = Selection::of_places(&places, picks.len()).apply(0..picks.len() as u16).collect();
-        prop_assert_eq!(picked, places);
+        let indices: Vec<_> = (0..picks.len() as u16).filter(|&at| picks[usize::from(at)]).collect();
+        let picked: Vec<_> = Selection::of_indices(&indices, picks.len()).apply(0..picks.len() as u16).collect();
+        prop_assert_eq!(picked, indices);
     }
 }

@@ -5,17 +5,17 @@ use tidewire_protocol::wire::{Announcement, Fingerprint, Naming, Outcome, Reason
 use tidewire_protocol::{CloseReason, Config, Message};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::meddlers::{Kept, naming_in, never_announce};
+use crate::interceptors::{Kept, naming_in, never_announce};
 use crate::network::Network;
 use crate::*;
 
-/// Narrower than usual only so that twins are quick to grind.
+/// Narrower than usual only so that collisions are quick to grind.
 const BITS: u8 = 14;
 const STEP: Duration = milliseconds(10);
 /// From prompt to just short of losing the request.
 const STALLS: [Duration; 4] = [Duration::ZERO, milliseconds(400), milliseconds(900), milliseconds(2800)];
 
-/// She announces the payment's short ID first, answers with a twin, and announces it again in the same packet.
+/// She announces the payment's short ID first, answers with a collision, and announces it again in the same packet.
 struct Censor {
     network: Network,
     /// What Bob has told her in his greeting.
@@ -23,8 +23,8 @@ struct Censor {
     /// Those of his that she has yet to answer.
     requests: Kept,
     payment: Transaction,
-    twin: Transaction,
-    /// Whether her checksums are the payment's, which has Bob ask again, or the twin's, which leaves him content.
+    collision: Transaction,
+    /// Whether her checksums are the payment's, which has Bob ask again, or the collision's, which leaves him content.
     admits_collision: bool,
     /// How long she sits on each request, and how long she has on this one.
     stall: Duration,
@@ -41,13 +41,13 @@ impl Censor {
         network.make_puppet(MALLORY);
         let requests = network.overhear(BOB, |to, message| to == MALLORY && matches!(message, Message::Request { .. }));
         let (naming, payment) = (naming_in(&greetings), network.transaction());
-        let twin = grind(naming, &payment, payment.id().created_ms);
+        let collision = grind(naming, &payment, payment.id().created_ms);
         let (stall, stalled) = Default::default();
-        Self { network, naming, requests, payment, twin, admits_collision: true, stall, stalled }
+        Self { network, naming, requests, payment, collision, admits_collision: true, stall, stalled }
     }
 
     fn announce(&mut self) {
-        let checksum = self.naming.long_id(if self.admits_collision { self.payment.id() } else { self.twin.id() });
+        let checksum = self.naming.long_id(if self.admits_collision { self.payment.id() } else { self.collision.id() });
         let short_ids = vec![self.naming.short_id(self.payment.id())];
         self.network.forge(MALLORY, BOB, Message::Announce(Announcement { short_ids, checksum, receipt: None }));
     }
@@ -64,7 +64,7 @@ impl Censor {
             self.stalled += if self.requests.borrow().is_empty() { Duration::ZERO } else { STEP };
             if self.stalled > self.stall && self.requests.borrow_mut().pop_front().is_some() {
                 self.stalled = Duration::ZERO;
-                let (reason, transactions) = (Reason::Requested { is_last: true }, vec![self.twin.clone()]);
+                let (reason, transactions) = (Reason::Requested { is_last: true }, vec![self.collision.clone()]);
                 self.network.forge(MALLORY, BOB, Message::Bodies { reason, transactions });
                 self.announce();
             }
@@ -76,18 +76,18 @@ impl Censor {
 /// A transaction with this stamp, and the tag of another.
 fn grind(naming: Naming, target: &Transaction, created_ms: u64) -> Transaction {
     let mut tries = (0u64..).map(|nonce| Transaction::new(created_ms, &[], &nonce.to_le_bytes()).unwrap());
-    tries.find(|twin| naming.short_id(twin.id()).tag == naming.short_id(target.id()).tag).unwrap()
+    tries.find(|collision| naming.short_id(collision.id()).tag == naming.short_id(target.id()).tag).unwrap()
 }
 
 #[test]
-fn a_claim_that_is_renewed_with_a_twin_does_not_keep_a_payment_from_a_node() {
+fn a_claim_that_is_renewed_with_a_collision_does_not_keep_a_payment_from_a_node() {
     // She may strike at any moment between two probes.
     let cases = (0..4000).step_by(250).flat_map(|wait_ms| STALLS.map(|stall| (wait_ms, stall)));
     for ((wait_ms, stall), admits_collision) in cases.flat_map(|case| [(case, true), (case, false)]) {
         let mut censor = Censor { stall, admits_collision, ..Censor::after(seconds(10) + milliseconds(wait_ms)) };
         censor.strike();
         censor.run_for(seconds(10));
-        assert!(censor.network.holds(BOB, &censor.twin), "she was not asked first");
+        assert!(censor.network.holds(BOB, &censor.collision), "she was not asked first");
         assert!(censor.network.holds(BOB, &censor.payment), "not in 10 s, after {wait_ms} ms and with {stall:?}");
     }
 }
@@ -118,20 +118,20 @@ fn censor_a_parent(stall: Duration) {
 #[test]
 fn a_body_from_a_slice_with_the_same_low_bits_is_not_the_one_requested() {
     let mut censor = Censor::after(seconds(10));
-    censor.twin = grind(censor.naming, &censor.payment, censor.payment.id().created_ms + (Slice::MS << 32));
+    censor.collision = grind(censor.naming, &censor.payment, censor.payment.id().created_ms + (Slice::MS << 32));
     censor.strike();
     censor.run_for(milliseconds(500));
     assert_eq!(censor.network.close_reasons(BOB), [CloseReason::Violation("transactions that were not requested")]);
 }
 
 #[test]
-fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_patience_in_all() {
+fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_timeout_in_all() {
     for count in [1, 8] {
         let mut network = Network::line(2);
         let stranger = Config { discovers: false, upstream: 0, ..Config::default() };
         let strangers: Vec<_> = (0..count).map(|_| network.join(stranger.clone(), &[BOB])).collect();
         network.run_for(seconds(5));
-        network.meddle(ALICE, never_announce);
+        network.intercept(ALICE, never_announce);
         let pulls = network.overhear(BOB, |to, message| to != ALICE && matches!(message, Message::Pull(_)));
         let payment = network.transaction();
         network.accept(ALICE, &payment);

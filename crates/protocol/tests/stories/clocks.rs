@@ -1,7 +1,7 @@
 use tidewire_protocol::{Busy, Config, Event, MemoryPool, Pool, Verdict};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::meddlers::withhold_bodies;
+use crate::interceptors::withhold_bodies;
 use crate::network::Network;
 use crate::*;
 
@@ -79,7 +79,7 @@ fn a_node_whose_clock_is_ahead_is_not_ready_before_it_has_caught_up() {
     network.restart(BOB);
     network.load(&[ALICE], 1000, seconds(10));
     network.run_for(seconds(30));
-    network.meddle(ALICE, withhold_bodies);
+    network.intercept(ALICE, withhold_bodies);
     network.heal();
     network.run_for(seconds(8));
     assert!(network.pool(BOB).admitted().is_empty());

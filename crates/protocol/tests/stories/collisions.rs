@@ -4,7 +4,7 @@ use std::rc::Rc;
 use tidewire_protocol::{Event, Key, Message, Pool, Salt, Traffic};
 use tidewire_transaction::{Transaction, TransactionId};
 
-use crate::meddlers::{never_announce, never_pull};
+use crate::interceptors::{never_announce, never_pull};
 use crate::network::Network;
 use crate::*;
 
@@ -19,16 +19,16 @@ fn grind(created_ms: u64, name: impl Fn(&TransactionId) -> u32) -> [Transaction;
 fn transactions_ground_to_collide_under_a_known_announcement_salt_both_arrive() {
     let mut network = Network::line(2);
     let naming = network.learn_naming(BOB);
-    let twins = grind(network.now_ms(), |id| naming.short_id(id).tag);
-    network.accept(BOB, &twins[0]);
-    network.accept(ALICE, &twins[1]);
+    let collisions = grind(network.now_ms(), |id| naming.short_id(id).tag);
+    network.accept(BOB, &collisions[0]);
+    network.accept(ALICE, &collisions[1]);
     network.run_for(seconds(1));
-    network.assert_everywhere(&twins);
+    network.assert_everywhere(&collisions);
     assert_eq!((network.events(BOB, Event::Collision), network.events(BOB, Event::Pull)), (1, 0));
 }
 
 #[test]
-fn a_peer_that_repeats_a_short_id_is_asked_for_the_twin_at_once() {
+fn a_peer_that_repeats_a_short_id_is_asked_for_the_collision_at_once() {
     let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.short_id_bits = 8);
     let transactions = network.load(&[ALICE], 2000, seconds(1));
     network.run_for(milliseconds(400));
@@ -45,7 +45,7 @@ fn transactions_ground_to_collide_under_a_known_sketch_salt_both_arrive() {
         let salts = Rc::new([Cell::new(None::<Salt>), Cell::new(None)]);
         for node in [ALICE, BOB] {
             let ear = salts.clone();
-            network.meddle(node, move |to, message| {
+            network.intercept(node, move |to, message| {
                 if let Message::Pull(pull) = &message {
                     ear[node].set(ear[node].get().or(Some(pull.salt)));
                 }
@@ -86,7 +86,7 @@ fn what_joins_a_stuffed_slice_floods_though_every_short_id_in_it_is_taken() {
     }
     [ALICE, BOB].into_iter().for_each(|node| network.restart(node));
     network.run_for(seconds(3));
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_pull));
+    [ALICE, BOB].into_iter().for_each(|node| network.intercept(node, never_pull));
     let added = network.load_with(&[ALICE, BOB], 50, seconds(1), |network| network.stamped(created_ms, &[]));
     network.run_for(milliseconds(500));
     network.assert_everywhere(&added);
@@ -95,7 +95,7 @@ fn what_joins_a_stuffed_slice_floods_though_every_short_id_in_it_is_taken() {
 #[test]
 fn the_flood_misses_nothing_of_a_slice_that_is_being_stuffed() {
     let mut network = Network::line(4);
-    (0..4).for_each(|node| network.meddle(node, never_pull));
+    (0..4).for_each(|node| network.intercept(node, never_pull));
     let created_ms = network.now_ms();
     let mut stuff = |duration| network.load_with(&[0, 3], 10_000, duration, |it| it.stamped(created_ms, &[]));
     let (_, stuffing) = (stuff(seconds(1)), stuff(seconds(2)));
@@ -107,34 +107,34 @@ fn the_flood_misses_nothing_of_a_slice_that_is_being_stuffed() {
 fn a_checksum_finds_the_one_false_match_in_a_long_announcement() {
     let mut network = Network::line(3);
     let naming = network.learn_naming(CAROL);
-    network.meddle(CAROL, never_announce);
-    let twins = grind(network.now_ms(), |id| naming.short_id(id).tag);
+    network.intercept(CAROL, never_announce);
+    let collisions = grind(network.now_ms(), |id| naming.short_id(id).tag);
     let mut transactions: Vec<_> = (0..100).map(|_| network.transaction()).collect();
-    transactions.iter().chain([&twins[0]]).for_each(|transaction| network.accept(CAROL, transaction));
-    transactions.push(twins[1].clone());
+    transactions.iter().chain([&collisions[0]]).for_each(|transaction| network.accept(CAROL, transaction));
+    transactions.push(collisions[1].clone());
     transactions.iter().for_each(|transaction| network.accept(ALICE, transaction));
     network.run_for(seconds(1));
-    assert_eq!(network.fetched(CAROL), twins[1].size() as u64);
-    assert!(network.holds(CAROL, &twins[1]) && network.events(CAROL, Event::Pull) == 0);
+    assert_eq!(network.fetched(CAROL), collisions[1].size() as u64);
+    assert!(network.holds(CAROL, &collisions[1]) && network.events(CAROL, Event::Pull) == 0);
 }
 
 #[test]
 fn several_false_matches_in_one_announcement_need_no_repair() {
     let mut network = Network::new(&[&[], &[ALICE], &[BOB]], |_, config| config.discovers = false);
     let naming = network.learn_naming(CAROL);
-    network.meddle(CAROL, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
+    network.intercept(CAROL, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
     let pairs = [0, 1, 2].map(|age_ms| grind(network.now_ms() - age_ms, |id| naming.short_id(id).tag));
     pairs.iter().for_each(|[hers, _]| network.accept(CAROL, hers));
-    pairs.iter().for_each(|[_, twin]| network.accept(ALICE, twin));
+    pairs.iter().for_each(|[_, collision]| network.accept(ALICE, collision));
     network.run_for(seconds(1));
-    assert!(pairs.iter().all(|[_, twin]| network.holds(CAROL, twin)));
+    assert!(pairs.iter().all(|[_, collision]| network.holds(CAROL, collision)));
     assert_eq!((network.events(CAROL, Event::CollisionUnsolved), network.duplicates()), (1, 0));
 }
 
 #[test]
 fn false_checksums_hide_nothing_and_have_nothing_fetched_twice() {
     let mut network = Network::line(3);
-    network.meddle(BOB, |_, mut message| {
+    network.intercept(BOB, |_, mut message| {
         if let Message::Announce(announcement) = &mut message {
             announcement.checksum ^= 1;
         }

@@ -3,7 +3,7 @@
 use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{CloseReason, Config, Event, Message, Room, Traffic};
 
-use crate::meddlers::never_pull;
+use crate::interceptors::never_pull;
 use crate::network::{Network, ONE_WAY};
 use crate::*;
 
@@ -26,7 +26,7 @@ fn a_node_that_only_dials_is_pushed_everything_and_asks_for_nothing() {
 #[test]
 fn a_burst_beyond_the_credit_is_announced_and_needs_no_repair() {
     let mut network = network_with_follower();
-    network.meddle(CAROL, never_pull);
+    network.intercept(CAROL, never_pull);
     let burst: Vec<_> = (0..5000).map(|_| network.transaction()).collect();
     burst.iter().for_each(|transaction| network.accept(BOB, transaction));
     network.run_for(seconds(1));
@@ -68,7 +68,7 @@ fn a_peer_that_pushes_without_credit_loses_its_link() {
 fn a_peer_whose_pushes_are_duplicates_has_to_announce_and_nothing_is_lost() {
     let mut network = Network::line(1);
     let wallet = network.join(Config::default(), &[ALICE]);
-    network.meddle(ALICE, |to, message| never_pull(to, message).filter(|it| !matches!(it, Message::Announce(_))));
+    network.intercept(ALICE, |to, message| never_pull(to, message).filter(|it| !matches!(it, Message::Announce(_))));
     network.run_for(seconds(1));
     // Its clients submit nine in ten to Alice as well.
     let mut count = 0;

@@ -38,7 +38,7 @@ fn chain_of_referrals(length: usize) -> (Network, usize) {
     let mut network = Network::new(&vec![&[][..]; last + 1], |node, config| config.max_inbound = (node == last).into());
     for node in 0..last {
         let next = Message::Addresses(vec![address_of(FULL_SEEDS.max(node + 1))]);
-        network.meddle(node, move |_, it| Some(if matches!(it, Message::Addresses(_)) { next.clone() } else { it }));
+        network.intercept(node, move |_, it| Some(if matches!(it, Message::Addresses(_)) { next.clone() } else { it }));
     }
     let node = network.join(Config { outbound: 1, ..Config::default() }, &Vec::from_iter(0..FULL_SEEDS));
     network.run_for(seconds(10));
@@ -119,7 +119,7 @@ fn a_public_peer_cannot_send_a_node_into_private_networks() {
     let named = ["127.0.0.1:22", "10.0.0.1:1", "[fd00::1]:1", "localhost:1", "0.0.0.0:1", "224.0.0.1:1", "8.8.8.8:1"];
     let named: Vec<Address> = named.iter().map(|text| text.parse().unwrap()).collect();
     let lie = Message::Addresses(named.clone());
-    network.meddle(ALICE, move |_, it| Some(if matches!(it, Message::Addresses(_)) { lie.clone() } else { it }));
+    network.intercept(ALICE, move |_, it| Some(if matches!(it, Message::Addresses(_)) { lie.clone() } else { it }));
     network.join(Config::default(), &[ALICE]);
     network.run_for(seconds(1));
     assert_eq!(known(&network, BOB), [address_of(ALICE), named[6].clone()].into());
@@ -129,7 +129,7 @@ fn a_public_peer_cannot_send_a_node_into_private_networks() {
 fn invented_addresses_fill_only_their_inventors_quota_and_go_no_further() {
     let mut network = from_one_seed(4, |_, config| config.outbound = 8);
     let mut invented = (0..).map(|it: u32| format!("{}.{}.0.1:1", 20 + it / 256 % 70, it % 256).parse().unwrap());
-    network.meddle(MALLORY, move |to, message| match message {
+    network.intercept(MALLORY, move |to, message| match message {
         Message::Addresses(_) if to >= 4 => Some(Message::Addresses(invented.by_ref().take(32).collect())),
         other => Some(other),
     });

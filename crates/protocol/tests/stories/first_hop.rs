@@ -3,7 +3,7 @@
 use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Config, Event, Room, Traffic};
 
-use crate::meddlers::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
+use crate::interceptors::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -18,7 +18,7 @@ fn network_with_submitter() -> (Network, usize) {
 /// The same, where all have only these features.
 fn network_with(features: Features) -> (Network, usize) {
     let mut network = Network::mesh(4, |_, config| config.features = features);
-    (0..4).for_each(|node| network.meddle(node, never_pull));
+    (0..4).for_each(|node| network.intercept(node, never_pull));
     let submitter = network.join(Config { features, ..Config::default() }, &[0, 1, 2, 3]);
     network.run_for(seconds(5));
     (network, submitter)
@@ -27,7 +27,7 @@ fn network_with(features: Features) -> (Network, usize) {
 /// The same, where the listeners do pull. A submission is rebroadcast for only a few seconds, and then left to that.
 fn network_with_repair() -> (Network, usize) {
     let (mut network, submitter) = network_with_submitter();
-    (0..4).for_each(|node| network.meddle(node, behave));
+    (0..4).for_each(|node| network.intercept(node, behave));
     (network, submitter)
 }
 
@@ -59,7 +59,7 @@ fn a_node_that_reads_every_request_too_late_still_gets_its_submissions_out() {
 #[test]
 fn a_submission_whose_links_die_after_the_requests_still_gets_out() {
     let (mut network, submitter) = network_with(NO_PUSH);
-    (0..4).for_each(|node| network.meddle(node, behave));
+    (0..4).for_each(|node| network.intercept(node, behave));
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
     network.run_for(milliseconds(75));
@@ -77,10 +77,10 @@ fn a_submission_that_its_requesters_give_up_on_goes_to_another_peer() {
     (0..4).for_each(|node| network.deafen(node));
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
-    let latecomer = network.join(Config { listens: true, ..Config::default() }, &[]);
-    network.introduce(submitter, latecomer);
+    let late_arrival = network.join(Config { listens: true, ..Config::default() }, &[]);
+    network.introduce(submitter, late_arrival);
     network.run_for(seconds(15));
-    assert!(network.holds(latecomer, &transaction));
+    assert!(network.holds(late_arrival, &transaction));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_slow_node_whose_bodies_reach_only_one_peer_gets_everything_out() {
     let (mut network, submitter) = network_with_repair();
     network.starve(submitter, seconds(1));
     let mut accepted = network.offer(submitter, 100, seconds(10));
-    network.meddle(submitter, |to, message| if to == ALICE { Some(message) } else { withhold_bodies(to, message) });
+    network.intercept(submitter, |to, message| if to == ALICE { Some(message) } else { withhold_bodies(to, message) });
     accepted.extend(network.offer(submitter, 100, seconds(20)));
     network.run_for(seconds(60));
     network.assert_everywhere(&accepted);
@@ -106,7 +106,7 @@ fn a_submission_that_a_peer_has_sent_a_receipt_for_is_let_go() {
 }
 
 #[test]
-fn but_not_while_its_parcel_has_yet_to_leave() {
+fn but_not_while_its_body_batch_has_yet_to_leave() {
     let (mut network, submitter) = network_with_submitter();
     (0..4).for_each(|node| network.deafen(node));
     let transaction = network.transaction();
@@ -123,11 +123,11 @@ fn a_backlog_that_no_announcement_told_of_is_pulled_with_no_body_sent_twice() {
     let (mut network, submitter) = network_with_repair();
     network.restart(submitter);
     let backlog: Vec<_> = (0..33_000).map(|_| network.transaction()).collect();
-    network.meddle(submitter, never_announce);
+    network.intercept(submitter, never_announce);
     backlog.iter().for_each(|transaction| network.accept(submitter, transaction));
     network.run_for(seconds(10));
     network.assert_everywhere(&backlog);
-    network.assert_no_duplicates_but_twins();
+    network.assert_no_duplicates_but_collisions();
     assert_eq!(network.status(submitter).unbroadcast, 0);
 }
 
@@ -144,7 +144,7 @@ fn a_submission_that_was_no_news_is_neither_sent_nor_announced_again() {
 #[test]
 fn peers_that_never_answer_are_told_only_a_few_times() {
     let (mut network, submitter) = network_with_submitter();
-    (0..4).for_each(|node| network.meddle(node, stay_mute));
+    (0..4).for_each(|node| network.intercept(node, stay_mute));
     let transaction = network.transaction();
     network.accept(submitter, &transaction);
     network.run_for(seconds(90));

@@ -1,6 +1,6 @@
 use tidewire_protocol::{CloseReason, Config, Event, Message, Traffic};
 
-use crate::meddlers::{never_pull, withhold_bodies};
+use crate::interceptors::{never_pull, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -23,7 +23,7 @@ fn four_times_the_links_cost_almost_nothing_more() {
         let transactions = network.load(&[0, 5, 10, 15, 20], 4000, seconds(4));
         network.run_for(seconds(2));
         network.assert_everywhere(&transactions);
-        network.assert_no_duplicates_but_twins();
+        network.assert_no_duplicates_but_collisions();
         (network.overhead() - before) as f64 / (24 * transactions.len()) as f64
     };
     let (few, many) = (overhead(5), overhead(20));
@@ -33,7 +33,7 @@ fn four_times_the_links_cost_almost_nothing_more() {
 #[test]
 fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
     let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[], &[]], |_, _| {});
-    network.meddle(MALLORY, withhold_bodies);
+    network.intercept(MALLORY, withhold_bodies);
     let transaction = network.transaction();
     network.accept(MALLORY, &transaction);
     network.run_for(milliseconds(200));
@@ -66,7 +66,7 @@ fn the_flood_finds_a_way_up_from_nodes_that_joined_later() {
 fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
     let mut network = Network::line(2);
     let extra = network.transaction();
-    network.meddle(ALICE, move |_, mut message| {
+    network.intercept(ALICE, move |_, mut message| {
         if let Message::Bodies { transactions, .. } = &mut message {
             transactions.push(extra.clone());
         }
@@ -82,7 +82,7 @@ fn a_peer_that_pushes_unrequested_bodies_loses_its_link() {
 fn a_link_between_listeners_carries_the_flood_up_as_well_as_down_and_nothing_back() {
     for (origin, far_end) in [(ALICE, MALLORY), (MALLORY, ALICE)] {
         let mut network = Network::line(4);
-        (0..4).for_each(|node| network.meddle(node, never_pull));
+        (0..4).for_each(|node| network.intercept(node, never_pull));
         let transactions = network.load(&[origin], 500, seconds(2));
         network.run_for(seconds(1));
         assert!(network.holds_all(far_end, &transactions));
@@ -96,7 +96,7 @@ fn a_rewind_covers_what_came_in_the_last_two_seconds_whatever_its_stamp() {
     let late = |network: &mut Network| network.stamped(network.now_ms() - 60_000, &[]);
     let transactions = network.load_with(&[ALICE], 100, seconds(4), late);
     let newcomer = network.join(Config::default(), &[BOB]);
-    network.meddle(newcomer, never_pull);
+    network.intercept(newcomer, never_pull);
     network.run_for(seconds(1));
     assert!(network.holds_all(newcomer, &transactions[260..]));
     assert!(!transactions[..180].iter().any(|transaction| network.holds(newcomer, transaction)));

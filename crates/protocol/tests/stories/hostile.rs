@@ -4,7 +4,7 @@ use tidewire_protocol::wire::{
 use tidewire_protocol::{CloseReason, Config, Event, Message, ShortId, SliceRange, Traffic};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::meddlers::{Kept, behave, is_delivery, never_announce, pull_everything};
+use crate::interceptors::{Kept, behave, is_delivery, never_announce, pull_everything};
 use crate::network::{Network, ONE_WAY};
 use crate::*;
 
@@ -14,7 +14,7 @@ fn an_altered_body_is_not_held_and_the_true_one_still_is() {
     let transaction = network.transaction();
     let altered = Transaction::new(transaction.id().created_ms, &[], b"pay Mallory").unwrap();
     let transactions = vec![altered.clone()];
-    network.meddle(MALLORY, move |_, message| match message {
+    network.intercept(MALLORY, move |_, message| match message {
         Message::Bodies { reason, .. } => Some(Message::Bodies { reason, transactions: transactions.clone() }),
         other => Some(other),
     });
@@ -47,11 +47,11 @@ fn a_liar_is_pulled_from_once_a_round_trip_at_most_whether_or_not_it_keeps_comin
 #[test]
 fn a_peer_that_has_often_failed_to_deliver_is_still_repaired_from() {
     let mut network = Network::line(2);
-    network.meddle(ALICE, |to, message| never_announce(to, message).filter(|it| !it.is_backlog()));
+    network.intercept(ALICE, |to, message| never_announce(to, message).filter(|it| !it.is_backlog()));
     let transactions = network.load(&[ALICE], 10, seconds(50));
     assert!(network.events(BOB, Event::Pull) >= 4 && network.fetched(BOB) == 0);
 
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
 }
@@ -181,7 +181,7 @@ fn an_answer_may_come_after_the_asker_has_given_up_but_only_once() {
     network.run_for(seconds(6));
     assert!(network.events(BOB, Event::RequestStalled) > 0);
     let late = answers.borrow().clone();
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     for closed in 0..2 {
         late.iter().for_each(|(_, answer)| network.forge(ALICE, BOB, answer.clone()));
         network.run_for(seconds(1));
@@ -225,7 +225,7 @@ fn peers_that_pull_everything_and_read_nothing_only_delay_a_catch_up() {
 #[test]
 fn old_transactions_spread_without_their_ids_being_sent_back() {
     let mut network = Network::line(3);
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     let old: Vec<_> = (0..60).map(|_| network.stamped(network.now_ms() - 60_000, &[])).collect();
     old.iter().for_each(|transaction| network.accept(ALICE, transaction));
     network.run_for(seconds(10));
@@ -239,7 +239,7 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_only_delays() {
         config.upstream = 1;
         config.batch_interval /= if node == MALLORY { 4 } else { 1 };
     });
-    let parcels = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
+    let body_batches = network.hold_back(MALLORY, |to, message| to == BOB && is_delivery(message), behave);
     network.forge(BOB, MALLORY, Message::Subscribe { insists: true });
     let mut rounds: Vec<Vec<_>> = Vec::new();
     for round in 0..10 {
@@ -247,12 +247,12 @@ fn a_peer_that_is_first_to_announce_and_slow_to_send_only_delays() {
         assert!(round > 0 || !network.holds(BOB, &transactions[0]), "she was not first");
         assert!(round < 2 || network.holds_all(BOB, &rounds[round - 2]), "some are over 3 s late");
         rounds.push(transactions);
-        network.release(MALLORY, &parcels);
+        network.release(MALLORY, &body_batches);
     }
 }
 
 #[test]
-fn a_crowd_that_leaves_parcels_lying_ties_up_little_and_is_closed_but_a_peer_that_reads_is_not() {
+fn a_crowd_that_leaves_body_batches_lying_ties_up_little_and_is_closed_but_a_peer_that_reads_is_not() {
     let mut seeds = [&[ALICE][..]; 32];
     (seeds[ALICE], seeds[BOB]) = (&[BOB], &[]);
     let mut network = Network::new(&seeds, |_, config| config.upstream = 0);

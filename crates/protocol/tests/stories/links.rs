@@ -31,7 +31,7 @@ fn a_peer_with_another_ttl_is_turned_away() {
 #[test]
 fn a_full_listener_keeps_its_senior_peers_and_lets_the_others_take_turns() {
     let mut network = Network::new(&[&[], &[ALICE]], |_, config| config.max_inbound = 2);
-    let latecomers = [CAROL, MALLORY].map(|_| network.join(Config::default(), &[ALICE]));
+    let late_arrivals = [CAROL, MALLORY].map(|_| network.join(Config::default(), &[ALICE]));
     let mut ever_linked = BTreeSet::new();
     for _ in 0..30 {
         network.run_for(seconds(1));
@@ -39,7 +39,7 @@ fn a_full_listener_keeps_its_senior_peers_and_lets_the_others_take_turns() {
         assert!(linked.contains(&BOB) && linked.len() == 2);
         ever_linked.extend(linked);
     }
-    assert!(latecomers.iter().all(|latecomer| ever_linked.contains(latecomer)));
+    assert!(late_arrivals.iter().all(|late_arrival| ever_linked.contains(late_arrival)));
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn whoever_answers_in_the_place_of_a_seed_or_a_pin_is_not_even_greeted() {
     let impostor = PeerAddress { address: address_of(BOB), key: Some(key_of(CAROL)) };
     for policy in [pin([impostor.clone()]), Policy { seeds: vec![impostor], ..Policy::default() }] {
         let mut network = Network::new(&[&[], &[]], |_, _| {});
-        network.meddle(ALICE, |_, message| panic!("{message:?} was sent"));
+        network.intercept(ALICE, |_, message| panic!("{message:?} was sent"));
         decree(&mut network, ALICE, policy);
         assert!(network.status(ALICE).peers.is_empty());
         assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Key(key_of(BOB))));

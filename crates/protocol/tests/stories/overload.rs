@@ -1,7 +1,7 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
-use tidewire_protocol::wire::Strain;
+use tidewire_protocol::wire::Backpressure;
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
@@ -120,7 +120,7 @@ fn a_network_that_is_offered_twice_what_it_carries_turns_clients_away_and_delive
 #[test]
 fn peers_that_all_claim_an_overload_do_not_make_a_node_busy_whose_flood_works() {
     let (mut network, follower) = network_with_follower();
-    let alarm = Message::Strain(Strain { is_behind: true, sees_overload: true });
+    let alarm = Message::Backpressure(Backpressure { is_behind: true, sees_overload: true });
     LISTENERS.into_iter().for_each(|liar| network.forge(liar, follower, alarm.clone()));
     network.load(&[ALICE, follower], 1000, seconds(10));
 }
@@ -131,11 +131,11 @@ fn the_only_holder_of_a_backlog_sends_it_about_once() {
     network.cut_off([ALICE]);
     let backlog = network.load(&[ALICE], 1000, seconds(30));
     network.limit_uplink(ALICE, 300_000);
-    let parcels = network.overhear(ALICE, |_, message| matches!(message, Message::Bodies { .. }));
+    let body_batches = network.overhear(ALICE, |_, message| matches!(message, Message::Bodies { .. }));
     network.heal();
     network.run_for(seconds(30));
     network.assert_everywhere(&backlog);
-    let sent: usize = parcels.take().iter().map(|(_, parcel)| parcel.encoded_size()).sum();
+    let sent: usize = body_batches.take().iter().map(|(_, body_batch)| body_batch.encoded_size()).sum();
     assert!(sent <= 150 * backlog.len(), "{sent} B for a backlog of {} B", 100 * backlog.len());
 }
 

@@ -1,17 +1,17 @@
 use tidewire_protocol::{Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{behave, never_announce};
+use crate::interceptors::{behave, never_announce};
 use crate::network::Network;
 use crate::*;
 
 /// Alice accepts a parent without a word to anyone, and then announces its child.
 fn announce_only_the_child(network: &mut Network) -> [Transaction; 2] {
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     let parent = network.transaction();
     network.accept(ALICE, &parent);
     network.run_for(milliseconds(200));
-    network.meddle(ALICE, behave);
+    network.intercept(ALICE, behave);
     let child = network.child_of(&[&parent]);
     network.accept(ALICE, &child);
     [parent, child]
@@ -19,7 +19,7 @@ fn announce_only_the_child(network: &mut Network) -> [Transaction; 2] {
 
 /// Alice never sends this transaction.
 fn withhold(network: &mut Network, withheld: Transaction) {
-    network.meddle(ALICE, move |_, mut message| {
+    network.intercept(ALICE, move |_, mut message| {
         if let Message::Bodies { transactions, .. } = &mut message {
             transactions.retain(|transaction| *transaction != withheld);
         }

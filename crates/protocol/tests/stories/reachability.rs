@@ -41,10 +41,10 @@ fn the_verdict_follows_the_firewall() {
     let mut network = bob_advertises(Some(address_of(BOB)), true);
     network.run_for(seconds(10));
     let astray = Message::DialBack("192.0.2.1:7400".parse().unwrap());
-    network.meddle(BOB, move |_, it| Some(if matches!(it, Message::DialBack(_)) { astray.clone() } else { it }));
+    network.intercept(BOB, move |_, it| Some(if matches!(it, Message::DialBack(_)) { astray.clone() } else { it }));
     network.run_for(seconds(90));
     assert_eq!(network.status(BOB).is_reachable, Some(false));
-    network.meddle(BOB, |_, message| Some(message));
+    network.intercept(BOB, |_, message| Some(message));
     network.run_for(seconds(75));
     assert_eq!(network.status(BOB).is_reachable, Some(true));
 }

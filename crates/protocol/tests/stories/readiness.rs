@@ -2,7 +2,7 @@ use tidewire_protocol::wire::{Echo, Outcome, Parts};
 use tidewire_protocol::{Config, Message};
 use tidewire_transaction::{Lifetime, Transaction};
 
-use crate::meddlers::{Kept, behave, false_offer, is_delivery, never_announce};
+use crate::interceptors::{Kept, behave, false_offer, is_delivery, never_announce};
 use crate::network::Network;
 use crate::*;
 
@@ -77,11 +77,11 @@ fn the_first_peer_to_speak_does_not_decide_alone() {
     let mut network = Network::new(&[&[], &[ALICE], &[]], |_, _| {});
     let transactions = network.load(&[ALICE], 10, seconds(1));
     network.run_for(seconds(5));
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
+    [ALICE, BOB].into_iter().for_each(|node| network.intercept(node, never_announce));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
     let probes = hold_probes(&mut network, newcomer, &[ALICE, BOB]);
     network.run_for(seconds(6));
-    [ALICE, BOB, newcomer].into_iter().for_each(|node| network.meddle(node, behave));
+    [ALICE, BOB, newcomer].into_iter().for_each(|node| network.intercept(node, behave));
     network.release(newcomer, &probes);
     await_ready(&mut network, newcomer, &transactions);
 }
@@ -97,9 +97,9 @@ fn peers_that_dial_in_do_not_decide() {
 /// Bob joins Alice, who goes on finding old transactions at Carol.
 /// Returns for how many seconds of that, up to a minute, he is not ready. By then he must hold all that Alice did, from
 /// before he joined, a second earlier.
-fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
+fn wait_among_late_arrivals(stamp: impl Fn(u64, u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE]], |_, _| {});
-    network.meddle(CAROL, never_announce);
+    network.intercept(CAROL, never_announce);
     let joins_at_ms = network.now_ms() + 10_000;
     let is_ready_after = |second: &usize| {
         if *second == 10 {
@@ -116,58 +116,58 @@ fn wait_among_latecomers(stamp: impl Fn(u64, u64) -> u64) -> usize {
 
 #[test]
 fn a_node_waits_for_what_it_missed_as_that_reaches_its_peer_but_not_for_ever() {
-    let waited = wait_among_latecomers(|joins_at_ms, _| joins_at_ms - 30_000);
+    let waited = wait_among_late_arrivals(|joins_at_ms, _| joins_at_ms - 30_000);
     assert!(waited < 45, "{waited} s");
 }
 
 #[test]
-fn latecomers_from_after_its_return_do_not_keep_a_node_waiting() {
-    let waited = wait_among_latecomers(|_, now_ms| now_ms - 12_000);
+fn late_arrivals_from_after_its_return_do_not_keep_a_node_waiting() {
+    let waited = wait_among_late_arrivals(|_, now_ms| now_ms - 12_000);
     assert!(waited < 30, "{waited} s");
 }
 
 #[test]
-fn a_peer_that_spoke_before_the_last_latecomer_came_must_speak_again() {
+fn a_peer_that_spoke_before_the_last_late_arrival_came_must_speak_again() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
-    let latecomers = [network.transaction(), network.transaction()];
+    [ALICE, BOB].into_iter().for_each(|node| network.intercept(node, never_announce));
+    let late_arrivals = [network.transaction(), network.transaction()];
     let newcomer = network.join(Config::default(), &[ALICE, BOB]);
     let probes_of_bob = hold_probes(&mut network, newcomer, &[BOB]);
     network.run_for(seconds(5));
 
     let probes_of_alice = hold_probes(&mut network, newcomer, &[ALICE]);
-    network.accept(ALICE, &latecomers[0]);
-    network.accept(BOB, &latecomers[1]);
+    network.accept(ALICE, &late_arrivals[0]);
+    network.accept(BOB, &late_arrivals[1]);
     network.release(newcomer, &probes_of_bob);
     network.run_for(seconds(6));
-    assert!(network.holds(newcomer, &latecomers[1]));
-    network.meddle(newcomer, behave);
+    assert!(network.holds(newcomer, &late_arrivals[1]));
+    network.intercept(newcomer, behave);
     network.release(newcomer, &probes_of_alice);
-    await_ready(&mut network, newcomer, &latecomers);
+    await_ready(&mut network, newcomer, &late_arrivals);
 }
 
 #[test]
-fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer() {
+fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_late_arrival() {
     let cases = [ALICE, BOB].into_iter().flat_map(|holder| [250, 500, 750].map(|gap_ms| (holder, gap_ms)));
     let mut unready = 0;
     for ((holder, gap_ms), wait_ms) in cases.flat_map(|case| (1000..6000).step_by(100).map(move |wait| (case, wait))) {
         let mut network = Network::new(&[&[], &[]], |_, _| {});
-        network.meddle(holder, never_announce);
+        network.intercept(holder, never_announce);
         // With nothing to catch up on, it would be ready at once.
         let missed = network.transaction();
         [ALICE, BOB].into_iter().for_each(|node| network.accept(node, &missed));
         network.run_for(seconds(3));
-        let latecomer = network.transaction();
+        let late_arrival = network.transaction();
         let newcomer = network.join(Config::default(), &[ALICE]);
         // So that their probes do not come together.
         network.run_for(milliseconds(gap_ms));
         network.introduce(newcomer, BOB);
         network.run_for(milliseconds(wait_ms));
-        network.accept(holder, &latecomer);
+        network.accept(holder, &late_arrival);
         // An answer that is on its way by now cannot tell of it.
         network.run_for(milliseconds(300));
         if !network.status(newcomer).caught_up {
-            await_ready(&mut network, newcomer, &[latecomer]);
+            await_ready(&mut network, newcomer, &[late_arrival]);
             unready += 1;
         }
     }
@@ -177,16 +177,16 @@ fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_latecomer(
 #[test]
 fn one_peer_that_holds_more_and_answers_last_outweighs_the_rest() {
     let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
-    let latecomer = network.transaction();
-    network.accept(ALICE, &latecomer);
+    let late_arrival = network.transaction();
+    network.accept(ALICE, &late_arrival);
     network.run_for(seconds(5));
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL]);
     let probes = hold_probes(&mut network, newcomer, &[ALICE]);
     network.run_for(seconds(5));
-    network.meddle(newcomer, behave);
+    network.intercept(newcomer, behave);
     network.release(newcomer, &probes);
-    await_ready(&mut network, newcomer, &[latecomer]);
+    await_ready(&mut network, newcomer, &[late_arrival]);
 }
 
 /// For how many seconds a newcomer is not ready, under load, if this is done to three of its seven peers.
@@ -324,7 +324,7 @@ fn wiped_nodes_wait_for_the_one_peer_that_is_slow_to_speak_or_to_answer() {
         let wiped = join_wiped(&mut network);
         wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
         network.run_for(seconds(8));
-        network.meddle(ALICE, behave);
+        network.intercept(ALICE, behave);
         network.release(ALICE, &late);
         await_all_ready(&mut network, &wiped, &history);
     }
@@ -375,70 +375,70 @@ fn refuse_pulls(_: usize, message: Message) -> Option<Message> {
 }
 
 #[test]
-fn a_node_stays_in_doubt_for_as_long_as_the_only_holder_cannot_read_and_no_longer() {
+fn a_node_stays_unverified_for_as_long_as_the_only_holder_cannot_read_and_no_longer() {
     for fault in [refuse_parts, refuse_pulls] {
         let (mut network, history) = full_node(100, 0);
-        network.meddle(ALICE, fault);
+        network.intercept(ALICE, fault);
         let wiped = join_wiped(&mut network);
         wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
         network.run_for(seconds(300));
         for status in wiped.map(|node| network.status(node)) {
             assert!(status.caught_up, "a liar could do the same, so the node must be fit for use");
-            assert!(history.iter().all(|it| Some(it.id().created_ms) < status.doubted_before_ms), "{status:?}");
-            assert!(status.doubted_before_ms < Some(network.now_ms()), "what is new is not in doubt");
+            assert!(history.iter().all(|it| Some(it.id().created_ms) < status.unverified_before_ms), "{status:?}");
+            assert!(status.unverified_before_ms < Some(network.now_ms()), "what is new is not unverified");
         }
-        network.meddle(ALICE, behave);
+        network.intercept(ALICE, behave);
         network.run_for(seconds(15));
         network.assert_everywhere(&history);
-        assert_eq!(wiped.map(|node| network.status(node).doubted_before_ms), [None; 3]);
+        assert_eq!(wiped.map(|node| network.status(node).unverified_before_ms), [None; 3]);
     }
 }
 
 #[test]
-fn a_liar_keeps_up_a_doubt_only_until_all_that_is_doubted_has_expired() {
+fn a_liar_keeps_a_node_unverified_only_until_that_history_has_expired() {
     let shorten = |config: &mut Config| config.lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 1000 };
     let mut network = Network::mesh(2, |_, config| shorten(config));
-    network.meddle(ALICE, refuse_parts);
+    network.intercept(ALICE, refuse_parts);
     let mut config = Config::default();
     shorten(&mut config);
     let newcomer = network.join(config, &[ALICE, BOB]);
     network.run_for(seconds(50));
-    assert!(network.status(newcomer).caught_up && network.status(newcomer).doubted_before_ms.is_some());
+    assert!(network.status(newcomer).caught_up && network.status(newcomer).unverified_before_ms.is_some());
     network.run_for(seconds(20));
-    assert_eq!(network.status(newcomer).doubted_before_ms, None);
+    assert_eq!(network.status(newcomer).unverified_before_ms, None);
 }
 
 #[test]
-fn a_doubt_outlives_a_restart_of_the_only_holder() {
+fn a_node_stays_unverified_through_a_restart_of_the_only_holder() {
     let (mut network, history) = full_node(100, 0);
-    network.meddle(ALICE, refuse_parts);
+    network.intercept(ALICE, refuse_parts);
     let wiped = join_wiped(&mut network);
     wiped.into_iter().for_each(|node| network.introduce(node, ALICE));
     network.run_for(seconds(40));
     network.restart(ALICE);
     for _ in 0..600 {
         network.run_for(milliseconds(100));
-        assert!(wiped.iter().all(|&node| network.status(node).doubted_before_ms.is_some()));
+        assert!(wiped.iter().all(|&node| network.status(node).unverified_before_ms.is_some()));
     }
-    network.meddle(ALICE, behave);
+    network.intercept(ALICE, behave);
     network.run_for(seconds(15));
     network.assert_everywhere(&history);
-    assert_eq!(wiped.map(|node| network.status(node).doubted_before_ms), [None; 3]);
+    assert_eq!(wiped.map(|node| network.status(node).unverified_before_ms), [None; 3]);
 }
 
 #[test]
-fn a_witness_that_leaves_is_missed_only_if_no_other_has_what_it_showed() {
+fn a_sync_peer_that_leaves_is_missed_only_if_no_other_has_what_it_showed() {
     for is_sole_holder in [true, false] {
         let (mut network, _) = full_node(100, 0);
         let config = Config { listens: true, discovers: false, ..Config::default() };
         let other = network.join(config.clone(), if is_sole_holder { &[] } else { &[ALICE] });
         network.run_for(seconds(10));
-        network.meddle(ALICE, |_, message| (!is_delivery(&message)).then_some(message));
+        network.intercept(ALICE, |_, message| (!is_delivery(&message)).then_some(message));
         let wiped = network.join(config, &[ALICE, other]);
         network.run_for(seconds(1));
         network.cut_off([ALICE]);
         network.run_for(seconds(20));
         let status = network.status(wiped);
-        assert_eq!((status.caught_up, status.doubted_before_ms.is_some()), (!is_sole_holder, is_sole_holder));
+        assert_eq!((status.caught_up, status.unverified_before_ms.is_some()), (!is_sole_holder, is_sole_holder));
     }
 }

@@ -3,7 +3,7 @@ use tidewire_protocol::wire::{Description, Reason};
 use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{behave, never_announce, never_pull, withhold_bodies};
+use crate::interceptors::{behave, never_announce, never_pull, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -12,7 +12,7 @@ fn what_the_flood_missed_is_found_by_a_sketch_of_a_few_words() {
     let mut network = Network::line(2);
     let mut transactions = network.load(&[ALICE], 2000, seconds(1));
     network.run_for(milliseconds(500));
-    network.meddle(ALICE, never_announce);
+    network.intercept(ALICE, never_announce);
     transactions.extend(network.load(&[ALICE], 10, milliseconds(300)));
     network.run_for(seconds(7));
 
@@ -90,7 +90,7 @@ fn scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each() {
 #[test]
 fn sets_of_equal_size_that_differ_are_not_mistaken_for_equal() {
     let mut network = Network::line(2);
-    [ALICE, BOB].into_iter().for_each(|node| network.meddle(node, never_announce));
+    [ALICE, BOB].into_iter().for_each(|node| network.intercept(node, never_announce));
     let transactions = [network.transaction(), network.transaction()];
     network.accept(ALICE, &transactions[0]);
     network.accept(BOB, &transactions[1]);
@@ -105,7 +105,7 @@ fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
     let mut any_stamp =
         |network: &mut Network| network.stamped(network.now_ms() + random.random_range(0..180_000) - 90_000, &[]);
     let mut transactions = network.load_with(&[ALICE, BOB], 1000, seconds(20), &mut any_stamp);
-    network.meddle(CAROL, never_announce);
+    network.intercept(CAROL, never_announce);
     let missed = any_stamp(&mut network);
     network.accept(CAROL, &missed);
 
@@ -122,7 +122,7 @@ fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
 fn a_pull_that_stalls_goes_to_another_peer() {
     let mut network = Network::mesh(4, |_, _| {});
     let transactions = network.load(&[ALICE], 2000, seconds(20));
-    [ALICE, CAROL, MALLORY].into_iter().for_each(|node| network.meddle(node, withhold_bodies));
+    [ALICE, CAROL, MALLORY].into_iter().for_each(|node| network.intercept(node, withhold_bodies));
     let newcomer = network.join(Config::default(), &[ALICE, BOB, CAROL, MALLORY]);
     network.run_for(seconds(12));
     assert!(network.events(newcomer, Event::RequestStalled) > 0);
@@ -181,7 +181,7 @@ fn a_node_sees_a_backlog_of_late_stamps_that_its_peer_does_not_deliver() {
     let transactions = network.load_with(&[ALICE], 200, seconds(5), late);
     network.run_for(seconds(30));
 
-    network.meddle(ALICE, withhold_bodies);
+    network.intercept(ALICE, withhold_bodies);
     transactions.iter().for_each(|transaction| network.damage(BOB, transaction));
     network.run_for(seconds(10));
     assert_eq!(network.status(BOB).backlog, Some(1000));
@@ -288,7 +288,7 @@ fn what_a_pull_brings_ahead_of_the_flood_is_still_passed_on_whatever_its_stamp()
             matches!(it, Message::Announce(_) | Message::Bodies { reason: Reason::Pushed { .. }, .. })
         };
         let late = network.hold_back(ALICE, is_flood, behave);
-        network.meddle(CAROL, never_pull);
+        network.intercept(CAROL, never_pull);
         let stray = network.stamped(network.now_ms().strict_add_signed(error_ms), &[]);
         network.accept(ALICE, &stray);
         network.run_for(seconds(3));

@@ -3,7 +3,7 @@
 use tidewire_protocol::Config;
 use tidewire_transaction::Transaction;
 
-use crate::meddlers::{Kept, behave, is_delivery, never_announce, pull_everything, stay_mute, withhold_bodies};
+use crate::interceptors::{Kept, behave, is_delivery, never_announce, pull_everything, stay_mute, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -23,7 +23,8 @@ impl Siege {
         let upstream = network.upstream(victim);
         let honest = peers.into_iter().find(|peer| upstream.contains(peer) == is_the_honest_peer_upstream).unwrap();
         for peer in peers.into_iter().filter(|&peer| peer != honest) {
-            network.meddle(peer, move |to, message| if to == victim { stay_mute(to, message) } else { Some(message) });
+            network
+                .intercept(peer, move |to, message| if to == victim { stay_mute(to, message) } else { Some(message) });
         }
         Self { network, victim, honest, hostile_upstream: upstream.into_iter().find(|&peer| peer != honest).unwrap() }
     }
@@ -68,24 +69,24 @@ fn nor_do_strangers_that_are_always_the_first_to_ask() {
     }
 }
 
-/// A peer whose parcels for one node leave at 300 kB a second, which is a good pace but less than the load.
+/// A peer whose body batches for one node leave at 300 kB a second, which is a good pace but less than the load.
 struct Dawdler {
     node: usize,
-    parcels: Kept,
+    body_batches: Kept,
     allowance: isize,
 }
 
 impl Dawdler {
     fn new(network: &mut Network, node: usize, victim: usize) -> Self {
-        let parcels = network.hold_back(node, move |to, message| to == victim && is_delivery(message), behave);
-        Self { node, parcels, allowance: 0 }
+        let body_batches = network.hold_back(node, move |to, message| to == victim && is_delivery(message), behave);
+        Self { node, body_batches, allowance: 0 }
     }
 
     fn send_for_10_ms(&mut self, network: &mut Network) {
         self.allowance = self.allowance.min(0) + 3000;
-        if let Some((victim, parcel)) = self.parcels.borrow_mut().pop_front_if(|_| self.allowance > 0) {
-            self.allowance -= parcel.encoded_size() as isize;
-            network.forge(self.node, victim, parcel);
+        if let Some((victim, body_batch)) = self.body_batches.borrow_mut().pop_front_if(|_| self.allowance > 0) {
+            self.allowance -= body_batch.encoded_size() as isize;
+            network.forge(self.node, victim, body_batch);
         }
     }
 }
@@ -112,15 +113,18 @@ fn upstream_peers_that_fall_behind_cannot_hold_a_node_up() {
 
 #[test]
 fn when_thirty_one_peers_turn_and_withhold_the_last_brings_everything_within_the_bound() {
-    for honest_meddler in [behave, never_announce] {
+    for honest_interceptor in [behave, never_announce] {
         let mut network = Network::mesh(32, |_, config| config.outbound = 4);
         let peers = Vec::from_iter(0..32);
         let victim = network.join(Config { discovers: false, ..Config::default() }, &peers);
         network.load(&peers, 500, seconds(5));
         let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
         for &peer in &peers {
-            let meddler = if peer == honest { honest_meddler } else { withhold_bodies };
-            network.meddle(peer, move |to, message| if to == victim { meddler(to, message) } else { Some(message) });
+            let interceptor = if peer == honest { honest_interceptor } else { withhold_bodies };
+            network.intercept(
+                peer,
+                move |to, message| if to == victim { interceptor(to, message) } else { Some(message) },
+            );
         }
         // The bound is 7 s and some round trips, of which eight are allowed here.
         let mut tenths = Vec::new();

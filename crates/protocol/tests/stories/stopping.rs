@@ -4,12 +4,12 @@ use std::time::Duration;
 use tidewire_protocol::wire::{Echo, Parts};
 use tidewire_protocol::{Config, HandoverProgress, Message, Room};
 
-use crate::meddlers::never_announce;
+use crate::interceptors::never_announce;
 use crate::network::Network;
 use crate::*;
 
 /// What the driver allows.
-const PATIENCE: Duration = seconds(4);
+const TIMEOUT: Duration = seconds(4);
 const LISTENERS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 
 fn network_with_leaver() -> (Network, usize) {
@@ -21,7 +21,7 @@ fn network_with_leaver() -> (Network, usize) {
 
 /// Returns once all have confirmed, or the time is up. `pass` lets so much time go by.
 fn stop(network: &mut Network, leaver: usize, mut pass: impl FnMut(&mut Network, Duration)) -> HandoverProgress {
-    let deadline_ms = network.now_ms() + PATIENCE.as_millis() as u64;
+    let deadline_ms = network.now_ms() + TIMEOUT.as_millis() as u64;
     while !network.hand_over(leaver).is_complete() && network.now_ms() < deadline_ms {
         pass(network, milliseconds(50));
     }
@@ -41,7 +41,7 @@ fn swallow(to: usize, message: Message) -> Option<Message> {
 fn one_honest_peer_among_liars_has_everything_when_the_handover_ends() {
     for honest in LISTENERS {
         let (mut network, leaver) = network_with_leaver();
-        LISTENERS.into_iter().filter(|&peer| peer != honest).for_each(|liar| network.meddle(liar, swallow));
+        LISTENERS.into_iter().filter(|&peer| peer != honest).for_each(|liar| network.intercept(liar, swallow));
         let accepted = network.load(&[leaver], 500, seconds(3));
         assert!(stop(&mut network, leaver, Network::run_for).is_complete());
         assert!(network.holds_all(honest, &accepted));

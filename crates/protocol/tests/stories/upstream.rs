@@ -2,7 +2,7 @@
 
 use tidewire_protocol::{Config, Event, Room};
 
-use crate::meddlers::{never_announce, never_pull};
+use crate::interceptors::{never_announce, never_pull};
 use crate::network::Network;
 use crate::*;
 
@@ -12,7 +12,7 @@ fn an_upstream_peer_that_stops_announcing_is_replaced_within_seconds() {
     let follower = network.join(Config::default(), &[0, 1, 2, 3, 4, 5, 6, 7]);
     network.run_for(seconds(5));
     let silent = *network.upstream(follower).first().unwrap();
-    network.meddle(silent, never_announce);
+    network.intercept(silent, never_announce);
     let others: Vec<_> = (0..8).filter(|&node| node != silent).collect();
     let mut transactions = network.load(&others, 200, seconds(4));
     let upstream = network.upstream(follower);
@@ -31,7 +31,7 @@ fn a_new_upstream_peer_announces_what_was_missed_while_the_old_one_was_silent() 
     let mut transactions = network.load(&[ALICE], 200, seconds(5));
     network.cut_off(network.upstream(follower));
     // So that no pull can bring any of them.
-    network.meddle(follower, never_pull);
+    network.intercept(follower, never_pull);
     transactions.extend(network.load(&[ALICE], 200, seconds(2)));
     network.run_for(milliseconds(600));
     assert!(transactions.iter().all(|transaction| network.holds(follower, transaction)));
@@ -94,7 +94,7 @@ fn one_good_peer_among_many_that_pass_on_nothing_is_the_next_upstream_peer_and_s
 }
 
 #[test]
-fn a_node_that_only_dials_takes_two_of_a_listeners_ten_places() {
+fn a_node_that_only_dials_takes_two_of_a_listeners_ten_slots() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
     for _ in 0..10 {
         network.join(Config::default(), &[ALICE, BOB]);
@@ -104,12 +104,12 @@ fn a_node_that_only_dials_takes_two_of_a_listeners_ten_places() {
 }
 
 #[test]
-fn a_peer_that_makes_up_a_gap_gets_a_trial_but_not_the_place() {
+fn a_peer_that_makes_up_a_gap_gets_a_trial_but_not_the_slot() {
     let mut network = Network::new(&[&[], &[], &[], &[]], |_, _| {});
     let follower = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
     network.run_for(seconds(1));
     network.introduce(follower, MALLORY);
-    network.meddle(MALLORY, never_announce);
+    network.intercept(MALLORY, never_announce);
     for _ in 0..200 {
         let made_up = network.transaction();
         network.accept(MALLORY, &made_up);
@@ -127,7 +127,7 @@ fn after_a_heal_the_sides_subscribe_to_each_other_and_the_flood_crosses_again() 
     assert!(all.iter().all(|&node| network.upstream(node).iter().all(|&peer| (peer < 8) == (node < 8))));
     network.heal();
     network.load(&all, 200, seconds(10));
-    all.iter().for_each(|&node| network.meddle(node, never_pull));
+    all.iter().for_each(|&node| network.intercept(node, never_pull));
     let transactions = network.load(&all, 200, seconds(2));
     network.run_for(milliseconds(1500));
     assert!(all.iter().all(|&node| network.holds_all(node, &transactions)));

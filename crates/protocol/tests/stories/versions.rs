@@ -46,7 +46,7 @@ impl Rollout {
         let (releases, pushed_to) = (Rc::new(RefCell::new([0; NODES])), Rc::new(RefCell::new(BTreeSet::new())));
         for node in 0..NODES {
             let (releases, pushed_to) = (releases.clone(), pushed_to.clone());
-            network.meddle(node, move |to, message| {
+            network.intercept(node, move |to, message| {
                 let is_push = matches!(message, Message::Bodies { reason: Reason::Pushed { .. }, .. });
                 let is_grant = matches!(message, Message::Ack { credit, .. } if credit > 0);
                 let are_both_new = releases.borrow()[node] > 0 && releases.borrow()[to] > 0;
@@ -130,7 +130,7 @@ fn peers_with_no_version_in_common_both_say_why() {
 #[test]
 fn a_dialler_of_an_older_version_is_told_this_one() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
-    network.meddle(BOB, |_, message| matches!(message, Message::Hello(_)).then_some(Message::OldHello(2)));
+    network.intercept(BOB, |_, message| matches!(message, Message::Hello(_)).then_some(Message::OldHello(2)));
     network.introduce(BOB, ALICE);
     network.run_for(seconds(1));
     assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Versions(2, 2)));

@@ -8,7 +8,7 @@ use crate::simulated::SimulatedDisk;
 use crate::support::*;
 
 /// How many come together, of what size, and over how many milliseconds their stamps are spread.
-fn parcel() -> impl Strategy<Value = (usize, usize, usize)> {
+fn body_batch() -> impl Strategy<Value = (usize, usize, usize)> {
     prop_oneof![4 => (1..300usize, 0..600usize, 1..3_000usize), 1 => (1..4usize, Just(Transaction::SIZE_MAX), Just(1))]
 }
 
@@ -16,11 +16,11 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
     #[test]
-    fn a_buffer_changes_no_answer(parcels in prop::collection::vec(parcel(), 1..10), place: prop::sample::Index) {
+    fn a_buffer_changes_no_answer(body_batches in prop::collection::vec(body_batch(), 1..10), place: prop::sample::Index) {
         let disk = SimulatedDisk::default();
         let (mut buffered, mut held, mut entries) = (BufferedStore::new(open(&disk, START_MS)), Vec::new(), Vec::new());
         let mut times = Vec::new();
-        for (now_ms, (count, size, spread_ms)) in (START_MS..).zip(parcels) {
+        for (now_ms, (count, size, spread_ms)) in (START_MS..).zip(body_batches) {
             for serial in held.len()..held.len() + count {
                 let transaction = transaction(now_ms + (serial * 7919 % spread_ms) as u64, serial, size);
                 prop_assert!(!buffered.contains(transaction.id()).unwrap());
@@ -63,7 +63,7 @@ fn what_is_buffered_cannot_take_the_pool_past_its_size() {
 }
 
 #[test]
-fn a_slice_that_is_stuffed_in_the_middle_of_a_parcel_keeps_its_summary() {
+fn a_slice_that_is_stuffed_in_the_middle_of_a_body_batch_keeps_its_summary() {
     let (mut buffered, mut held) = (BufferedStore::new(open(&SimulatedDisk::default(), START_MS)), Vec::new());
     for count in [Summary::ORDERED_MAX as usize - 10, 20, 20] {
         for serial in held.len()..held.len() + count {

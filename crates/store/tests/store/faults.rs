@@ -322,7 +322,7 @@ impl World {
             .collect()
     }
 
-    /// Ends the faults, has the store meet and mend its damage, and lets the peers make up for what it lacks.
+    /// Ends the faults, has the store meet and repair its damage, and lets the peers make up for what it lacks.
     fn recover(&mut self) {
         self.end_faults();
         if self.store.tidy().is_err() {

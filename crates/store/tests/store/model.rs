@@ -1,4 +1,4 @@
-//! The store against its naive twin: a list.
+//! The store against its naive model: a list.
 
 use std::num::NonZeroU64;
 
@@ -41,7 +41,7 @@ struct World {
     store: Store,
     now_ms: u64,
     serial: usize,
-    /// The twin, with the time at which each was admitted.
+    /// The model, with the time at which each was admitted.
     held: Vec<(Transaction, u64)>,
     follower: Admissions,
     cursor: Option<Cursor>,

@@ -159,7 +159,7 @@ impl SimulatedDisk {
         self.try_tamper(name, change).expect("there is such a file");
     }
 
-    /// The same, for a file that the janitor may just have deleted.
+    /// The same, for a file that the compactor may just have deleted.
     pub fn try_tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
         let Image { inodes, names, .. } = &mut self.state().image;
         let inode = Arc::make_mut(&mut inodes[*names.get(name)?]);

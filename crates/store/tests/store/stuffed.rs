@@ -17,7 +17,7 @@ fn add(store: &mut Store, held: &mut Vec<Transaction>, count: usize) {
 }
 
 fn reads_for_a_hundred_more(disk: &SimulatedDisk, store: &mut Store, held: &mut Vec<Transaction>) -> usize {
-    // Or the janitor's reads would be counted too.
+    // Or the compactor's reads would be counted too.
     store.tidy().unwrap();
     let before = disk.reads();
     for _ in 0..100 {

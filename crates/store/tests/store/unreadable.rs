@@ -30,7 +30,7 @@ fn no_question_is_answered_from_a_disk_that_cannot_be_read_and_all_are_once_it_c
     assert_holds(&store, &held);
     store.tidy().unwrap();
     assert_eq!((store.room(), reader.check_readable()), (Room::Plenty, Ok(())));
-    assert_eq!((reader.stats().damage_found, disk.inode(&name)), (0, inode), "there was nothing to mend");
+    assert_eq!((reader.stats().damage_found, disk.inode(&name)), (0, inode), "there was nothing to repair");
 }
 
 #[test]

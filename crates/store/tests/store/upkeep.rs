@@ -57,7 +57,7 @@ fn a_bad_sector_is_given_up_unasked_but_only_after_five_seconds() {
     let (mut store, began) = (open(&disk, START_MS), Instant::now());
     disk.set_faults(Faults { unreadable: Some((disk.inode(&name), 1024..1536)), ..Faults::default() });
     store.reader().read(&all_entries(&store));
-    eventually("the segment is mended", || !store.take_damaged_slices().is_empty());
+    eventually("the segment is repaired", || !store.take_damaged_slices().is_empty());
     assert!(began.elapsed() >= Duration::from_secs(5));
 }
 
@@ -71,7 +71,7 @@ fn a_file_that_is_removed_is_written_again_unasked() {
 }
 
 #[test]
-fn a_file_that_is_removed_and_then_expires_does_not_stall_the_janitor() {
+fn a_file_that_is_removed_and_then_expires_does_not_stall_the_compactor() {
     let (disk, name, _) = closed_pool(true);
     let mut store = open(&disk, START_MS);
     disk.remove(&name).unwrap();

@@ -184,9 +184,10 @@ fn shortfall(run: &Run) -> Option<(&'static str, &'static str)> {
         _ if !run.is_quotable() => {
             Some(("Overloaded", "The machine could not keep up. Quote no time or cost from this run."))
         }
-        _ if !run.report.overloads.is_empty() => {
-            Some(("Strained", "The machine slowed the nodes during a heal, which may be faster than it looks."))
-        }
+        _ if !run.report.overloads.is_empty() => Some((
+            "Overloaded in a heal",
+            "The machine slowed the nodes during a heal, which may be faster than it looks.",
+        )),
         _ => None,
     }
 }

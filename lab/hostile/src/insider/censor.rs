@@ -13,8 +13,8 @@ use tidewire_protocol::wire::Naming;
 use tidewire_protocol::{Instant, LinkId, Message};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
+use crate::injector::{Injector, serve};
 use crate::stage::Stage;
-use crate::wares::{Wares, serve};
 
 /// A twin takes a million hashes.
 const GRIND_INTERVAL: Duration = Duration::from_secs(2);
@@ -23,7 +23,7 @@ const CENSORED_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Censor {
-    wares: Wares,
+    injector: Injector,
     targets: BTreeMap<LinkId, Target>,
     grinds_from: Instant,
 }
@@ -39,14 +39,14 @@ impl Censor {
     pub fn chose(&mut self, stage: &mut Stage, transaction: &Transaction) {
         let is_free = |&(link, _): &(LinkId, Naming)| stage.is_own(link) && !self.targets.contains_key(&link);
         for (link, naming) in stage.peers().filter(is_free).collect::<Vec<_>>() {
-            self.wares.announce(stage, link, naming, std::slice::from_ref(transaction));
+            self.injector.announce(stage, link, naming, std::slice::from_ref(transaction));
         }
     }
 
     /// Takes a message from one of the attacker's own links, on which the puppet has no say.
     pub fn receive(&mut self, stage: &mut Stage, link: LinkId, message: Message) {
         if let Message::Request { announcement, selection } = message {
-            match self.wares.selected(link, announcement, &selection).pop() {
+            match self.injector.selected(link, announcement, &selection).pop() {
                 Some(wanted) => self.requested(stage, link, wanted),
                 None => serve(stage, link, []),
             }
@@ -54,7 +54,7 @@ impl Censor {
     }
 
     pub fn tick(&mut self, stage: &mut Stage) {
-        self.wares.tidy(stage);
+        self.injector.tidy(stage);
         self.targets.retain(|&link, target| {
             if target.until <= stage.now.instant {
                 stage.hang_up_on(link);
@@ -73,7 +73,7 @@ impl Censor {
         match self.targets.get(&link).filter(|target| target.id == *wanted.id()) {
             Some(target) => {
                 serve(stage, link, [target.twin.clone()]);
-                self.wares.announce(stage, link, naming, &[wanted]);
+                self.injector.announce(stage, link, naming, &[wanted]);
             }
             None => serve(stage, link, [wanted]),
         }

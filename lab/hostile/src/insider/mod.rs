@@ -5,7 +5,7 @@ mod censor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_protocol::wire::{Announcement, Parts, Reason, Receipt};
-use tidewire_protocol::{Input, Instant, LinkId, Message, Output, Parcel};
+use tidewire_protocol::{BodyBatch, Input, Instant, LinkId, Message, Output};
 use tidewire_scenario::Way;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -29,7 +29,7 @@ pub(crate) struct Insider {
     pushed_to: BTreeSet<LinkId>,
     push_at: Instant,
     lagging: Later<(LinkId, Message)>,
-    /// For each link, when its last parcel is to leave, and those that have yet to.
+    /// For each link, when its last body batch is to leave, and those that have yet to.
     trickling: BTreeMap<LinkId, (Instant, Later<Output>)>,
     bodies: BTreeMap<TransactionId, Transaction>,
     /// The chosen transactions and their descendants, which would give it away.
@@ -70,24 +70,24 @@ impl Insider {
         stage.pass_on(link, message);
     }
 
-    pub fn serve(&mut self, stage: &mut Stage, link: LinkId, parcel: Parcel) {
-        let transactions = match (stage.role.way, parcel.reason) {
-            _ if !stage.has_turned() => return stage.act(Output::Serve { link, parcel }),
+    pub fn serve(&mut self, stage: &mut Stage, link: LinkId, body_batch: BodyBatch) {
+        let transactions = match (stage.role.way, body_batch.reason) {
+            _ if !stage.has_turned() => return stage.act(Output::Serve { link, body_batch }),
             (Way::Trickling, _) => {
                 let (last_at, outputs) = self.trickling.entry(link).or_default();
                 *last_at = stage.now.instant.max(*last_at) + TRICKLE_INTERVAL;
-                return outputs.add(*last_at, Output::Serve { link, parcel });
+                return outputs.add(*last_at, Output::Serve { link, body_batch });
             }
             // On half of its links it stalls, and on the others it answers at once, with nothing.
             (Way::Withholding, _) if is_even(link) => return stage.tell(Input::Served(link)),
             (Way::Altering, Reason::Requested { .. }) => {
-                parcel.entries.iter().filter_map(|entry| self.bodies.get(&entry.id)).map(alter).collect()
+                body_batch.entries.iter().filter_map(|entry| self.bodies.get(&entry.id)).map(alter).collect()
             }
             // No name comes with what is pushed or pulled, so altering that would merely make a new transaction.
             (Way::Withholding | Way::Altering, _) => Vec::new(),
-            _ => return stage.act(Output::Serve { link, parcel }),
+            _ => return stage.act(Output::Serve { link, body_batch }),
         };
-        stage.send(link, parcel.into_message(transactions));
+        stage.send(link, body_batch.into_message(transactions));
         stage.tell(Input::Served(link));
     }
 
@@ -148,7 +148,7 @@ impl Insider {
 /// Makes what the puppet passes on look as if a client had submitted it there.
 pub(crate) fn forge_origin(output: &mut Output) {
     if let Output::Send { message: Message::Announce(Announcement { receipt, .. }), .. }
-    | Output::Serve { parcel: Parcel { reason: Reason::Pushed { receipt }, .. }, .. } = output
+    | Output::Serve { body_batch: BodyBatch { reason: Reason::Pushed { receipt }, .. }, .. } = output
     {
         *receipt = Some(Receipt(0));
     }

@@ -1,7 +1,7 @@
 //! Attackers that hold nothing, and write their own messages.
 //!
 //! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
-//! it is told of, late; and it takes a downstream peer's places at every peer.
+//! it is told of, late; and it takes a downstream peer's slots at every peer.
 
 mod repair;
 
@@ -13,9 +13,9 @@ use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, Ticket, Verdict}
 use tidewire_scenario::Way;
 use tidewire_transaction::{Transaction, TransactionId};
 
+use crate::injector::{self, Injector};
 use crate::later::Later;
 use crate::stage::{Opener, Stage, is_even};
-use crate::wares::{self, Wares};
 
 const LATENESS: Duration = Duration::from_millis(1200);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ const PEERS_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Outsider {
-    wares: Wares,
+    injector: Injector,
     /// The last transaction that each peer has sent, to be pushed back to it.
     newest: BTreeMap<LinkId, Transaction>,
     /// What the load has given it to spread.
@@ -61,16 +61,16 @@ impl Outsider {
                 self.newest.extend(transactions.pop().map(|transaction| (link, transaction)));
             }
             Message::Ack { credit, .. } => {
-                self.wares.granted(link, credit);
+                self.injector.granted(link, credit);
                 if let Some(body) = self.newest.get(&link) {
-                    self.wares.push(stage, link, vec![body.clone(); self.wares.room(link)]);
+                    self.injector.push(stage, link, vec![body.clone(); self.injector.room(link)]);
                 }
             }
             Message::Announce(_) => self.request(stage, link),
             // On half of its links it stalls, and on the others it answers at once, with nothing.
             Message::Request { .. } if stage.role.way == Way::Phantoms && is_even(link) => {}
             Message::Request { announcement, selection } => {
-                wares::serve(stage, link, self.wares.selected(link, announcement, &selection));
+                injector::serve(stage, link, self.injector.selected(link, announcement, &selection));
             }
             _ => {}
         }
@@ -100,7 +100,7 @@ impl Outsider {
     /// Claims a subscription on every link, and lets those push whose uplinks it is after.
     fn make_round(&mut self, stage: &mut Stage) {
         self.announcers.retain(|link, _| stage.links.contains_key(link));
-        self.wares.tidy(stage);
+        self.injector.tidy(stage);
         self.newest.retain(|link, _| stage.links.contains_key(link));
         for (link, _) in stage.draw_peers(usize::from(u16::MAX)) {
             stage.pass_on(link, Message::KeepAlive);
@@ -127,9 +127,9 @@ impl Outsider {
     /// Pushes its stuffing to one peer, as fast as that takes it. Announced, much of it would be lost to collisions.
     fn pour(&mut self, stage: &mut Stage) {
         let Some((link, naming)) = stage.peers().next() else { return };
-        match self.wares.room(link).min(self.stuffing.len()) {
-            0 => self.wares.announce(stage, link, naming, self.stuffing.pop().as_slice()),
-            count => self.wares.push(stage, link, self.stuffing.drain(..count).collect()),
+        match self.injector.room(link).min(self.stuffing.len()) {
+            0 => self.injector.announce(stage, link, naming, self.stuffing.pop().as_slice()),
+            count => self.injector.push(stage, link, self.stuffing.drain(..count).collect()),
         }
     }
 
@@ -145,17 +145,17 @@ impl Outsider {
         };
         for (link, naming) in stage.draw_peers(count) {
             match way {
-                Way::Phantoms => (0..PHANTOM_BATCHES).for_each(|_| wares::announce_phantoms(stage, link, naming)),
+                Way::Phantoms => (0..PHANTOM_BATCHES).for_each(|_| injector::announce_phantoms(stage, link, naming)),
                 Way::Orphans => {
                     let orphans: Vec<_> = (0..ORPHANS).map(|_| forge_orphan(stage, link)).collect();
-                    self.wares.announce(stage, link, naming, &orphans);
+                    self.injector.announce(stage, link, naming, &orphans);
                 }
                 Way::StuffingMillisecond | Way::StuffingHistory | Way::TimeBomb => {
-                    self.wares.announce(stage, link, naming, &stuffing)
+                    self.injector.announce(stage, link, naming, &stuffing)
                 }
                 // A receipt comes with credit, and is given for anything that the peer has just seen.
                 Way::Duplicating => {
-                    self.wares.announce(stage, link, naming, self.newest.get(&link).cloned().as_slice())
+                    self.injector.announce(stage, link, naming, self.newest.get(&link).cloned().as_slice())
                 }
                 Way::UnaskedAnswers => repair::answer_unasked(stage, link),
                 Way::Lying => repair::claim_newest(stage, link),

@@ -17,7 +17,7 @@ const EXAGGERATIONS: [u64; 4] = [0, 1, 40, 5000];
 const PULLED_SLICES: u64 = 24;
 /// How far back it pulls, in slices.
 const PULL_AGES: std::ops::Range<u64> = 64..160;
-/// The newest slices, in which the repair mends what the flood has just missed.
+/// The newest slices, in which the repair fixes what the flood has just missed.
 const CLAIMED_SLICES: u64 = 128;
 
 /// What it says that it holds in a range. Whoever does not claim more claims to agree, or else to have nothing.

@@ -45,7 +45,7 @@ impl Checker {
             heals: self.plan.episodes.iter().enumerate().map(|(index, episode)| self.heal(index, episode)).collect(),
             counters: measurements.counters.clone(),
             driver: measurements.driver.clone(),
-            overloads: [&measurements.overloads[..], &measurements.strains].concat(),
+            overloads: [&measurements.overloads[..], &measurements.heal_overloads].concat(),
             scenario: self.plan.scenario.clone(),
             machines: None,
             command: None,
@@ -59,7 +59,7 @@ impl Checker {
         let verdicts = [self.rule_verdicts(&report), limit_verdicts(&report), heal_verdicts(&report)].concat();
         report.verdicts.splice(..0, verdicts);
         report.verdicts.extend(self.recovery_verdicts());
-        report.verdicts.extend(self.strain_verdicts(&report.heals));
+        report.verdicts.extend(self.overload_verdicts(&report.heals));
         report.verdicts.extend(self.target_verdicts());
         report.verdicts.extend(drift_verdicts(&measurements.footprints, self.plan.scenario.limits.drift));
         report.outcome = match Outcome::of(&report.verdicts) {

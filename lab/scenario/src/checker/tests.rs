@@ -243,14 +243,14 @@ fn an_overloaded_machine_never_passes() {
 }
 
 #[test]
-fn a_strained_machine_explains_a_slow_heal_but_not_a_wrong_answer() {
+fn an_overloaded_machine_explains_a_slow_heal_but_not_a_wrong_answer() {
     for (heal, is_wrong, outcome) in
         [(5, false, Outcome::Pass), (31, false, Outcome::Overloaded), (31, true, Outcome::Fail)]
     {
         let run = Run::new(&format!("load.families = 0\n{PARTITION}"));
         run.relay_with_heal(heal * SECOND);
         run.checker.admitted(SECOND, 0, run.ids().take(is_wrong.into()));
-        let measurements = Measurements { strains: vec!["busy".into()], ..Measurements::default() };
+        let measurements = Measurements { heal_overloads: vec!["busy".into()], ..Measurements::default() };
         assert_eq!(run.checker.report(80 * SECOND, measurements).outcome, outcome);
     }
 }

@@ -48,7 +48,7 @@ pub struct Measurements {
     /// Reasons to think that the driver or its machine could not keep up. With any, a run cannot pass.
     pub overloads: Vec<String>,
     /// Reasons to think that the machine slowed the nodes in a heal. They leave a pass standing, but not a failure.
-    pub strains: Vec<String>,
+    pub heal_overloads: Vec<String>,
 }
 
 /// What one node's process used.

@@ -73,7 +73,7 @@ pub enum Way {
     Duplicating,
     /// Is a faultless upstream peer, but for passing everything on just too soon for the repair to notice.
     Dawdling,
-    /// Announces real transactions, and sends one parcel of them a second.
+    /// Announces real transactions, and sends one body batch of them a second.
     Trickling,
     /// Opens many links to every listener.
     Slots,

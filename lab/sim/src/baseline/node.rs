@@ -201,7 +201,7 @@ impl Node {
     fn send(&mut self, link: LinkId, message: Message) {
         if !matches!(&message, Message::Announce(numbers) | Message::Request(numbers) if numbers.is_empty()) {
             let size = message.size(self.baseline.id_bytes, self.intake.pool.catalog());
-            self.actions.push_back(Action::Send { link, message, size, is_parcel: false });
+            self.actions.push_back(Action::Send { link, message, size, is_body_batch: false });
         }
     }
 

@@ -120,9 +120,9 @@ impl<M> Stack<'_, M> {
     }
 
     /// Queues a message until the next [flush](Self::flush).
-    pub fn write(&mut self, link: LinkId, message: M, size: usize, is_parcel: bool) {
+    pub fn write(&mut self, link: LinkId, message: M, size: usize, is_body_batch: bool) {
         if let Some(socket) = self.sockets.get_mut(&link) {
-            socket.write(message, size, is_parcel);
+            socket.write(message, size, is_body_batch);
             self.unflushed_bytes += size;
             if !self.unflushed.contains(&link) {
                 self.unflushed.push(link);

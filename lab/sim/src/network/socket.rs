@@ -44,8 +44,8 @@ pub(super) struct Socket<M> {
     is_mid_frame: bool,
     /// An acknowledgement that takes longer than this shows a queue.
     round_trip_max: Duration,
-    /// Where in the stream each unreported parcel ends.
-    parcels: VecDeque<u64>,
+    /// Where in the stream each unreported body batch ends.
+    body_batches: VecDeque<u64>,
     // How far the outgoing stream has come through each of its stages.
     written: u64,
     released: u64,
@@ -91,7 +91,7 @@ impl<M> Socket<M> {
             window: CongestionWindow::new(),
             is_mid_frame: false,
             round_trip_max: round_trip + passing_a_frame + QUEUE_TARGET,
-            parcels: VecDeque::new(),
+            body_batches: VecDeque::new(),
             written: 0,
             released: 0,
             sent: 0,
@@ -100,7 +100,7 @@ impl<M> Socket<M> {
     }
 
     /// Adds a message to the last frame, if that is still here and has room.
-    pub fn write(&mut self, message: M, size: usize, is_parcel: bool) {
+    pub fn write(&mut self, message: M, size: usize, is_body_batch: bool) {
         let is_sealed = self.is_mid_frame && self.waiting.len() == 1;
         match self.waiting.back_mut().filter(|_| !is_sealed) {
             Some(Segment { content: Content::Frame(messages), size: framed, .. })
@@ -115,7 +115,7 @@ impl<M> Socket<M> {
                 self.push(Segment { overhead, ..Segment::new(Content::Frame(vec![message]), size + overhead) });
             }
         }
-        self.parcels.extend(is_parcel.then_some(self.written));
+        self.body_batches.extend(is_body_batch.then_some(self.written));
     }
 
     pub fn push(&mut self, segment: Segment<M>) {
@@ -167,9 +167,9 @@ impl<M> Socket<M> {
         self.acknowledged = Acknowledgement { arrived: arrived + bytes, limit: limit.max(news.limit) };
     }
 
-    /// Whether one more parcel has been handed to the kernel.
+    /// Whether one more body batch has been handed to the kernel.
     pub fn take_served(&mut self) -> bool {
-        self.parcels.pop_front_if(|&mut end| end <= self.sent + UNSENT_MAX).is_some()
+        self.body_batches.pop_front_if(|&mut end| end <= self.sent + UNSENT_MAX).is_some()
     }
 
     /// Whether a deaf attacker has stopped reading.

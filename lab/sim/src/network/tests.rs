@@ -36,8 +36,8 @@ impl<'w> Pair<'w> {
         (pair, link)
     }
 
-    fn send(&mut self, link: LinkId, message: u32, size: usize, is_parcel: bool) {
-        self.stacks[1].write(link, message, size, is_parcel);
+    fn send(&mut self, link: LinkId, message: u32, size: usize, is_body_batch: bool) {
+        self.stacks[1].write(link, message, size, is_body_batch);
         self.stacks[1].flush();
     }
 
@@ -107,7 +107,7 @@ fn a_reader_that_is_paused_or_capped_holds_the_sender_back() {
     let world = world("network.listener_mbit = 8");
     let (mut pair, link) = Pair::linked(&world);
     pair.is_reading[0] = false;
-    (0..100).for_each(|parcel| pair.send(link, parcel, 50_000, true));
+    (0..100).for_each(|body_batch| pair.send(link, body_batch, 50_000, true));
     assert!(pair.run_until(10_000).len() < 10, "only what fits the buffers counts as served");
 
     pair.is_reading[0] = true;
@@ -129,7 +129,7 @@ fn a_window_starts_small_doubles_each_round_trip_and_closes_again_when_idle() {
     let (mut pair, link) = Pair::linked(&world);
     let mut time_to_send = |from: u64| {
         pair.run_until(from);
-        (0..8).for_each(|parcel| pair.send(link, parcel, 50_000, false));
+        (0..8).for_each(|body_batch| pair.send(link, body_batch, 50_000, false));
         last_read(&mut pair, from + 700) - from
     };
     let [cold, warm, cooled] = [2000, 2700, 9000].map(&mut time_to_send);
@@ -159,9 +159,9 @@ fn losses_slow_a_stream_about_as_they_slow_reno_and_reorder_nothing() {
     let mut pair = Pair::dialling(&world);
     pair.run_until(2400);
     let link = *pair.stacks[1].sockets.keys().next().unwrap();
-    (0..100).for_each(|parcel| pair.send(link, parcel, 50_000, false));
+    (0..100).for_each(|body_batch| pair.send(link, body_batch, 50_000, false));
     let log = pair.run_until(60_000);
-    assert!(log.iter().map(|(.., what)| what.clone()).eq((0..100).map(|parcel| format!("[{parcel}]"))));
+    assert!(log.iter().map(|(.., what)| what.clone()).eq((0..100).map(|body_batch| format!("[{body_batch}]"))));
     // Mathis's formula gives 1.22 packets over the root of the loss for each round trip: 28 s.
     let took = log[99].0 - 2400;
     assert!((20_000..45_000).contains(&took), "{took}");

@@ -41,18 +41,18 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> (Holdings, Vec<(u64, u64
     let (mut holdings, give_up_at) = (Holdings::default(), Instant::now() + LISTINGS_LAST_MAX);
     // The fullest come first, since only they can be complete.
     while let Some(((count, sha256), mut nodes)) = groups.pop_last() {
-        let (witness, digest) = (nodes[0], Digest { count, sha256 });
+        let (sync_peer, digest) = (nodes[0], Digest { count, sha256 });
         let mut lacking = None;
         if holdings.may_name(count) && Instant::now() < give_up_at {
-            match list(run.machine(witness), &digest).await {
+            match list(run.machine(sync_peer), &digest).await {
                 Ok(Listing { ids, has_the_digest }) => {
                     if !has_the_digest && nodes.len() > 1 {
                         groups.insert((count, digest.sha256), nodes.split_off(1));
                     }
                     let run = run.clone();
-                    lacking = spawn_blocking(move || run.checker.lacking(run.now(), witness, ids)).await.ok();
+                    lacking = spawn_blocking(move || run.checker.lacking(run.now(), sync_peer, ids)).await.ok();
                 }
-                Err(error) => member.blame(witness, &error),
+                Err(error) => member.blame(sync_peer, &error),
             }
         }
         holdings.add(nodes, count, lacking);

@@ -2,12 +2,12 @@ use super::*;
 use crate::testing::*;
 
 #[test]
-fn insisting_gets_a_peer_past_the_places_but_not_past_the_operators_limit() {
+fn insisting_gets_a_peer_past_the_slots_but_not_past_the_operators_limit() {
     let taken = |listens, insists| {
         let mut downstream = Downstream::default();
         (0..500).filter(|&link| downstream.subscribe(at(0), LinkId(link), listens, insists, 300)).count()
     };
-    assert_eq!(taken(true, false), usize::from(PLACES / places_for(true)));
+    assert_eq!(taken(true, false), usize::from(SLOTS / slots_for(true)));
     assert!(taken(false, false) < taken(true, false));
     assert_eq!(taken(false, true), 300);
 }

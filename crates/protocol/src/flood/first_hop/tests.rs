@@ -40,17 +40,17 @@ fn a_batch_is_unbroadcast_until_a_peer_that_was_sent_it_gives_its_receipt() {
 }
 
 #[test]
-fn the_carriers_are_at_unlike_distances() {
+fn the_first_hops_are_at_unlike_distances() {
     let (bench, mut first_hop) = (Bench::new(9), FirstHop::default());
     let told = links_of(&submit(&bench, &mut first_hop, 400));
     assert_eq!(told.iter().map(|link| (link.0 - 1) / 3).collect::<Vec<_>>(), [0, 1, 2]);
 }
 
 #[test]
-fn a_carrier_that_falls_behind_is_replaced() {
+fn a_first_hop_that_falls_behind_is_replaced() {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     assert!(links_of(&submit(&bench, &mut first_hop, 400)).contains(&ALICE));
-    bench.peer(ALICE).strain.is_behind = true;
+    bench.peer(ALICE).backpressure.is_behind = true;
     let told = links_of(&submit(&bench, &mut first_hop, 400));
     assert!(told.len() == FANOUT && !told.contains(&ALICE));
 }
@@ -71,7 +71,7 @@ fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repai
 }
 
 #[test]
-fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out() {
+fn forged_receipts_neither_keep_a_batch_from_an_adopted_first_hop_nor_push_it_out() {
     let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     let swallowed = submit(&bench, &mut first_hop, 400);
     let forge =
@@ -86,11 +86,11 @@ fn forged_receipts_neither_keep_a_batch_from_an_adopted_carrier_nor_push_it_out(
 }
 
 #[test]
-fn a_carrier_that_is_adopted_is_told_once_of_what_went_to_others_before_its_time() {
+fn a_first_hop_that_is_adopted_is_told_once_of_what_went_to_others_before_its_time() {
     let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     let swallowed = submit(&bench, &mut first_hop, 400);
     let honest = (1..=5).map(LinkId).find(|link| !links_of(&swallowed).contains(link)).unwrap();
-    first_hop.carriers[0] = Carrier { link: honest, owes_since: None };
+    first_hop.hops[0] = Hop { link: honest, owes_since: None };
     assert_eq!([(); 2].map(|()| first_hop.adopt(bench.now(), honest, FANOUT).len()), [1, 0]);
 }
 

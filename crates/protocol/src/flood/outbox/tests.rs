@@ -6,11 +6,11 @@ const ALL: Selection = Selection(Vec::new());
 
 /// Tells Alice of a whole batch. Returns how many were pushed, and what was announced.
 fn send(outbox: &mut Outbox, batch: &Batch, receipt: Option<Receipt>) -> (usize, Option<Announcement>) {
-    let (mut bench, places) = (Bench::new(1), (0..batch.len() as u16).collect());
-    let offering = Offering { link: ALICE, naming: NAMING, batch, places, may_push: true, receipt };
+    let (mut bench, indices) = (Bench::new(1), (0..batch.len() as u16).collect());
+    let offering = Offering { link: ALICE, naming: NAMING, batch, indices, may_push: true, receipt };
     outbox.send(&mut bench.context, &mut Uploads::default(), offering).unwrap();
     bench.outputs().into_iter().fold((0, None), |(pushed, announced), output| match output {
-        Output::Serve { parcel, .. } => (pushed + parcel.entries.len(), announced),
+        Output::Serve { body_batch, .. } => (pushed + body_batch.entries.len(), announced),
         Output::Send { message: Message::Announce(announcement), .. } => (pushed, Some(announcement)),
         other => panic!("{other:?}"),
     })
@@ -40,7 +40,7 @@ fn a_selection_follows_the_order_of_the_short_ids_and_brings_nothing_twice() {
     let Announcement { short_ids, checksum, .. } = send(&mut outbox, &batch, None).1.unwrap();
     assert!(short_ids.is_sorted());
     assert_eq!(checksum, batch.iter().fold(0, |sum, item| sum ^ NAMING.long_id(&item.entry.id)));
-    let asked = outbox.requested(Instant::default(), ALICE, 0, &Selection::of_places(&[2, 7], 10));
+    let asked = outbox.requested(Instant::default(), ALICE, 0, &Selection::of_indices(&[2, 7], 10));
     assert_eq!(asked.iter().map(|it| NAMING.short_id(&it.id)).collect::<Vec<_>>(), [short_ids[2], short_ids[7]]);
     assert_eq!([(); 2].map(|()| outbox.requested(Instant::default(), ALICE, 0, &ALL).len()), [8, 0]);
 }
@@ -62,7 +62,7 @@ fn numbers_go_on_across_what_is_forgotten_and_wrap() {
 fn the_rest_of_an_announcement_is_repeated_by_wide_tags_but_only_once() {
     let (mut bench, mut outbox, batch) = (Bench::new(1), Outbox::default(), items(10).into());
     send(&mut outbox, &batch, None);
-    outbox.requested(Instant::default(), ALICE, 0, &Selection::of_places(&[2, 7], 10));
+    outbox.requested(Instant::default(), ALICE, 0, &Selection::of_indices(&[2, 7], 10));
     [0, 0, 1].into_iter().for_each(|number| outbox.reannounce(&mut bench.context, ALICE, NAMING, number));
     let [(_, Message::Announce(repeat))] = &bench.sent()[..] else { panic!("one announcement is due") };
     assert!(repeat.short_ids.iter().all(|it| Naming::is_wide(it.tag)));

@@ -117,19 +117,19 @@ fn a_receipt_is_given_only_for_a_batch_that_has_all_come() {
 
 #[test]
 fn the_checksum_shows_which_short_id_was_taken_for_another() {
-    let (mut node, twins) = (Node::new(NARROW), twins(NARROW).take(2).collect::<Vec<_>>());
+    let (mut node, collisions) = (Node::new(NARROW), collisions(NARROW).take(2).collect::<Vec<_>>());
     let others = transactions(slice_before(1), 3);
-    others.iter().chain(&twins[..1]).for_each(|held| _ = node.seen.add(held.id(), Holder::default()));
-    node.hear(ALICE, &[&others, &twins[1..]].concat(), None);
-    assert_eq!(node.ask(ALICE), [&twins[1..]]);
+    others.iter().chain(&collisions[..1]).for_each(|held| _ = node.seen.add(held.id(), Holder::default()));
+    node.hear(ALICE, &[&others, &collisions[1..]].concat(), None);
+    assert_eq!(node.ask(ALICE), [&collisions[1..]]);
 }
 
 #[test]
 fn collisions_do_not_get_a_peer_past_its_window() {
-    let (mut node, twins) = (Node::new(NARROW), twins(NARROW).take(2).collect::<Vec<_>>());
-    node.seen.add(twins[0].id(), Holder::default());
+    let (mut node, collisions) = (Node::new(NARROW), collisions(NARROW).take(2).collect::<Vec<_>>());
+    node.seen.add(collisions[0].id(), Holder::default());
     for _ in 0..3 {
-        node.hear(ALICE, &vec![twins[1].clone(); SHORT_IDS_MAX - 1], None);
+        node.hear(ALICE, &vec![collisions[1].clone(); SHORT_IDS_MAX - 1], None);
         node.ask(ALICE);
         node.bench.pass(2 * ANNOUNCEMENT_LIFE);
         node.tick();
@@ -187,7 +187,7 @@ impl Naive {
 
 proptest! {
     #[test]
-    fn it_asks_for_what_a_naive_twin_does(steps in prop::collection::vec((0..10, 1..=3u64, 0..400usize, 1..90usize), 1..60)) {
+    fn it_asks_for_what_a_naive_model_does(steps in prop::collection::vec((0..10, 1..=3u64, 0..400usize, 1..90usize), 1..60)) {
         let (mut node, mut naive) = (Node::new(NAMING), Naive::default());
         let mut all: Vec<_> = (0..500).map(|number| transaction(slice_before(number as u64 % 5), number)).collect();
         all.sort_by_key(|it| NAMING.short_id(it.id()));

@@ -12,21 +12,22 @@ fn empty() -> Seen {
 
 #[test]
 fn a_peer_that_names_a_short_id_twice_means_two_transactions() {
-    let (mut seen, twins) = (empty(), twins(NARROW).take(2).map(|twin| *twin.id()).collect::<Vec<_>>());
+    let (mut seen, collisions) =
+        (empty(), collisions(NARROW).take(2).map(|collision| *collision.id()).collect::<Vec<_>>());
     seen.track(ALICE);
-    twins.iter().for_each(|id| _ = seen.add(id, Holder::default()));
-    let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&twins[0]), seen.holder(ALICE)).unwrap().0);
-    assert_eq!(BTreeSet::from(meant), twins.iter().map(|id| NARROW.long_id(id)).collect());
+    collisions.iter().for_each(|id| _ = seen.add(id, Holder::default()));
+    let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&collisions[0]), seen.holder(ALICE)).unwrap().0);
+    assert_eq!(BTreeSet::from(meant), collisions.iter().map(|id| NARROW.long_id(id)).collect());
 }
 
 /// Entries with one hash make a table as slow as a list.
 #[test]
-fn neither_repeats_nor_twins_pile_up_under_one_short_id() {
-    let (mut seen, first) = (empty(), twins(NARROW).next().unwrap());
+fn neither_repeats_nor_collisions_pile_up_under_one_short_id() {
+    let (mut seen, first) = (empty(), collisions(NARROW).next().unwrap());
     (0..100).for_each(|_| _ = seen.add(first.id(), Holder::default()));
     assert_eq!(seen.tables[&first.id().slice()].rows.len(), 1);
-    twins(NARROW).take(100).for_each(|twin| _ = seen.add(twin.id(), Holder::default()));
-    assert_eq!(seen.tables[&first.id().slice()].rows.len(), TWINS_MAX);
+    collisions(NARROW).take(100).for_each(|collision| _ = seen.add(collision.id(), Holder::default()));
+    assert_eq!(seen.tables[&first.id().slice()].rows.len(), COLLISIONS_MAX);
     [at(0), at(1) + SEEN_FOR].into_iter().for_each(|now| seen.tick(now));
     assert!(seen.tables.is_empty() && seen.records.is_empty());
 }
@@ -35,14 +36,14 @@ fn neither_repeats_nor_twins_pile_up_under_one_short_id() {
 fn a_peer_beyond_the_last_bit_is_taken_to_hold_nothing() {
     let mut seen = empty();
     (0..=64).for_each(|link| seen.track(LinkId(link)));
-    let sighting = seen.add(transaction(slice_before(0), 0).id(), seen.holder(LinkId(64)));
-    assert!((0..=64).all(|link| !seen.is_held_by(sighting, seen.holder(LinkId(link)))));
+    let seen_index = seen.add(transaction(slice_before(0), 0).id(), seen.holder(LinkId(64)));
+    assert!((0..=64).all(|link| !seen.is_held_by(seen_index, seen.holder(LinkId(link)))));
 }
 
-/// One record of the naive twin, which keeps them in a list.
+/// One record of the naive model, which keeps them in a list.
 struct Naive {
     id: TransactionId,
-    sighting: Sighting,
+    seen_index: SeenIndex,
     at: Instant,
     holders: BTreeSet<LinkId>,
 }
@@ -59,11 +60,11 @@ proptest! {
             let holder = Some(link).filter(|link| tracked.contains(link));
             match (kind, known) {
                 (0..4, None) => {
-                    let sighting = seen.add(&id, seen.holder(link));
-                    list.push(Naive { id, sighting, at: now, holders: holder.into_iter().collect() });
+                    let seen_index = seen.add(&id, seen.holder(link));
+                    list.push(Naive { id, seen_index, at: now, holders: holder.into_iter().collect() });
                 }
                 (0..4, Some(known)) => {
-                    prop_assert_eq!(seen.add(&id, seen.holder(link)), list[known].sighting);
+                    prop_assert_eq!(seen.add(&id, seen.holder(link)), list[known].seen_index);
                     list[known].holders.extend(holder);
                 }
                 (4..7, _) => {
@@ -86,7 +87,7 @@ proptest! {
             }
             prop_assert_eq!(seen.records.len(), list.len());
             for it in &list {
-                let holders = (0..4).map(LinkId).filter(|&link| seen.is_held_by(it.sighting, seen.holder(link)));
+                let holders = (0..4).map(LinkId).filter(|&link| seen.is_held_by(it.seen_index, seen.holder(link)));
                 prop_assert_eq!(&holders.collect::<BTreeSet<_>>(), &it.holders);
             }
         }

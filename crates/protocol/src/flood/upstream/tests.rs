@@ -37,8 +37,8 @@ impl Node {
         self.review()
     }
 
-    fn report(&mut self, link: LinkId, places_taken: u8) {
-        self.bench.peer(link).report = Some(Report { places_taken });
+    fn report(&mut self, link: LinkId, slots_taken: u8) {
+        self.bench.peer(link).report = Some(Report { slots_taken });
     }
 }
 
@@ -47,9 +47,9 @@ fn subscribe(link: LinkId) -> Change {
 }
 
 #[test]
-fn the_choice_is_the_nearest_peer_that_has_a_place_and_has_just_answered() {
+fn the_choice_is_the_nearest_peer_that_has_a_slot_and_has_just_answered() {
     let mut node = Node::new();
-    node.report(ALICE, PLACES);
+    node.report(ALICE, SLOTS);
     node.bench.pass_without(2 * ANSWERED_WITHIN, &[BOB]);
     assert_eq!(node.review(), [subscribe(CAROL)]);
 }
@@ -57,9 +57,9 @@ fn the_choice_is_the_nearest_peer_that_has_a_place_and_has_just_answered() {
 #[test]
 fn if_all_are_full_the_node_insists_on_the_least_full() {
     let mut node = Node::new();
-    node.report(ALICE, Report::NO_PLACES);
-    node.report(BOB, PLACES + 2);
-    node.report(CAROL, PLACES);
+    node.report(ALICE, Report::NO_SLOTS);
+    node.report(BOB, SLOTS + 2);
+    node.report(CAROL, SLOTS);
     assert_eq!(node.review(), [], "a peer with room may have yet to answer");
     node.bench.pass(INSISTING_FROM);
     assert_eq!(node.review(), [Change::Subscribe { link: CAROL, insists: true }]);
@@ -68,7 +68,7 @@ fn if_all_are_full_the_node_insists_on_the_least_full() {
 #[test]
 fn a_near_peer_is_crowded_rather_than_a_very_distant_one_chosen() {
     let mut node = Node::new();
-    [ALICE, BOB].into_iter().for_each(|link| node.report(link, PLACES));
+    [ALICE, BOB].into_iter().for_each(|link| node.report(link, SLOTS));
     node.bench.peer(CAROL).link.round_trip = RoundTrip::new(node.bench.now(), ms(700));
     node.bench.pass(INSISTING_FROM);
     assert_eq!(node.review(), [Change::Subscribe { link: ALICE, insists: true }]);

@@ -26,7 +26,7 @@ fn the_counts_and_the_sample_tell_what_a_claim_is_worth() {
     assert_eq!(assess(0..200), Prospect::Nothing);
     assert_eq!(assess(0..150), Prospect::Nothing);
     assert_eq!(assess(0..203), Prospect::Surplus(3));
-    assert_eq!(assess(3..201), Prospect::Doubtful { surplus: 2 });
+    assert_eq!(assess(3..201), Prospect::Speculative { surplus: 2 });
     assert_eq!(assess(200..250), Prospect::Unlike(50));
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::draft::Draft;
-use super::{CLAIM_LIFE, PATIENCE, Terms, patience};
+use super::{CLAIM_LIFE, HEDGE_AFTER, Terms, patience};
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
@@ -17,14 +17,14 @@ use crate::wire::{Description, Held, Pull};
 use crate::{Event, Instant, Pool, SliceRange};
 
 /// For each peer of a node with 32 outbound ones. With fewer, each has more.
-const DOUBT_BYTES_PER_SECOND: f64 = 1024.0;
+const SPECULATION_BYTES_PER_SECOND: f64 = 1024.0;
 /// A slice at twice the peak. A larger claim may be a lie, and gets no more beyond its window.
 const WHOLE_MAX: usize = 1024;
 
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
     pub open: VecDeque<Open>,
-    doubt: TokenBucket,
+    speculation: TokenBucket,
     /// When its last pull ended or stalled, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
 }
@@ -42,8 +42,8 @@ pub(super) struct Open {
 
 impl Source {
     pub fn new(now: Instant) -> Self {
-        let doubt = TokenBucket::full(2.0 * DOUBT_BYTES_PER_SECOND, DOUBT_BYTES_PER_SECOND, now);
-        Self { claims: BTreeMap::new(), open: VecDeque::new(), doubt, failed_at: None }
+        let speculation = TokenBucket::full(2.0 * SPECULATION_BYTES_PER_SECOND, SPECULATION_BYTES_PER_SECOND, now);
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), speculation, failed_at: None }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
@@ -93,10 +93,10 @@ impl Source {
                 self.claims.insert(slice, claim);
                 continue;
             };
-            let is_doubtful = matches!(prospect, Prospect::Doubtful { .. });
+            let is_speculative = matches!(prospect, Prospect::Speculative { .. });
             let held = holdings.pool.count(slice);
             if prospect == Prospect::Nothing
-                || is_doubtful && (terms.is_congested || !self.may_doubt(context, &claim, held))
+                || is_speculative && (terms.is_congested || !self.may_speculation(context, &claim, held))
             {
                 continue;
             }
@@ -117,10 +117,10 @@ impl Source {
             };
             let (Description::Sketch(words) | Description::Filter(_, words)) = &description;
             context.count(Event::FilterSent, usize::from(matches!(description, Description::Filter(..))));
-            let doubt_price = terms.sharers.min(32) as f64 / 32.0;
-            self.doubt.spend(if is_doubtful { 4.0 * words.len() as f64 * doubt_price } else { 0.0 });
+            let speculation_price = terms.sharers.min(32) as f64 / 32.0;
+            self.speculation.spend(if is_speculative { 4.0 * words.len() as f64 * speculation_price } else { 0.0 });
             // That more was to come was this node's own guess, and others may have brought it since.
-            is_promising |= !is_doubtful && !claim.is_proven;
+            is_promising |= !is_speculative && !claim.is_proven;
             draft.add(Held { slice, description }, claim, is_stuffed);
         }
         // Pulls of a stuffed slice follow each other, so the flood would miss there as much as they bring.
@@ -134,17 +134,17 @@ impl Source {
     }
 
     /// Whether to pull a slice, of which the node holds so many, from a peer that has no more.
-    fn may_doubt(&mut self, context: &mut Context, claim: &Claim, held: u64) -> bool {
+    fn may_speculation(&mut self, context: &mut Context, claim: &Claim, held: u64) -> bool {
         // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
         let is_premature = claim.is_newest && claim.theirs.is_in_flight;
-        !is_premature && self.doubt.level(context.now) > 0.0 && claim.is_worth_a_look(held, &mut context.random)
+        !is_premature && self.speculation.level(context.now) > 0.0 && claim.is_worth_a_look(held, &mut context.random)
     }
 
     /// For how long a pull from this peer [keeps the flood out](super::Pulls::is_pulling) of its slices.
     fn head_start(&self, now: Instant, peer: &Peer) -> Duration {
         match self.failed_at {
             _ if peer.repair.earned(now) > 0 => CLAIM_LIFE,
-            None => peer.round_trip().timeout().min(PATIENCE / 3),
+            None => peer.round_trip().timeout().min(HEDGE_AFTER / 3),
             Some(_) => Duration::ZERO,
         }
     }

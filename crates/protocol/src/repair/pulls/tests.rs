@@ -92,13 +92,13 @@ fn only_a_peer_that_delivers_keeps_the_flood_out_of_a_slice_for_long() {
         node.claim(link, [age], 20);
         assert_eq!(node.pull(link), [age]);
     }
-    node.bench.pass(PATIENCE / 3);
+    node.bench.pass(HEDGE_AFTER / 3);
     node.pulls.tick(&mut node.bench.context, &node.bench.links, |_| false);
     assert_eq!([1, 2].map(|age| node.pulls.is_pulling(slice_before(age))), [false, true]);
 }
 
 #[test]
-fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_patience_in_all() {
+fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_timeout_in_all() {
     let mut node = Node::new();
     let step = patience(node.bench.peer(CAROL)) / 10;
     node.claim(CAROL, [1], 20);

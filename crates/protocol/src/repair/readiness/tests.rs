@@ -19,7 +19,7 @@ fn is_ready(readiness: &mut Readiness, now: Instant, claimants: &[LinkId]) -> bo
 }
 
 #[test]
-fn every_witness_must_have_been_compared_with_and_have_delivered() {
+fn every_sync_peer_must_have_been_compared_with_and_have_delivered() {
     let mut readiness = started_with(&[ALICE, BOB, CAROL]);
     [ALICE, BOB].into_iter().for_each(|link| readiness.compared(settled(), link, settled(), false));
     assert!(!is_ready(&mut readiness, settled(), &[]));
@@ -29,7 +29,7 @@ fn every_witness_must_have_been_compared_with_and_have_delivered() {
 }
 
 #[test]
-fn a_witness_that_fell_short_is_done_only_once_it_has_been_compared_with_again() {
+fn a_sync_peer_that_fell_short_is_done_only_once_it_has_been_compared_with_again() {
     let mut readiness = started_with(&[ALICE]);
     readiness.compared(settled(), ALICE, settled(), false);
     readiness.fell_short(settled(), ALICE);
@@ -49,7 +49,7 @@ fn an_early_comparison_counts_only_if_the_floods_slices_agreed_too() {
 }
 
 #[test]
-fn a_gain_has_every_witness_compared_with_again() {
+fn a_gain_has_every_sync_peer_compared_with_again() {
     let mut readiness = started_with(&[ALICE, BOB]);
     readiness.compared(settled(), ALICE, settled(), false);
     assert!(!is_ready(&mut readiness, settled(), &[]));
@@ -60,19 +60,19 @@ fn a_gain_has_every_witness_compared_with_again() {
 }
 
 #[test]
-fn a_liar_holds_the_node_up_for_one_patience_and_only_a_real_backlog_for_longer() {
+fn a_liar_holds_the_node_up_for_one_timeout_and_only_a_real_backlog_for_longer() {
     for is_backlog in [false, true] {
         let mut readiness = started_with(&[ALICE]);
         readiness.compared(settled(), ALICE, settled(), false);
-        readiness.link_up(at(0) + PATIENCE / 2, BOB, false);
-        readiness.gained(at(0) + PATIENCE / 2, is_backlog);
-        assert_eq!(is_ready(&mut readiness, at(0) + PATIENCE, &[BOB]), !is_backlog);
+        readiness.link_up(at(0) + TIMEOUT / 2, BOB, false);
+        readiness.gained(at(0) + TIMEOUT / 2, is_backlog);
+        assert_eq!(is_ready(&mut readiness, at(0) + TIMEOUT, &[BOB]), !is_backlog);
     }
 }
 
 #[test]
 fn no_time_makes_a_node_ready_that_has_heard_nobody_or_is_far_behind() {
-    let (mut readiness, late) = (started_with(&[ALICE]), at(0) + 10 * PATIENCE);
+    let (mut readiness, late) = (started_with(&[ALICE]), at(0) + 10 * TIMEOUT);
     assert!(!is_ready(&mut readiness, late, &[]));
     readiness.compared(late, ALICE, late, true);
     readiness.tick(late, |_, _| false, true);
@@ -84,11 +84,11 @@ fn after_a_pause_an_answer_from_before_it_proves_nothing() {
     let mut readiness = started_with(&[ALICE]);
     readiness.lapse(at(60_000), [(ALICE, true)].into_iter());
     readiness.compared(at(60_000), ALICE, at(59_999), true);
-    assert!(!is_ready(&mut readiness, at(60_000) + PATIENCE, &[]));
+    assert!(!is_ready(&mut readiness, at(60_000) + TIMEOUT, &[]));
 }
 
 #[test]
-fn a_word_that_has_aged_while_another_witness_was_waited_for_is_asked_for_again_however_often() {
+fn a_word_that_has_aged_while_another_sync_peer_was_waited_for_is_asked_for_again_however_often() {
     let (mut readiness, mut now) = (started_with(&[ALICE, BOB]), settled());
     for _ in 0..3 {
         [ALICE, BOB].into_iter().for_each(|link| readiness.compared(now, link, now, false));
@@ -103,7 +103,7 @@ fn a_word_that_has_aged_while_another_witness_was_waited_for_is_asked_for_again_
 }
 
 #[test]
-fn a_slow_witness_has_longer_and_makes_no_other_word_last() {
+fn a_slow_sync_peer_has_longer_and_makes_no_other_word_last() {
     for slow_too in [false, true] {
         let (mut readiness, took) = (started_with(&[ALICE, BOB]), 4 * WORD_LIFE);
         let answered_at = settled() + took;

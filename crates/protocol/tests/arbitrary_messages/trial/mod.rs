@@ -44,7 +44,7 @@ pub struct Trial {
 pub struct Peer {
     /// What the relay has said that has not been reacted to.
     pub unread: VecDeque<Message>,
-    /// The parcels that the relay has not been told have left.
+    /// The body batches that the relay has not been told have left.
     unserved: usize,
     /// The halves of the link's salt, as far as they have been sent.
     salt: [u64; 2],
@@ -137,10 +137,10 @@ impl Trial {
                 Output::Answer { ticket, .. } => assert!(self.unanswered.remove(&ticket), "a second answer"),
                 Output::Dial(address) => self.dials.push(address),
                 Output::Send { link, message } => self.sent(link, message),
-                Output::Serve { link, parcel } => {
-                    let read = parcel.entries.iter().filter_map(|entry| self.relay.pool().get(&entry.id)).cloned();
+                Output::Serve { link, body_batch } => {
+                    let read = body_batch.entries.iter().filter_map(|entry| self.relay.pool().get(&entry.id)).cloned();
                     let bodies = read.collect();
-                    self.sent(link, parcel.into_message(bodies));
+                    self.sent(link, body_batch.into_message(bodies));
                     self.peer(link).unserved += 1;
                 }
                 Output::Close { link, .. } => drop(self.peers.remove(&link)),

@@ -22,7 +22,7 @@ impl Trial {
             91..94 => Message::Request { announcement: self.word() as u16, selection: self.selection() },
             94..97 => Message::Ack { credit: self.count(), receipts: self.several(|it| Receipt(it.count() as u16)) },
             97 => Message::DialBack(self.address()),
-            98 => Message::Strain(Strain { is_behind: self.random.random(), sees_overload: self.lies() }),
+            98 => Message::Backpressure(Backpressure { is_behind: self.random.random(), sees_overload: self.lies() }),
             _ => self.pick([Message::KeepAlive, Message::Unknown { kind: 200, size: 3 }]),
         }
     }
@@ -78,7 +78,7 @@ impl Trial {
             naming,
             fingerprint_salt,
             wants_addresses: self.random.random(),
-            is_visit: self.random.random_ratio(1, 20),
+            is_feeler: self.random.random_ratio(1, 20),
             insists: self.random.random(),
             advertised: listens.then(|| self.address()),
         })
@@ -144,8 +144,8 @@ impl Trial {
     fn echo(&mut self, link: LinkId, queries: &[Query]) -> Message {
         let mut report = Report::default();
         if self.lies() {
-            let places_taken = self.pick([0, 9, 10, Report::NO_PLACES - 1, Report::NO_PLACES]);
-            report = Report { places_taken };
+            let slots_taken = self.pick([0, 9, 10, Report::NO_SLOTS - 1, Report::NO_SLOTS]);
+            report = Report { slots_taken };
         }
         let zones = queries.iter().map(|query| self.parts(link, query)).collect();
         Message::Echo(Echo { unix_ms: self.clock_ms(), report, zones })

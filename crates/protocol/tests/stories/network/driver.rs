@@ -14,7 +14,7 @@ pub struct Packet {
     link: LinkId,
     from: usize,
     input: Input,
-    is_parcel: bool,
+    is_body_batch: bool,
 }
 
 /// Whose turn it is, when nothing arrives first.
@@ -81,14 +81,15 @@ impl Network {
             Output::Answer { ticket, verdict } => assert!(self.verdicts.insert(ticket, verdict).is_none()),
             Output::Dial(address) => self.dial(node, address),
             Output::Send { link, message } => self.send(node, link, message, false),
-            Output::Serve { link, parcel } if self.nodes[self.other_end(link, node)].is_deaf => {
-                self.nodes[node].stuck_bytes += parcel.entries.iter().map(|entry| entry.size as usize).sum::<usize>();
+            Output::Serve { link, body_batch } if self.nodes[self.other_end(link, node)].is_deaf => {
+                self.nodes[node].stuck_bytes +=
+                    body_batch.entries.iter().map(|entry| entry.size as usize).sum::<usize>();
                 self.blocked.insert((link, node));
             }
-            Output::Serve { link, parcel } => {
+            Output::Serve { link, body_batch } => {
                 let pool = self.nodes[node].relay.pool();
-                let transactions = parcel.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
-                self.send(node, link, parcel.into_message(transactions), true);
+                let transactions = body_batch.entries.iter().filter_map(|entry| pool.get(&entry.id).cloned()).collect();
+                self.send(node, link, body_batch.into_message(transactions), true);
             }
             Output::Close { link, reason } => {
                 self.nodes[node].close_reasons.push(reason);
@@ -118,13 +119,13 @@ impl Network {
     }
 
     /// Sends a message of a node's own, as far as the story lets it.
-    fn send(&mut self, node: usize, link: LinkId, message: Message, is_parcel: bool) {
+    fn send(&mut self, node: usize, link: LinkId, message: Message, is_body_batch: bool) {
         let (to, was_announcement) = (self.other_end(link, node), matches!(message, Message::Announce(_)));
-        // The end of a pull cannot overtake its parcels.
+        // The end of a pull cannot overtake its body batches.
         let is_stuck = matches!(message, Message::PullEnd(_)) && self.blocked.contains(&(link, node));
-        let message = match &mut self.nodes[node].meddler {
+        let message = match &mut self.nodes[node].interceptor {
             _ if is_stuck => None,
-            Some(meddler) => meddler(to, message),
+            Some(interceptor) => interceptor(to, message),
             None => Some(message),
         };
         if was_announcement {
@@ -133,13 +134,13 @@ impl Network {
             numbers.made += 1;
         }
         match message {
-            Some(message) => self.send_as_it_is(node, link, message, is_parcel),
-            None if is_parcel => self.schedule(Duration::from_millis(1), node, Input::Served(link)),
+            Some(message) => self.send_as_it_is(node, link, message, is_body_batch),
+            None if is_body_batch => self.schedule(Duration::from_millis(1), node, Input::Served(link)),
             None => {}
         }
     }
 
-    pub(super) fn send_as_it_is(&mut self, from: usize, link: LinkId, message: Message, is_parcel: bool) {
+    pub(super) fn send_as_it_is(&mut self, from: usize, link: LinkId, message: Message, is_body_batch: bool) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
         let message = Message::decode(&mut BytesMut::from(&bytes[..])).unwrap().unwrap();
@@ -148,16 +149,16 @@ impl Network {
             Message::Bodies { transactions, .. } if transactions.iter().any(is_invalid) => Input::Refused(link),
             _ => Input::Received { link, message },
         };
-        let packet = Packet { link, from, input, is_parcel };
+        let packet = Packet { link, from, input, is_body_batch };
         match self.nodes[from].uplink.or(self.nodes[self.other_end(link, from)].downlink) {
             Some(line) => self.lines[line].push(link, bytes.len(), packet),
             None => self.depart(packet),
         }
     }
 
-    fn depart(&mut self, Packet { link, from, input, is_parcel }: Packet) {
+    fn depart(&mut self, Packet { link, from, input, is_body_batch }: Packet) {
         self.transmit(link, from, self.other_end(link, from), input);
-        if is_parcel {
+        if is_body_batch {
             self.schedule(Duration::from_millis(1), from, Input::Served(link));
         }
     }

@@ -18,7 +18,7 @@ pub const ONE_WAY: Duration = Duration::from_millis(50);
 const START_MS: u64 = 1_800_000_000_000;
 
 /// Sees each message that a node sends, with its addressee, and returns what is sent instead.
-type Meddler = Box<dyn FnMut(usize, Message) -> Option<Message>>;
+type Interceptor = Box<dyn FnMut(usize, Message) -> Option<Message>>;
 
 #[derive(Default)]
 pub struct Network {
@@ -38,7 +38,7 @@ pub struct Network {
     lines: Vec<Line<Packet>>,
     /// For each link and sender.
     announced: BTreeMap<(LinkId, usize), Numbers>,
-    /// The links on which a sender's parcels are stuck.
+    /// The links on which a sender's body batches are stuck.
     blocked: BTreeSet<(LinkId, usize)>,
     verdicts: BTreeMap<Ticket, Verdict>,
     /// What the drivers' validity rule refuses from peers.
@@ -54,7 +54,8 @@ impl Default for Dice {
     }
 }
 
-/// Both ends count a link's announcements. Where a meddler drops some, the numbers in requests have to be put right.
+/// Both ends count a link's announcements. Where an interceptor drops some, the numbers in requests have to be put
+/// right.
 #[derive(Default)]
 struct Numbers {
     made: u16,
@@ -74,7 +75,7 @@ struct Node {
     busy_until: Instant,
     /// It reads all that comes so much later.
     lag: Duration,
-    meddler: Option<Meddler>,
+    interceptor: Option<Interceptor>,
     /// Its places among the lines, if it has thin ones.
     uplink: Option<usize>,
     downlink: Option<usize>,
@@ -82,7 +83,7 @@ struct Node {
     puppet_due_at: Option<Instant>,
     is_contrary: bool,
     is_deaf: bool,
-    /// Of the parcels that it has sent to deaf nodes.
+    /// Of the body batches that it has sent to deaf nodes.
     stuck_bytes: usize,
     close_reasons: Vec<CloseReason>,
 }
@@ -117,7 +118,7 @@ impl Network {
     pub fn join(&mut self, config: Config, seeds: &[usize]) -> usize {
         let node = self.nodes.len();
         let relay = self.new_relay(node, config.clone(), MemoryPool::default(), 0);
-        let (ip, (dials, meddler, close_reasons)) = (ip_of(node), Default::default());
+        let (ip, (dials, interceptor, close_reasons)) = (ip_of(node), Default::default());
         self.nodes.push(Node {
             relay,
             config,
@@ -128,7 +129,7 @@ impl Network {
             unread: None,
             busy_until: self.now,
             lag: Duration::ZERO,
-            meddler,
+            interceptor,
             uplink: None,
             downlink: None,
             puppet_due_at: None,
@@ -244,8 +245,8 @@ impl Network {
         self.nodes[node].clock_error_ms = error_ms;
     }
 
-    pub fn meddle(&mut self, node: usize, meddler: impl FnMut(usize, Message) -> Option<Message> + 'static) {
-        self.nodes[node].meddler = Some(Box::new(meddler));
+    pub fn intercept(&mut self, node: usize, interceptor: impl FnMut(usize, Message) -> Option<Message> + 'static) {
+        self.nodes[node].interceptor = Some(Box::new(interceptor));
     }
 
     /// Stops a node's relay and keeps its links alive. From now on it says only what the story [forges](Self::forge).
@@ -258,12 +259,13 @@ impl Network {
         self.nodes[node].is_contrary = true;
     }
 
-    /// No more parcels get through to a node, and their senders are left waiting.
+    /// No more body batches get through to a node, and their senders are left waiting.
     pub fn deafen(&mut self, node: usize) {
         self.nodes[node].is_deaf = true;
     }
 
-    /// Sends a message of the story's own on the newest link between two nodes, if there is one. No meddler sees it.
+    /// Sends a message of the story's own on the newest link between two nodes, if there is one. No interceptor sees
+    /// it.
     pub fn forge(&mut self, from: usize, to: usize, message: Message) {
         let links = self.status(from).peers.into_iter().map(|peer| peer.link);
         if let Some(link) = links.filter(|&link| self.other_end(link, from) == to).max() {
@@ -412,9 +414,13 @@ impl Network {
 
     /// Of two transactions with one short ID, the wrong one may be asked for. No other may come twice.
     #[track_caller]
-    pub fn assert_no_duplicates_but_twins(&self) {
-        let twins: u64 = (0..self.nodes.len()).map(|node| self.events(node, Event::Collision)).sum();
-        assert!(self.duplicates() <= 100 * twins, "{} B of duplicates, and {twins} collisions", self.duplicates());
+    pub fn assert_no_duplicates_but_collisions(&self) {
+        let collisions: u64 = (0..self.nodes.len()).map(|node| self.events(node, Event::Collision)).sum();
+        assert!(
+            self.duplicates() <= 100 * collisions,
+            "{} B of duplicates, and {collisions} collisions",
+            self.duplicates()
+        );
     }
 
     pub fn stuck_bytes(&self, node: usize) -> usize {

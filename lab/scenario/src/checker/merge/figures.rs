@@ -66,7 +66,7 @@ impl Merge<'_> {
             own.driver.iter().for_each(|(name, value)| gauges.entry(name).or_default().push(*value));
         }
         all.overloads = self.reasons("overloaded", |own| &own.overloads);
-        all.strains = self.reasons("strained in a heal", |own| &own.strains);
+        all.heal_overloads = self.reasons("strained in a heal", |own| &own.heal_overloads);
         for (name, values) in gauges {
             let Spread { p50, max, .. } = Spread::of(values);
             all.driver.extend([(name.clone(), p50), (format!("worst: {name}"), max)]);

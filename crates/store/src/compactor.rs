@@ -36,7 +36,7 @@ const DEAD_BYTES_MIN: u64 = 32 * 1024;
 const SEALING_DELAY: Duration = Duration::from_millis(750);
 const COPY_SIZE: usize = 256 * 1024;
 
-pub(crate) struct Janitor {
+pub(crate) struct Compactor {
     shared: Arc<Shared>,
     /// Locked for the length of a job, since the owner may lend a hand.
     folder: Mutex<Arc<Folder>>,
@@ -59,7 +59,7 @@ pub(crate) enum BadSectors {
     GiveUp,
 }
 
-impl Janitor {
+impl Compactor {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>) -> Self {
         Self {
             shared,
@@ -78,7 +78,7 @@ impl Janitor {
                 files_checked_at = Instant::now();
             }
             let outcome = self.work(match stalled_since {
-                Some(since) if since.elapsed() >= Unreadable::PATIENCE => BadSectors::GiveUp,
+                Some(since) if since.elapsed() >= Unreadable::TIMEOUT => BadSectors::GiveUp,
                 _ => BadSectors::WaitFor,
             });
             if let (Err(error @ DiskError::Stalled(_)), None) = (&outcome, stalled_since) {
@@ -93,17 +93,17 @@ impl Janitor {
             let idle = |catalog: &mut Catalog| {
                 !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config).is_none())
             };
-            drop(self.shared.janitor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
+            drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
             let can_wait = |catalog: &mut Catalog| {
                 let unsealed = catalog.finished().filter(|filed| !filed.segment.is_sealed()).count();
                 unsealed == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
             };
-            drop(self.shared.janitor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
+            drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
         }
     }
 
-    /// Has the segments mended whose files have been removed or cut short. One that was only removed is still open, so
-    /// rewriting it loses nothing.
+    /// Has the segments repaired whose files have been removed or cut short. One that was only removed is still open,
+    /// so rewriting it loses nothing.
     pub fn check_files(&self) {
         let folder = self.folder.lock().expect(POISONED);
         if self.shared.tail().failure().is_some() {
@@ -199,18 +199,18 @@ impl Janitor {
             BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
         };
         let kept_from = self.shared.catalog().kept_from();
-        let needs_mending = || self.shared.catalog().needs_mending(segment.number());
-        let is_mending = needs_mending();
+        let needs_repair = || self.shared.catalog().needs_repair(segment.number());
+        let is_mending = needs_repair();
         let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
         let has_skipped = records.take_skipped() > 0;
         if is_mending && written.is_ok() && !has_skipped && matches!(bad_sectors, BadSectors::WaitFor) {
             // The disk may have come back just after the read was last tried.
             self.retry_failed_reads();
-            if !needs_mending() {
+            if !needs_repair() {
                 return folder.remove_draft().map_err(DiskError::stalled);
             }
         }
-        let has_gap = has_skipped || needs_mending();
+        let has_gap = has_skipped || needs_repair();
         let written = written.and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
@@ -246,7 +246,7 @@ impl Janitor {
         let (mut rows, mut buffer) = (Rows::default(), Vec::new());
         let write =
             |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
-        let may_repeat = self.shared.catalog().needs_mending(segment.number());
+        let may_repeat = self.shared.catalog().needs_repair(segment.number());
         for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
             let id = record.transaction.id();
             if may_repeat && self.shared.is_held_before(segment.number(), id) == Ok(true) {
@@ -275,7 +275,7 @@ fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
     let first = |job, wanted: &dyn Fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
     first(Job::Delete, &|filed| filed.usage.alive == 0)
         .or_else(|| first(Job::Seal, &|filed| !filed.segment.is_sealed()))
-        .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_mending(filed.segment.number())))
+        .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_repair(filed.segment.number())))
         .or_else(|| Some((Job::Rewrite, worth_compacting(catalog, config)?)))
         .map(|(job, filed)| (job, filed.segment.clone()))
 }

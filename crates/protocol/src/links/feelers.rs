@@ -1,6 +1,6 @@
 //! When to dial a listener without wanting a link.
 //!
-//! A visit tests an address, or asks a peer for more. It takes no slot at either end. The pace is the node's and not
+//! A feeler tests an address, or asks a peer for more. It takes no slot at either end. The pace is the node's and not
 //! the link's, so that more links cost no more.
 
 use std::time::Duration;
@@ -8,23 +8,23 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::{Address, Instant, Output};
 
-/// A visit brings 200 to 400 bytes, so this costs a quarter as much as one idle link.
+/// A feeler brings 200 to 400 bytes, so this costs a quarter as much as one idle link.
 const PAUSE_AT_REST: Duration = Duration::from_secs(120);
-/// A node that is short of addresses asks often while that brings news, and three times less often after each visit
+/// A node that is short of addresses asks often while that brings news, and three times less often after each feeler
 /// that does not: the network may simply be small.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct Visits {
-    /// The visit whose dial is under way.
+pub(super) struct Feelers {
+    /// The feeler whose dial is under way.
     dialling: Option<Address>,
     /// When the next is due: if the node is short of addresses, and if it is not.
     due_at: Option<(Instant, Instant)>,
     fruitless: u32,
 }
 
-impl Visits {
+impl Feelers {
     /// Says so once, and plans the next.
     pub fn is_due(&mut self, context: &mut Context, is_short: bool) -> bool {
         let is_due = self.due_at.map(|(soon, at_rest)| context.now >= if is_short { soon } else { at_rest });
@@ -41,7 +41,7 @@ impl Visits {
         context.output(Output::Dial(address));
     }
 
-    /// Whether the dial that has just succeeded or failed was a visit's.
+    /// Whether the dial that has just succeeded or failed was a feeler's.
     pub fn take(&mut self, address: &Address) -> bool {
         self.dialling.take_if(|dialling| dialling == address).is_some()
     }

@@ -60,7 +60,7 @@ const _: () = assert!(
 
 /// Everyone who is connected.
 #[derive(Clone, Default)]
-pub(crate) struct Crowd(Arc<Mutex<Ledger>>);
+pub(crate) struct Limiter(Arc<Mutex<Ledger>>);
 
 #[derive(Default)]
 struct Ledger {
@@ -93,13 +93,13 @@ struct Debt {
 /// One connection, as the handlers of its requests see it.
 #[derive(Clone)]
 pub(crate) struct Client {
-    crowd: Crowd,
+    limiter: Limiter,
     seat: u64,
 }
 
 /// Memory in use for a client, until this is dropped.
 pub(crate) struct Loan {
-    crowd: Crowd,
+    limiter: Limiter,
     number: u64,
     size: usize,
 }
@@ -110,7 +110,7 @@ pub(crate) struct Reservation {
     purpose: Purpose,
 }
 
-impl Crowd {
+impl Limiter {
     /// For a process that may have so many files open.
     pub fn with_files_max(files_max: u64) -> Self {
         let waiters_max = files_max.saturating_sub(OTHER_FILES_MAX).max(files_max / 8).min(WAITERS_MAX as u64);
@@ -131,13 +131,13 @@ impl Crowd {
         }
         let seat = ledger.next_number();
         ledger.seats.insert(seat, Seat { last_active: seat, reserved_for: None, hang_up: hang_up.clone() });
-        let crowd = self.clone();
+        let limiter = self.clone();
         async move {
             tokio::select! {
-                _ = serve(Client { crowd: crowd.clone(), seat }) => {}
+                _ = serve(Client { limiter: limiter.clone(), seat }) => {}
                 () = hang_up.notified() => {}
             }
-            crowd.lock().hang_up(seat);
+            limiter.lock().hang_up(seat);
         }
     }
 
@@ -188,12 +188,12 @@ impl Ledger {
 impl Client {
     /// Whether there is memory for more work, if need be after hanging up on those who have been sitting on it.
     pub fn make_room(&self, purpose: Purpose) -> bool {
-        self.crowd.lock().make_room(purpose, Instant::now())
+        self.limiter.lock().make_room(purpose, Instant::now())
     }
 
     /// Makes this the last connection to lose its seat.
     pub fn note_activity(&self) {
-        let mut ledger = self.crowd.lock();
+        let mut ledger = self.limiter.lock();
         let number = ledger.next_number();
         ledger.seats.entry(self.seat).and_modify(|seat| seat.last_active = number);
     }
@@ -202,7 +202,7 @@ impl Client {
     ///
     /// It takes the place of a reservation for another purpose.
     pub fn reserve_seat(&self, purpose: Purpose) -> Option<Reservation> {
-        let mut ledger = self.crowd.lock();
+        let mut ledger = self.limiter.lock();
         let shortfall = if purpose == Purpose::Waiting { ledger.waiters_shortfall } else { 0 };
         let is_free = ledger.reserved[purpose as usize] + shortfall < purpose.reservations_max();
         (is_free && ledger.seats.contains_key(&self.seat)).then(|| {
@@ -213,11 +213,11 @@ impl Client {
 
     /// Accounts for memory that is held until the client has sent, or read, something more.
     pub fn lend(&self, purpose: Purpose, bytes: usize) -> Loan {
-        let mut ledger = self.crowd.lock();
+        let mut ledger = self.limiter.lock();
         let (number, callable_at) = (ledger.next_number(), Some(Instant::now() + GRACE));
         ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at });
         ledger.lent[purpose as usize] += bytes;
-        Loan { crowd: self.crowd.clone(), number, size: bytes }
+        Loan { limiter: self.limiter.clone(), number, size: bytes }
     }
 
     /// Accounts for part of an answer, until it has been written to the socket.
@@ -230,7 +230,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         // The time that it waited for the node is not held against it.
         self.client.note_activity();
-        let mut ledger = self.client.crowd.lock();
+        let mut ledger = self.client.limiter.lock();
         if ledger.seats.get(&self.client.seat).is_some_and(|seat| seat.reserved_for == Some(self.purpose)) {
             ledger.reserve(self.client.seat, None);
         }
@@ -244,7 +244,7 @@ impl Loan {
 
     pub fn grow(&mut self, bytes: usize) {
         self.size += bytes;
-        let ledger = &mut *self.crowd.lock();
+        let ledger = &mut *self.limiter.lock();
         if let Some(debt) = ledger.loans.get_mut(&self.number) {
             ledger.lent[debt.purpose as usize] += bytes;
             debt.bytes += bytes;
@@ -253,14 +253,14 @@ impl Loan {
 
     /// The client has done its part. However long the node takes from here, the loan will not be called in.
     pub fn secure(self) -> Self {
-        self.crowd.lock().loans.entry(self.number).and_modify(|debt| debt.callable_at = None);
+        self.limiter.lock().loans.entry(self.number).and_modify(|debt| debt.callable_at = None);
         self
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let mut ledger = self.crowd.lock();
+        let mut ledger = self.limiter.lock();
         if let Some(debt) = ledger.loans.remove(&self.number) {
             ledger.lent[debt.purpose as usize] -= debt.bytes;
         }
@@ -285,9 +285,9 @@ mod tests {
     use futures_util::FutureExt;
 
     /// A client that stays until it is hung up on, and a way to ask whether it has been.
-    fn connect(crowd: &Crowd) -> (Client, impl FnOnce() -> bool + use<>) {
-        let connection = crowd.seat(|_| std::future::pending::<()>());
-        (Client { crowd: crowd.clone(), seat: crowd.lock().sequence }, || connection.now_or_never().is_some())
+    fn connect(limiter: &Limiter) -> (Client, impl FnOnce() -> bool + use<>) {
+        let connection = limiter.seat(|_| std::future::pending::<()>());
+        (Client { limiter: limiter.clone(), seat: limiter.lock().sequence }, || connection.now_or_never().is_some())
     }
 
     fn hung_up_on(connections: Vec<(Client, impl FnOnce() -> bool)>) -> Vec<usize> {
@@ -296,63 +296,63 @@ mod tests {
 
     #[test]
     fn a_newcomer_takes_the_seat_of_the_quietest() {
-        let crowd = Crowd::default();
-        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd)).collect();
+        let limiter = Limiter::default();
+        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
         connections[0].0.note_activity();
-        connections.push(connect(&crowd));
+        connections.push(connect(&limiter));
         assert_eq!(hung_up_on(connections), [1]);
     }
 
     #[test]
     fn a_client_that_waits_for_the_node_keeps_its_seat_and_is_then_the_last_to_lose_it() {
-        let crowd = Crowd::default();
-        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd)).collect();
+        let limiter = Limiter::default();
+        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
         let _waits = connections[0].0.reserve_seat(Submitting);
         drop(connections[1].0.reserve_seat(Reading));
-        connections.push(connect(&crowd));
+        connections.push(connect(&limiter));
         assert_eq!(hung_up_on(connections), [2]);
     }
 
     #[test]
     fn reservations_run_out_for_each_purpose_apart_and_come_back() {
-        let crowd = Crowd::default();
-        let clients: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&crowd).0).collect();
+        let limiter = Limiter::default();
+        let clients: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter).0).collect();
         let (last, others) = clients.split_last().unwrap();
         let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
         assert_eq!(readers.len(), Reading.reservations_max());
-        assert!(!crowd.is_submitter_waiting());
+        assert!(!limiter.is_submitter_waiting());
         let submitter = last.reserve_seat(Submitting).unwrap();
-        assert!(crowd.is_submitter_waiting());
+        assert!(limiter.is_submitter_waiting());
         drop((readers, submitter));
-        assert_eq!(crowd.lock().reserved, [0; 3]);
-        assert!(crowd.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
+        assert_eq!(limiter.lock().reserved, [0; 3]);
+        assert!(limiter.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
     }
 
     #[test]
     fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
-        let crowd = Crowd::with_files_max(OTHER_FILES_MAX + 3000);
+        let limiter = Limiter::with_files_max(OTHER_FILES_MAX + 3000);
         let (mut connections, mut waiting) = (Vec::new(), Vec::new());
         for _ in 0..3000 + CONNECTIONS_MAX {
-            connections.push(connect(&crowd));
+            connections.push(connect(&limiter));
             let client = &connections[connections.len() - 1].0;
             let _until_the_answer_begins = client.reserve_seat(Reading);
             waiting.extend(client.reserve_seat(Waiting));
         }
-        assert_eq!(crowd.lock().reserved, [0, 0, 3000]);
-        connections.push(connect(&crowd));
+        assert_eq!(limiter.lock().reserved, [0, 0, 3000]);
+        connections.push(connect(&limiter));
         assert_eq!(hung_up_on(connections), [3000]);
     }
 
     #[test]
     fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_node() {
-        let (crowd, start) = (Crowd::default(), Instant::now());
-        let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&crowd), connect(&crowd)];
+        let (limiter, start) = (Limiter::default(), Instant::now());
+        let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&limiter), connect(&limiter)];
         let loans = (waiting.lend(Submitting, Submitting.memory_max()).secure(), stalled.lend(Submitting, 1));
-        assert!(!crowd.lock().make_room(Submitting, start));
-        assert!(crowd.lock().make_room(Reading, start));
-        assert!(crowd.lock().make_room(Submitting, Instant::now() + GRACE));
+        assert!(!limiter.lock().make_room(Submitting, start));
+        assert!(limiter.lock().make_room(Reading, start));
+        assert!(limiter.lock().make_room(Submitting, Instant::now() + GRACE));
         assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
         drop(loans);
-        assert_eq!(crowd.lock().lent, [0; 3]);
+        assert_eq!(limiter.lock().lent, [0; 3]);
     }
 }

@@ -53,24 +53,24 @@ impl Network {
     /// Keeps a copy of some of a node's messages.
     pub fn overhear(&mut self, node: usize, is_wanted: impl Fn(usize, &Message) -> bool + 'static) -> Kept {
         let (kept, copies) = pair();
-        self.meddle(node, move |to, message| {
+        self.intercept(node, move |to, message| {
             copies.borrow_mut().extend(is_wanted(to, &message).then(|| (to, message.clone())));
             Some(message)
         });
         kept
     }
 
-    /// Holds some of a node's messages back, and leaves the rest to a meddler.
+    /// Holds some of a node's messages back, and leaves the rest to an interceptor.
     pub fn hold_back(
         &mut self,
         node: usize,
         is_held: impl Fn(usize, &Message) -> bool + 'static,
-        meddler: fn(usize, Message) -> Option<Message>,
+        interceptor: fn(usize, Message) -> Option<Message>,
     ) -> Kept {
         let (kept, held) = pair();
-        self.meddle(node, move |to, message| {
+        self.intercept(node, move |to, message| {
             if !is_held(to, &message) {
-                return meddler(to, message);
+                return interceptor(to, message);
             }
             held.borrow_mut().push_back((to, message));
             None
@@ -88,7 +88,7 @@ impl Network {
         let greetings = self.overhear(node, |_, message| matches!(message, Message::Hello(_)));
         self.restart(node);
         self.run_for(crate::seconds(2));
-        self.meddle(node, behave);
+        self.intercept(node, behave);
         naming_in(&greetings)
     }
 
@@ -96,7 +96,7 @@ impl Network {
     pub fn lie(&mut self, node: usize, surplus: u64) {
         let falsify = move |it: &mut Fingerprint| *it = Fingerprint { count: it.count + surplus, hash: 1 };
         self.make_contrary(node);
-        self.meddle(node, move |_, mut message| {
+        self.intercept(node, move |_, mut message| {
             if let Message::Echo(Echo { zones: answers, .. }) | Message::Parts(answers) = &mut message {
                 answers.iter_mut().for_each(|parts| match parts {
                     Parts::Ranges(ranges) => ranges.iter_mut().for_each(falsify),

@@ -8,7 +8,7 @@ use crate::{Episode, FaultKind};
 
 impl Checker {
     /// Each is judged by the worst overload.
-    pub(super) fn strain_verdicts(&self, heals: &[Heal]) -> Vec<Verdict> {
+    pub(super) fn overload_verdicts(&self, heals: &[Heal]) -> Vec<Verdict> {
         let limits = &self.plan.scenario.limits;
         let overloads = heals.iter().filter(|heal| heal.kind.is_overload());
         let others_p99 = overloads.filter_map(|heal| heal.meanwhile_others.p99()).reduce(f64::max);

@@ -4,7 +4,7 @@ use tidewire_protocol::{Input, Now, Output};
 
 /// Stands between the driver and the protocol, and decides what each hears of the other. A node that has one dials
 /// under a new key each time.
-pub trait GoBetween: Send {
+pub trait Interceptor: Send {
     /// Takes an input in the protocol's place. `protocol` gives that one, and returns what comes of it.
     fn handle(&mut self, now: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>);
 

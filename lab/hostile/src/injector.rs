@@ -10,12 +10,12 @@ use crate::stage::Stage;
 
 /// How many announcements on a link can still be asked for.
 const ANNOUNCEMENTS_KEPT: usize = 16;
-const PARCEL_SIZE: usize = 60 * 1024;
+const BODY_BATCH_SIZE: usize = 60 * 1024;
 /// As many as a node asks of a stranger at once.
 const HAUNTED_SLICES: u64 = 128;
 
 #[derive(Default)]
-pub(crate) struct Wares {
+pub(crate) struct Injector {
     /// For each peer, how many it may be pushed in all, and how many it has been.
     credit: BTreeMap<LinkId, (u64, u64)>,
     announced: BTreeMap<LinkId, Announced>,
@@ -28,7 +28,7 @@ struct Announced {
     recent: VecDeque<Vec<Transaction>>,
 }
 
-impl Wares {
+impl Injector {
     pub fn announce(&mut self, stage: &mut Stage, link: LinkId, naming: Naming, transactions: &[Transaction]) {
         for mut batch in transactions.chunks(SHORT_IDS_MAX).map(Vec::from) {
             batch.sort_by_cached_key(|transaction| naming.short_id(transaction.id()));
@@ -104,14 +104,14 @@ fn send_bodies(
     reason: fn(bool) -> Reason,
 ) {
     let bodies = |transactions, is_last| Message::Bodies { reason: reason(is_last), transactions };
-    let (mut parcel, mut size) = (Vec::new(), 0);
+    let (mut body_batch, mut size) = (Vec::new(), 0);
     for transaction in transactions {
         size += transaction.size();
-        parcel.push(transaction);
-        if size >= PARCEL_SIZE || parcel.len() == TRANSACTIONS_MAX {
-            stage.send(link, bodies(std::mem::take(&mut parcel), false));
+        body_batch.push(transaction);
+        if size >= BODY_BATCH_SIZE || body_batch.len() == TRANSACTIONS_MAX {
+            stage.send(link, bodies(std::mem::take(&mut body_batch), false));
             size = 0;
         }
     }
-    stage.send(link, bodies(parcel, true));
+    stage.send(link, bodies(body_batch, true));
 }
