@@ -186,3 +186,21 @@ And with [the shorter wait for a recent miss](siege.md#how-long-a-miss-waits), a
 |---|---|
 | Strangers that claim a slice in turn must hold it up for 3 s, where it was 4 | That only shows that the attack bites. The limit of 7.8 s is unchanged |
 | The test of who pays at the limit for orphans fills it from three peers with earned shares, where two strangers did | Yes. Strangers can no longer reach that limit, and have a test of their own |
+
+## From `101e044` to `5c06984`
+
+A reviewer who wrote none of it went through every change, the two just above included. No scenario file changed, nor any limit in the checker.
+
+| Change | As strict? |
+|---|---|
+| Strangers must hold a slice up for 3 s, not 4 | Yes. With no strangers it comes after 2.6 s, so the check can still fail. The 7.8 s would not notice if the shorter wait were lost |
+| Who pays at the limit for orphans | Yes. The last to come still keeps all of its own. The limit itself is now 32 MB, from 64 |
+| After an endless overload the door must be open in 15 s, not 11 | **No.** The test followed the slower doubling. The 11 s now hold only if clients fall to 4% of their rate |
+| It must reopen slowly after 20 s shut, not 10, and be open in 9 s, not 6 | **No,** likewise. The brief case is stricter: 2 s shut, where it was 1 |
+| Two tests of insisting on a full upstream peer wait a second first | Yes, of the choice. The second's delay is by design, and one of them checks it |
+| The liar and the alarmist no longer report a huge rate of pulls | Yes. The field is gone from the wire, from its examples and from `arbitrary_messages`. Its successor is what a peer delivers, and **no attacker was given that** |
+| The digests on both sides of the ordered limit are of 8,192 and 8,193, not 4,096 and 4,097 | Yes, for the new limit. Nothing opens a folder that was written under the old one |
+| The tests of readiness, pulls, the outbox and the pace pass new arguments | Yes. The assertions are the same |
+| Simulated nodes pay for the keys that they salt | Stricter |
+| A sweep tells a broken promise from a missed aim | Yes. A seed still fails on either |
+| The interrupt is sent by a system call, not by `kill`; a report that a test reads has moved | Yes |
