@@ -218,7 +218,7 @@ impl Dialer {
     /// `silent` are the peers that need stand-ins.
     pub fn tick(&mut self, context: &mut Context, mut silent: Vec<Address>) {
         let now = context.now;
-        silent.retain(|address| self.busy.contains_key(address));
+        silent.retain(|address| self.linked_addresses().any(|linked| linked == address));
         self.silent = silent;
         let is_banned = |address: &Address, lost: &mut Lost| lost.dial_at.is_some() && self.book.is_banned(address);
         for (address, _) in self.lost.extract_if(.., is_banned).collect::<Vec<_>>() {

@@ -111,6 +111,12 @@ pub(crate) struct Peer {
     pub repair: Window,
 }
 
+impl Link {
+    pub fn is_dead(&self, now: Instant) -> bool {
+        now - self.heard_at > SILENCE_MAX
+    }
+}
+
 impl Peer {
     fn new(context: &Context, link: Link, hello: &Hello) -> Self {
         let salt = link.fingerprint_salt.mixed_with(&hello.fingerprint_salt);
@@ -282,7 +288,7 @@ impl Links {
         round_trips.sort_unstable();
         let common = round_trips.get(round_trips.len() / 4).copied().unwrap_or_default();
         self.peers.values_mut().for_each(|peer| peer.link.round_trip.common = common);
-        let dead = self.all().filter(|(_, link)| context.now - link.heard_at > SILENCE_MAX).map(|(id, _)| id);
+        let dead = self.all().filter(|(_, link)| link.is_dead(context.now)).map(|(id, _)| id);
         dead.chain(replaced).collect()
     }
 

@@ -300,6 +300,11 @@ impl<P: Pool> Relay<P> {
 
     /// Forgets a link. If there is a reason, it is this node that ends it.
     fn close(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        if reason == Some(CloseReason::Silent)
+            && self.links.get(link).is_some_and(|it| !it.link.is_dead(self.context.now))
+        {
+            self.repair.replacing(link);
+        }
         if !self.links.remove(&mut self.context, link, reason) {
             return;
         }

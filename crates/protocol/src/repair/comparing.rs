@@ -58,6 +58,11 @@ impl Repair {
         self.comparisons.get(&link).map(|comparison| comparison.began_at)
     }
 
+    /// A peer is about to be replaced that may only be slow, and may be the only holder of anything.
+    pub fn replacing(&mut self, link: LinkId) {
+        self.readiness.shown(link, None);
+    }
+
     /// Takes an echo's zones, or the answer to a split. Returns whether the peer has proven to hold all that the node does.
     pub fn answered(
         &mut self,
@@ -87,6 +92,7 @@ impl Repair {
             slices: self.pulls.progress.reach(now).max(if peer.repair.earned(now) > 0 { Query::SLICES_MAX } else { 0 }),
             progress: &self.pulls.progress,
             is_catching_up: self.phase == Phase::CatchingUp,
+            is_for_readiness: !self.is_caught_up(),
         };
         let findings = comparison.advance(context, (holdings, &self.zones), &peer.salt, parts, reach);
         self.work.charge(link, now, holdings.take_work());

@@ -37,6 +37,8 @@ pub(super) struct Reach<'a> {
     pub slices: u64,
     pub progress: &'a Progress,
     pub is_catching_up: bool,
+    /// The node will take what is not followed for something that it holds.
+    pub is_for_readiness: bool,
 }
 
 /// A comparison that waits for an answer.
@@ -169,7 +171,8 @@ impl Comparison {
     fn follow(&mut self, context: &mut Context, mut rest: Vec<Difference>, reach: Reach) {
         let (found, is_by_counts) = (rest.len(), self.depth == Depth::Counts);
         // Sums are rare, and are for late stamps, which leave a few in flight in every part. A miss could be in any.
-        let is_thorough = !reach.is_catching_up && rest.iter().any(|it| it.query.method == Method::Sum);
+        let has_sums = rest.iter().any(|it| it.query.method == Method::Sum);
+        let is_thorough = !reach.is_catching_up && (has_sums || reach.is_for_readiness);
 
         let may_have_much =
             |it: &Difference| it.theirs > it.ours || it.theirs > 0 && !reach.progress.has_passed(it.query.range);

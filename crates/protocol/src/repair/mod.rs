@@ -151,8 +151,9 @@ impl Repair {
         let is_catching_up = self.phase == Phase::CatchingUp && self.backlog.is_real(now);
         // Inbound peers are seldom probed, so nothing shows that they are prompt.
         let is_congested = is_catching_up && (!peer.is_outbound() || peer.round_trip().has_standing_queue());
+        let may_wait = is_congested && !self.pulls.is_owed_a_turn(link, now);
         let is_better = |other: &Peer| other.repair.owed > 0 && other.repair.earned(now) > peer.repair.earned(now);
-        if is_congested && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
+        if may_wait && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
             if self.pulls.forget_claims(link) {
                 self.readiness.fell_short(now, link);
             }

@@ -13,9 +13,9 @@
 //! 5. **Speculative pulls are rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out
 //!    whether it also has something new may cost a kilobyte a second.
 //! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
-//!    which makes more to pull. So a peer whose answers wait is asked nothing on a doubt, and nothing at all while
-//!    [`SUPPLIERS_MAX`] that deliver more are being pulled from. Others cannot make a peer's answers wait, short of
-//!    overloading the node.
+//!    which makes more to pull. So a peer whose answers wait is asked nothing on speculation, and only once in
+//!    [`HEDGE_AFTER`] while [`SUPPLIERS_MAX`] that deliver more are being pulled from. Inbound peers all count as such.
+//!    Others cannot make an outbound peer's answers wait, short of overloading the node.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
 //! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
@@ -154,6 +154,7 @@ impl Pulls {
         let Some((pull, open)) = source.compose(context, holdings, peer, candidates, (room, terms)) else {
             return;
         };
+        source.pulled_at = context.now;
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);
@@ -239,6 +240,12 @@ impl Pulls {
             now - claim.renewed_at < CLAIM_LIFE
         };
         self.sources.values_mut().for_each(|source| source.claims.retain(age));
+    }
+
+    /// Whether a peer has yielded for long enough. A few strangers could otherwise feed a catch-up for ever, and keep all
+    /// that it alone holds from the node.
+    pub fn is_owed_a_turn(&self, link: LinkId, now: Instant) -> bool {
+        self.sources.get(&link).is_some_and(|source| now - source.pulled_at >= HEDGE_AFTER)
     }
 
     /// For a peer whose turn will not come before others have brought most of that. Returns whether it had any.

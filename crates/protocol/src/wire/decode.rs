@@ -11,9 +11,12 @@ use super::bits::{BitReader, LENGTH_BITS};
 use super::{
     ADDRESSES_MAX, Announcement, Backpressure, Description, Echo, Features, Fingerprint, Held, Hello, MESSAGE_SIZE_MAX,
     Message, Method, Naming, OFFERED_MAX, Outcome, Page, Parts, Probe, Pull, Query, Reason, Receipt, Report,
-    SHORT_IDS_MAX, Selection, SliceFingerprint, TRANSACTIONS_MAX, VERSIONS, WireError, form, tag,
+    SHORT_IDS_MAX, Selection, SliceFingerprint, TRANSACTIONS_MAX, WireError, form, tag,
 };
 use crate::{Address, Salt, ShortId, SliceRange};
+
+/// The version in which a greeting got the form that all later ones keep.
+const HELLO_SINCE: u64 = 3;
 
 type Result<T> = std::result::Result<T, WireError>;
 
@@ -100,7 +103,7 @@ impl Reader {
     /// Later versions keep these fields, and may add their own after them.
     fn greeting(&mut self) -> Result<Message> {
         let message = match self.number()? {
-            newest if newest < *VERSIONS.start() => Message::OldHello(newest),
+            newest if newest < HELLO_SINCE => Message::OldHello(newest),
             newest => Message::Hello(self.hello(newest)?),
         };
         self.0.clear();

@@ -19,7 +19,7 @@ pub use repair::{
 pub use selection::Selection;
 
 /// The versions of the protocol that this crate speaks. Two peers use the highest that both do.
-pub const VERSIONS: RangeInclusive<u64> = 3..=3;
+pub const VERSIONS: RangeInclusive<u64> = 4..=4;
 /// The longest a message may be, its length prefix aside.
 pub const MESSAGE_SIZE_MAX: usize = 256 * 1024;
 /// The most short IDs in one announcement.

@@ -5,7 +5,7 @@ use tidewire_protocol::wire::{Announcement, Fingerprint, Naming, Outcome, Reason
 use tidewire_protocol::{CloseReason, Config, Message};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::interceptors::{Kept, naming_in, never_announce};
+use crate::interceptors::{Kept, naming_in, never_announce, never_pull};
 use crate::network::Network;
 use crate::*;
 
@@ -149,4 +149,29 @@ fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_timeout_in
         }
         assert!(network.holds(BOB, &payment));
     }
+}
+
+#[test]
+fn strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_another_dialler() {
+    let count = 6;
+    let mut network = Network::line(2);
+    let dialler = Config { discovers: false, ..Config::default() };
+    let honest = network.join(dialler.clone(), &[BOB]);
+    let slow = Config { max_upload: 10_000.try_into().ok(), ..dialler };
+    let strangers: Vec<_> = (0..count).map(|_| network.join(slow.clone(), &[])).collect();
+    network.load(&strangers, 300 * count, seconds(30));
+    network.run_for(seconds(15));
+    for &stranger in &strangers {
+        network.restart(stranger);
+        network.intercept(stranger, never_pull);
+        network.introduce(stranger, BOB);
+    }
+    network.run_for(seconds(10));
+    // As if it had been stranded by a short cut.
+    network.intercept(honest, never_announce);
+    let payment = network.transaction();
+    network.accept(honest, &payment);
+    network.run_for(seconds(10));
+    assert!(network.pool(BOB).admitted().len() < 20_000, "their backlog has run out");
+    assert!(network.holds(BOB, &payment));
 }

@@ -442,3 +442,43 @@ fn a_sync_peer_that_leaves_is_missed_only_if_no_other_has_what_it_showed() {
         assert_eq!((status.caught_up, status.unverified_before_ms.is_some()), (!is_sole_holder, is_sole_holder));
     }
 }
+
+#[test]
+fn the_only_holder_is_not_replaced_for_being_slow_over_its_first_answer() {
+    let (mut network, history) = full_node(100, 0);
+    let empty = network.join(Config { listens: true, discovers: false, ..Config::default() }, &[]);
+    let wiped = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    while network.status(wiped).peers.is_empty() {
+        network.run_for(milliseconds(10));
+    }
+    network.pause(ALICE);
+    network.introduce(wiped, empty);
+    network.run_for(seconds(4));
+    assert!(!network.status(wiped).caught_up, "it is ready with nothing, after {:?}", network.close_reasons(wiped));
+    network.resume_slowly(ALICE);
+    await_ready(&mut network, wiped, &history);
+}
+
+#[test]
+fn one_miss_does_not_hide_among_the_many_of_a_peer() {
+    let mut early = 0;
+    for at in 0..40 {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        network.intercept(ALICE, never_announce);
+        network.intercept(BOB, never_announce);
+        let mut missed = Vec::new();
+        for step in 0..40 {
+            let [both, own] = [(); 2].map(|()| network.transaction());
+            [ALICE, BOB].into_iter().for_each(|node| network.accept(node, &both));
+            network.accept(if step == at { ALICE } else { BOB }, &own);
+            missed.extend((step == at).then_some(own));
+            network.run_for(seconds(2));
+        }
+        network.run_for(seconds(10));
+        network.restart(BOB);
+        network.introduce(BOB, ALICE);
+        await_ready(&mut network, BOB, &[]);
+        early += usize::from(!network.holds_all(BOB, &missed));
+    }
+    assert_eq!(early, 0, "of 40 were ready too soon");
+}

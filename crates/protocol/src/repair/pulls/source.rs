@@ -27,6 +27,7 @@ pub(super) struct Source {
     speculation: TokenBucket,
     /// When its last pull ended or stalled, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
+    pub pulled_at: Instant,
 }
 
 /// A pull that has not ended.
@@ -43,7 +44,7 @@ pub(super) struct Open {
 impl Source {
     pub fn new(now: Instant) -> Self {
         let speculation = TokenBucket::full(2.0 * SPECULATION_BYTES_PER_SECOND, SPECULATION_BYTES_PER_SECOND, now);
-        Self { claims: BTreeMap::new(), open: VecDeque::new(), speculation, failed_at: None }
+        Self { claims: BTreeMap::new(), open: VecDeque::new(), speculation, failed_at: None, pulled_at: now }
     }
 
     /// The slices that may be pulled now, in the order in which they should be.
