@@ -255,6 +255,7 @@ impl<P: Pool> Relay<P> {
         // One slow link is its own affair. Peers can stage several, but that only sends others elsewhere for a moment.
         let is_backed_up = self.uploads.backed_up(now) >= (self.links.outbound_count() / 2).max(3);
         let is_congested = is_backed_up || self.flood.first_hop().is_sole_holder(now);
+        self.flood.oldest_owed().into_iter().for_each(|slice| self.repair.spreading(now, slice));
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         let claimants = self.repair.tick(parties, unix_ms, rate, is_congested, |slice| self.flood.is_owed_in(slice));
         self.repair.send_probes(parties, conditions, self.flood.first_hop().uplink.is_limited(now));

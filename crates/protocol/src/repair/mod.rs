@@ -261,6 +261,14 @@ impl Repair {
     /// The flood, or a client, has brought a transaction.
     pub fn flooded(&mut self, now: Instant, slice: Slice) {
         self.zones.arrived(now, slice);
+        self.spreading(now, slice);
+    }
+
+    /// The flood is carrying a transaction that the node has lacked until now.
+    pub fn spreading(&mut self, now: Instant, slice: Slice) {
+        if slice < self.absent_until.min(self.zones.live().start) {
+            self.readiness.spreading(now);
+        }
     }
 
     /// A client's transaction has been admitted, which no earlier comparison has covered.

@@ -8,7 +8,8 @@
 //!    that does not deliver is compared with again, and one that is slow is waited for. Either may be the only holder.
 //! 2. **All must be done at one moment.** What the node missed may be new to the sync peers too, since a fault can keep
 //!    it at its origin. So a word is good for [`WORD_LIFE`], and is asked for again until all are good together. If
-//!    something old does come, every word is void until the rest has had time to spread.
+//!    something old does come, by a pull or by the flood, or is only announced, no word is good until the rest has had
+//!    time to spread.
 //! 3. **Liars can keep the node waiting for [`TIMEOUT`].** That time is the node's and not theirs, so coming back under
 //!    a new key renews nothing. Only a backlog that really comes does.
 //! 4. **The timeout proves nothing.** The node is then fit for use, but stays *unverified* until every sync peer is
@@ -43,6 +44,8 @@ pub(super) struct Readiness {
     sync_peers: BTreeMap<LinkId, SyncPeer>,
     /// No comparison counts that began earlier.
     counts_from: Instant,
+    /// Nor does one that began before this make the node ready, though it may verify it after the timeout.
+    quiet_from: Instant,
     times_out_at: Instant,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
@@ -71,8 +74,17 @@ enum State {
 impl Readiness {
     pub fn new(now: Instant) -> Self {
         let (is_caught_up, sync_peers, has_heard, debts, unverified_until) = Default::default();
-        let (returned_at, counts_from, times_out_at) = (Some(now), now, now + TIMEOUT);
-        Self { returned_at, is_caught_up, sync_peers, counts_from, times_out_at, has_heard, debts, unverified_until }
+        Self {
+            returned_at: Some(now),
+            is_caught_up,
+            sync_peers,
+            counts_from: now,
+            quiet_from: now,
+            times_out_at: now + TIMEOUT,
+            has_heard,
+            debts,
+            unverified_until,
+        }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -129,7 +141,7 @@ impl Readiness {
 
     /// The sync peers that are to be probed.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = LinkId> {
-        let is_all_but_ready = !self.is_caught_up && self.are_done();
+        let is_all_but_ready = !self.is_caught_up && now >= self.quiet_from && self.are_done();
         let is_due = move |sync_peer: &SyncPeer| match sync_peer.state {
             State::Due(at) => at <= now,
             _ => is_all_but_ready && now - sync_peer.answered_at >= WORD_LIFE / 2,
@@ -144,6 +156,12 @@ impl Readiness {
         }
         self.counts_from = now + FLOOD_TIME;
         self.postpone(self.counts_from);
+    }
+
+    /// The flood is carrying something from before the node's return. It may be the first of many that a fault held at
+    /// their origin. Or a client's clock is behind, which can go on for hours, so this must not keep the node unverified.
+    pub fn spreading(&mut self, now: Instant) {
+        self.quiet_from = now + FLOOD_TIME;
     }
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
@@ -168,12 +186,15 @@ impl Readiness {
     /// flight. `is_far_behind` says whether there is proof of a large backlog.
     pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId, bool) -> bool, is_far_behind: bool) {
         for (&link, sync_peer) in self.sync_peers.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
-            // Late stamps are always in flight. They could hide a miss the first time, but after that they are only news.
-            sync_peer.state =
-                if has_claims(link, sync_peer.state != State::Done) { State::Compared } else { State::Done };
+            // Late stamps are always in flight. They could hide a miss, so they are only news once the timeout is over.
+            let or_in_flight = sync_peer.state != State::Done || !self.is_caught_up;
+            sync_peer.state = if has_claims(link, or_in_flight) { State::Compared } else { State::Done };
         }
         if self.has_heard && !is_far_behind {
-            let are_good = self.sync_peers.values().all(|it| now - it.answered_at <= WORD_LIFE + it.took);
+            let is_good = |it: &SyncPeer| {
+                now - it.answered_at <= WORD_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
+            };
+            let are_good = self.sync_peers.values().all(is_good);
             self.is_caught_up |= self.are_done() && are_good || now >= self.times_out_at;
             if self.is_caught_up && self.are_done() {
                 self.settle();

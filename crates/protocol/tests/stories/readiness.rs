@@ -174,6 +174,77 @@ fn a_node_is_not_ready_on_the_old_word_of_a_peer_that_has_since_got_a_late_arriv
     assert!(unready > 0, "it was ready too soon to tell");
 }
 
+/// Calls `release` at each moment of a newcomer's catch-up, with 40 transactions from before it joined that no node has.
+/// That returns those which the newcomer must hold when it is ready, unless it already is.
+fn release_during_catch_up(release: impl Fn(&mut Network, usize, Vec<Transaction>) -> Vec<Transaction>) {
+    let mut unready = 0;
+    for wait_ms in (1000..6000).step_by(100) {
+        let mut network = Network::line(2);
+        // With nothing to catch up on, it would be ready at once.
+        network.load(&[ALICE], 10, seconds(3));
+        let held_up = (0..40).map(|_| network.stamped(network.now_ms() - 20_000, &[])).collect();
+        let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+        network.load(&[ALICE], 100, milliseconds(wait_ms));
+        let due = release(&mut network, newcomer, held_up);
+        unready += usize::from(!due.is_empty());
+        await_ready(&mut network, newcomer, &due);
+    }
+    assert!(unready > 0, "it was ready too soon to tell");
+}
+
+#[test]
+fn a_node_is_not_ready_while_the_flood_brings_what_it_missed() {
+    release_during_catch_up(|network, newcomer, held_up| {
+        let mut has_had_warning = false;
+        for transaction in &held_up {
+            network.accept(ALICE, transaction);
+            network.run_for(milliseconds(100));
+            let is_ready = network.status(newcomer).caught_up;
+            assert!(!(is_ready && has_had_warning), "it is ready too soon");
+            has_had_warning = !is_ready && network.holds(newcomer, &held_up[0]);
+        }
+        if has_had_warning { held_up } else { Vec::new() }
+    });
+}
+
+#[test]
+fn a_node_is_not_ready_while_it_awaits_something_old_that_was_announced() {
+    release_during_catch_up(|network, newcomer, held_up| {
+        let requests = network.overhear(newcomer, |_, it| matches!(it, Message::Request { .. }));
+        network.run_for(milliseconds(500));
+        let bodies = [ALICE, BOB]
+            .map(|node| (node, network.hold_back(node, move |to, it| to == newcomer && is_delivery(it), behave)));
+        requests.take();
+        held_up.iter().for_each(|transaction| network.accept(ALICE, transaction));
+        for _ in 0..50 {
+            if requests.borrow().is_empty() {
+                network.run_for(milliseconds(10));
+            }
+        }
+        let has_had_warning = !requests.borrow().is_empty() && !network.status(newcomer).caught_up;
+        network.run_for(seconds(1));
+        assert!(!(has_had_warning && network.status(newcomer).caught_up), "it is ready too soon");
+        for (node, bodies) in &bodies {
+            network.intercept(*node, behave);
+            network.release(*node, bodies);
+        }
+        if has_had_warning { held_up } else { Vec::new() }
+    });
+}
+
+#[test]
+fn clients_whose_clocks_are_far_behind_cost_a_newcomer_one_timeout() {
+    let mut network = Network::line(2);
+    let load = |network: &mut Network, duration| {
+        network.load_with(&[ALICE], 5, duration, |it| it.stamped(it.now_ms() - 100_000, &[]))
+    };
+    load(&mut network, seconds(5));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+    load(&mut network, seconds(32));
+    let status = network.status(newcomer);
+    assert!(status.caught_up && status.unverified_before_ms.is_none());
+}
+
 #[test]
 fn one_peer_that_holds_more_and_answers_last_outweighs_the_rest() {
     let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
