@@ -11,7 +11,7 @@
 //!    something old does come, by a pull or by the flood, or is only announced, no word is good until the rest has had
 //!    time to spread.
 //! 3. **Liars can keep the node waiting for [`TIMEOUT`].** That time is the node's and not theirs, so coming back under
-//!    a new key renews nothing. Only a backlog that really comes does.
+//!    a new key renews nothing. Only a backlog that really comes does. Less than that adds [`GRACE`] at most.
 //! 4. **The timeout proves nothing.** The node is then fit for use, but stays *unverified* until every sync peer is
 //!    done, and must not say that anything from before its return is absent. A sync peer that leaves without delivering
 //!    may only be restarting, so what it showed is waited for as long again, unless others bring it.
@@ -26,6 +26,9 @@ use crate::{Instant, LinkId, SliceRange};
 const INBOUND_SYNC_PEERS_MAX: usize = 8;
 /// As long as a heal may take.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout may fall just as something old is spreading. So the sync peers are asked once more before it, and what is
+/// coming then has this long to finish.
+const GRACE: Duration = Duration::from_secs(5);
 /// Less than the repair takes to carry something from a few nodes to most. A slow sync peer has as long again as it
 /// took to answer, which makes no other's word older.
 const WORD_LIFE: Duration = Duration::from_millis(500);
@@ -141,7 +144,8 @@ impl Readiness {
 
     /// The sync peers that are to be probed.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = LinkId> {
-        let is_all_but_ready = !self.is_caught_up && now >= self.quiet_from && self.are_done();
+        let is_timing_out = now + 2 * WORD_LIFE >= self.times_out_at && now < self.times_out_at + GRACE;
+        let is_all_but_ready = !self.is_caught_up && (now >= self.quiet_from && self.are_done() || is_timing_out);
         let is_due = move |sync_peer: &SyncPeer| match sync_peer.state {
             State::Due(at) => at <= now,
             _ => is_all_but_ready && now - sync_peer.answered_at >= WORD_LIFE / 2,
@@ -161,7 +165,7 @@ impl Readiness {
     /// The flood is carrying something from before the node's return. It may be the first of many that a fault held at
     /// their origin. Or a client's clock is behind, which can go on for hours, so this must not keep the node unverified.
     pub fn spreading(&mut self, now: Instant) {
-        self.quiet_from = now + FLOOD_TIME;
+        self.quiet_from = now + WORD_LIFE;
     }
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
@@ -177,8 +181,10 @@ impl Readiness {
             self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
         (sync_peer.answered_at, sync_peer.took) = (now, now - began_at);
-        if let State::Due(_) = sync_peer.state {
-            sync_peer.state = if began_at < counts_from { State::Due(counts_from) } else { State::Compared };
+        if began_at < counts_from {
+            sync_peer.state = State::Due(counts_from);
+        } else if let State::Due(_) = sync_peer.state {
+            sync_peer.state = State::Compared;
         }
     }
 
@@ -195,7 +201,9 @@ impl Readiness {
                 now - it.answered_at <= WORD_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
             };
             let are_good = self.sync_peers.values().all(is_good);
-            self.is_caught_up |= self.are_done() && are_good || now >= self.times_out_at;
+            let is_quiet = now >= self.quiet_from.max(self.counts_from);
+            let has_timed_out = now >= self.times_out_at + if is_quiet { Duration::ZERO } else { GRACE };
+            self.is_caught_up |= self.are_done() && are_good || has_timed_out;
             if self.is_caught_up && self.are_done() {
                 self.settle();
             }

@@ -71,6 +71,18 @@ fn a_liar_holds_the_node_up_for_one_timeout_and_only_a_real_backlog_for_longer()
 }
 
 #[test]
+fn the_timeout_follows_a_last_look_and_waits_a_little_for_what_that_brings() {
+    let (mut readiness, timeout) = (started_with(&[ALICE]), at(0) + TIMEOUT);
+    readiness.compared(settled(), ALICE, settled(), false);
+    assert_eq!(readiness.due(at(0) + TIMEOUT / 2).count(), 0);
+    assert_eq!(readiness.due(at(0) + (TIMEOUT - WORD_LIFE)).count(), 1);
+    readiness.gained(timeout, false);
+    assert!(!is_ready(&mut readiness, timeout, &[ALICE]));
+    readiness.gained(timeout + GRACE, false);
+    assert!(is_ready(&mut readiness, timeout + GRACE, &[ALICE]));
+}
+
+#[test]
 fn no_time_makes_a_node_ready_that_has_heard_nobody_or_is_far_behind() {
     let (mut readiness, late) = (started_with(&[ALICE]), at(0) + 10 * TIMEOUT);
     assert!(!is_ready(&mut readiness, late, &[]));
