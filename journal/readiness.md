@@ -3,7 +3,8 @@
 - **The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
   and who may gain something old a moment after they have answered.
 - **The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
-- **The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after, and took no longer.
+- **The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after.
+  [That one was the node's fault](#the-flood-brings-old-transactions-too). It is mended, but the rate is no lower: one in 6,071 since, [a race of a quarter of a second](#what-is-still-broken). The median wait grew from 8 s to 11.
 - **What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
 
 The present rules head `repair/readiness.rs`. The next four sections are of the first design, which can be read at `d40050c`.
@@ -86,7 +87,7 @@ That removed a rule, a flag and the limit of four probes in a tick. Three detail
 
 - A slow peer's answer lasts as much longer as it took to come. One allowance for all, set by the slowest, would let that peer make every other answer old.
 - Nobody is asked again while a claim is unmet, or once the node's 30 s are up. So a liar cannot have all peers probed four times a second for two hours.
-- Once a peer has been satisfied, what it marks as in flight does not count. Clients with wrong clocks would otherwise bring a new claim with each answer.
+- Once a peer had been satisfied, what it marked as in flight did not count, since clients with wrong clocks bring a new claim with each answer. That now holds only after the 30 s.
 
 | Seeds | Ready too soon | Ready after: median | p90 | Worst |
 |---|---|---|---|---|
@@ -98,5 +99,46 @@ That removed a rule, a flag and the limit of four probes in a tick. Three detail
 
 The times came from a line added to the checker, whose verdict is unchanged. A break now needs a transaction to go from none of a node's peers to most nodes within half a second and two comparisons.
 
-That can still happen. Of seeds 25 to 44, at `131600e`, seed 26 broke it: a node lacked 46 transactions whose origin had come back only 1.5 s before. I have not traced it. The checker excuses 3 s after
-the fault that caught a transaction, but not after a second one that went on holding it, and this looks like such a case.
+## The flood brings old transactions too
+
+Of seeds 25 to 44, at `131600e`, seed 26 broke `ready` by 46 transactions. Their origin had been cut off and then paused, and the checker's excuse does not follow two faults in a row, so again I suspected the checker.
+Again the trace showed that the node could have known. The checker is unchanged.
+
+| Time | |
+|---|---|
+| 217.6 to 218.8 s | Node 26, cut off, accepts the 46. It is paused before the cut ends |
+| 223.7 s | Node 27 comes back from a pause |
+| 243.9 s | Node 26 wakes, and floods what it still owes, oldest first |
+| 245.02 to 245.21 s | The 46 reach 18 other nodes |
+| 245.07 s | The flood brings node 27 earlier ones of that backlog |
+| 245.27 and 245.33 s | A sync peer, and then the origin, announce transactions of those slices to node 27 |
+| **245.34 s** | **Node 27 says that it is ready** |
+| 245.47 s | The 46 arrive |
+
+Only a *pull* that brought something old made the node wait. I had left the flood out because a client whose clock is behind looks just the same, and never stops.
+Now, while the flood brings or owes something from before the return, and for half a second after, no answer is good. Until the 30 s are up, what a peer marks as in flight counts too.
+Neither keeps a node unverified after that, so wrong clocks cost 35 s at most.
+
+| The command above | Ready too soon | Ready after: median | p90 | Worst | 30 s or more |
+|---|---|---|---|---|---|
+| Before (`5c06984`), seeds 101 to 110, times from three | 0 of 2,501 | 7.8 s | 24.2 s | 71.6 s | 6% |
+| Wait 2 s after the flood, seeds 101 to 130 | **2 of 7,388** | 15.2 s | 30.1 s | 68.7 s | 11% |
+| **Wait half a second, and look before the timeout**, seeds 106, 110 and from 201, 24 runs | **1 of 6,071** | 11.1 s | 29.7 s | 79.9 s | 10% |
+
+Waiting longer was worse, which I had not expected. More nodes ran into the timeout, and both breaks were there, where a node said that it was ready whatever was going on.
+One had pulled something old 1.7 s before. The other was waiting for what a lost peer had shown, and so was not asking the rest again.
+So the sync peers are now asked throughout the last second, and if something old is coming the timeout waits for it, for up to 5 s.
+
+An older test then failed, and showed one more hole. In the first 3 s a comparison counts only if the flood's slices agreed too, but that was asked only of a peer's first answer. Now it is asked of each.
+
+These runs show no lower rate. The evidence for the change is in the tests that fail without it: `a_node_is_not_ready_while_the_flood_brings_what_it_missed`
+and `a_node_is_not_ready_while_it_awaits_something_old_that_was_announced`.
+
+## What is still broken
+
+Seed 207 broke `ready` by 11 transactions. Their origin too was cut off and then paused, and woke at 437.13 s. The first of them left it at 438.00 s and was at most nodes by 438.24 s,
+when node 9 said that it was ready. It reached node 9 at 438.39 s. That is well within the life of an answer, and after one fault the checker would have excused it.
+I have not traced the messages, so I do not know whether an announcement had reached node 9. If none had, the excuse should follow a transaction through faults in a row.
+
+Seed 201 breaks `complete`, and did at `5c06984` too. A node accepted transactions while cut off, was cut off again 3.5 s after that ended, and was wiped 0.7 s after the second cut.
+The one that I followed had reached no other node.
