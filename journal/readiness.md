@@ -138,7 +138,8 @@ and `a_node_is_not_ready_while_it_awaits_something_old_that_was_announced`.
 
 Seed 207 broke `ready` by 11 transactions. Their origin too was cut off and then paused, and woke at 437.13 s. The first of them left it at 438.00 s and was at most nodes by 438.24 s,
 when node 9 said that it was ready. It reached node 9 at 438.39 s. That is well within the life of an answer, and after one fault the checker would have excused it.
-I have not traced the messages, so I do not know whether an announcement had reached node 9. If none had, the excuse should follow a transaction through faults in a row.
+Nothing old had been announced or offered to node 9. But the echo of the first holder, at 438.12 s, differed in the oldest zone, and node 9 said that it was ready 0.11 s later.
+So it had a hint, and the checker stands. An echo that differs before the node's return should probably void that peer's last answer at once. That is not built.
 
 Seed 201 breaks `complete`, and did at `5c06984` too. A node accepted transactions while cut off, was cut off again 3.5 s after that ended, and was wiped 0.7 s after the second cut.
 The one that I followed had reached no other node.
