@@ -2,15 +2,16 @@
 
 - **The problem.** Perfect reconciliation heals nothing if the two sides never link again. TCP backs off for minutes, each side refills its slots from among itself,
   and by the end of the partition the listeners are full.
-- **The choice.** A link that is silent for 10 s is dead, and sooner if most are. A lost peer is dialled almost without pause, and displaces the peer that replaced it. Listeners remember whom they lost, and make room.
-- **The number.** Those rules healed from the first version. The hard part was the partition's *start*, where giving dead links up after 3 s took the worst p99 from 10.3 s to 4.1.
+- **The choice.** A link that is silent for 10 s is dead. If half of a node's outbound peers fall silent, it dials replacements without waiting for that. A lost peer is dialled again almost without pause,
+  and displaces the peer that replaced it. Listeners remember whom they lost, and make room for them.
+- **The number.** The sides met again from the first version on. The hard part was the partition's *start*, when a side can be in pieces until its dead links are replaced. Replacing them early took delivery within a side from 10.3 s to 4.1, at p99 on the worst seed.
 
-The rules are in `crates/protocol/src/links`. The figures are from the first design, at `d40050c` and before.
+The rules are in `crates/protocol/src/links`. The tables are from the first design, at `d40050c` and before, which closed silent links after 3 s. That timer is gone, and [the last section](#dial-first-close-afterwards) has the present rule.
 
 ## Two cases that were missed
 
 - **A node that starts during a partition** has lost nobody, so it never dialled across. Two addresses that did not answer now count as lost (`22465e1`). Found by reading.
-- **A node that restarts where slots are scarce** found its own taken for good. Every 10 s a full listener now lets a stranger displace a junior peer (`24abe54`). Found by [the search for bugs](bugs-found-by-search.md).
+- **A node that restarts where slots are scarce** found its own taken for good. Every 10 s a full listener now lets a stranger displace one of its newer peers (`24abe54`). Found by [the search for bugs](bugs-found-by-search.md).
 
 ## The start of a partition
 
@@ -19,15 +20,15 @@ This is p99 to the last node of the same side, in seconds, by `tidewire-lab sim 
 
 | | Seed 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
-| Judge an upstream peer against the other, and by 7 s of silence (`451735f`) | 3.8 | 9.1 | **10.2** | 5.3 |
+| Replace an upstream peer that falls behind the other one, or is silent for 7 s (`451735f`) | 3.8 | 9.1 | **10.2** | 5.3 |
 | And ping one that pauses, prefer a successor that has answered since, and probe sooner | 3.5 | 5.2 | **10.3** | 4.4 |
 | And close a link 3 s after an unanswered ping (`5d39c90`) | 3.5 | 4.6 | 4.1 | 3.8 |
 
-I had guessed that seed 3 was a closed ring of subscriptions. Only the last step moved it, which points to a side that was in pieces until its dead links were replaced.
+Each row adds to the one above. I had guessed that seed 3 was a closed ring of subscriptions. Only the last step moved it, which points to a side that was in pieces until its dead links were replaced.
 
 ## The small side
 
-When a tenth of the network is cut off, nine in ten of its links and dials are dead. On real machines at 8 links it needed 10.6 s at p99 to reach itself.
+When a tenth of the network is cut off, nine in ten of its links and dials are dead. On real machines at 8 links a transaction needed 10.6 s at p99 to reach the rest of that side.
 This is the slowest transaction of `partition-uneven.toml`, simulated with 20 s of it at 700 tx/s, over seeds 1 to 12:
 
 | Give silent links up after 3 s, and make 32 dials at once | Mean, s | Worst |
@@ -38,6 +39,14 @@ This is the slowest transaction of `partition-uneven.toml`, simulated with 20 s 
 
 I had guessed at nodes with no link at all. The trouble was islands: two listeners and a few nodes, each of which had one live link, and so dialled no others.
 
-That rule closed links on a timer, so it needed two exceptions: for a node whose own line had stalled, and for one that was catching up, which must not drop a slow peer that may hold what it lacks. With the second,
-a partition during a heal left nodes with one link for 10 s. **Now a node dials first and closes afterwards** (`1f0a4ab`): while half of its peers are silent it dials replacements, and gives the silent up once one has linked.
-If its own line has stalled, nothing links. Both timers and both exceptions are gone. On the first seed of `partition-twice.toml`, shrunk, the old rule broke the 10 s, and six seeds passed with the new.
+## Dial first, close afterwards
+
+Closing links on a timer needed two exceptions. One was for a node whose own line had stalled. The other was for a node that was catching up, which must not drop a slow peer that may hold what it lacks.
+Because of the second, a partition during a heal left nodes with one link for 10 s.
+
+**Now a node dials first and closes afterwards** (`1f0a4ab`). While half of its outbound peers are silent it dials replacements, and gives the silent ones up once a new link is made.
+If its own line has stalled, no new link is made, so none is closed. Both timers and both exceptions are gone. On the first seed of `partition-twice.toml`, shrunk, the old rule broke the promise of 10 s, and six seeds passed with the new.
+
+A review showed that the second exception had done something that this did not. A wiped node whose only peer was slow over its first answer dialled an empty listener, gave the slow peer up, and said that it was ready, with nothing.
+Now a sync peer that is replaced before its 10 s are over counts as one that [left without delivering](wiped-nodes.md#when-the-only-holder-cannot-read), so the node waits up to 30 s for it to come back (`261b173`).
+The story is `the_only_holder_is_not_replaced_for_being_slow_over_its_first_answer`.

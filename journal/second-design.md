@@ -62,9 +62,9 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **Comparing only by the hash tree while catching up** (`98124a0`). What a catch-up passes on looks like late stamps, so every probe sums two minutes of keys:
   a quarter of a healing node's processor time. Without sums, a 40 s partition of 16 real nodes cost 15.4 µs for each transaction in place of 17.0, in one run each.
   But misses among wrong clocks then healed too late, so it was taken out. Telling a catch-up's own late stamps from those of clients should give both.
-- **Waiting 10 s to call a link dead.** With four links, a partition can leave one side in pieces until the dead links are replaced. `default.toml` broke
-  **meanwhile** on at least 12 of 96 seeds. A node that is left with fewer than four peers that answer now gives up the others after 3 s, and none of 128 fails.
-  It does not while it is catching up: giving up a slow peer that held what it lacked made it ready too soon.
+- **Waiting 10 s to call a link dead.** With four links, a partition can leave one side in pieces until the dead links are replaced. `default.toml` took over 10 s to deliver
+  within a side on at least 12 of 96 seeds. So a node that was left with fewer than four peers that answered gave up the others after 3 s, and none of 128 failed.
+  It did not while it was catching up: giving up a slow peer that held what it lacked made it ready too soon. That rule is gone, and a node now [dials replacements first](partitions.md#dial-first-close-afterwards).
 - **Taking a peer that answers a pull with nothing for a liar.** An outside audit had the only holder's disk fail for 10 s, and three
   wiped nodes became ready while they lacked 31,160 of 36,392. Such a peer is now compared with again.
 

@@ -3,7 +3,7 @@
 - **The problem.** Three wiped nodes, linked to each other and to one full node, said that they were ready while they lacked tens of thousands of transactions.
   A node went by the median of its outbound peers, and two of those three agreed with it.
 - **The choice.** Agreement proves nothing, so one peer that holds more outweighs all the rest, whoever dialled. It is believed for 30 s, and for longer only while a backlog really comes.
-- **The number.** In the story, a node was ready while it lacked 28,225 of 42,000. Now it lacks none. The price is that one liar can delay a start by 30 s.
+- **The number.** In the story, a node was ready while it lacked 28,225 of 42,000. Now it lacks none. The price is that one liar can delay a start by 30 s, or by 35 [since a later change](readiness.md#the-flood-brings-old-transactions-too).
 
 ## How I knew
 
