@@ -100,6 +100,11 @@ impl Comparison {
         }
     }
 
+    /// Whether some part that begins before this slice has been found to differ, and is still being split.
+    pub fn differs_before(&self, end: Slice) -> bool {
+        !self.is_probing && self.queries.iter().any(|query| query.range.start < end)
+    }
+
     /// Takes the answer to the queries, and leaves the next ones in their place.
     pub fn advance(
         &mut self,

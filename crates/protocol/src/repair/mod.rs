@@ -241,7 +241,10 @@ impl Repair {
             self.lapse(now, unix_ms, links);
         }
         let has_claims = |link, or_in_flight| {
-            self.pulls.has_claim_before(link, absence_end(self.absent_until, links, link), or_in_flight)
+            let end = absence_end(self.absent_until, links, link);
+            // A difference that is being followed up is a claim whose slices are not known yet.
+            let differs = or_in_flight && self.comparisons.get(&link).is_some_and(|it| it.differs_before(end));
+            differs || self.pulls.has_claim_before(link, end, or_in_flight)
         };
         self.readiness.write_off(now, |range| parties.holdings.count(range));
         self.readiness.tick(now, has_claims, is_far_behind);

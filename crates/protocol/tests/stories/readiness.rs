@@ -233,6 +233,32 @@ fn a_node_is_not_ready_while_it_awaits_something_old_that_was_announced() {
 }
 
 #[test]
+fn a_node_is_not_ready_while_it_follows_up_an_echo_that_differs_before_its_return() {
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    network.intercept(ALICE, never_announce);
+    let held_up = network.stamped(network.now_ms() - 20_000, &[]);
+    let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+    let is_echo = |_, message: &Message| matches!(message, Message::Echo(_));
+    let echoes_of_bob = network.hold_back(BOB, is_echo, behave);
+    network.run_for(seconds(2));
+
+    // Alice's word is good, and only Bob's is awaited, when her next echo differs.
+    let splits = network.hold_back(newcomer, |_, message| matches!(message, Message::Split(_)), behave);
+    network.accept(ALICE, &held_up);
+    while splits.borrow().is_empty() {
+        network.run_for(milliseconds(10));
+    }
+    network.intercept(BOB, behave);
+    network.release(BOB, &echoes_of_bob);
+    network.run_for(milliseconds(500));
+    assert!(!network.status(newcomer).caught_up, "it is ready too soon");
+
+    network.intercept(newcomer, behave);
+    network.release(newcomer, &splits);
+    await_ready(&mut network, newcomer, &[held_up]);
+}
+
+#[test]
 fn clients_whose_clocks_are_far_behind_cost_a_newcomer_one_timeout_and_its_grace() {
     let mut network = Network::line(2);
     let load = |network: &mut Network, duration| {
