@@ -1,11 +1,12 @@
 # Journal
 
 One entry for each decision that shaped Tidewire. Each opens with the problem, the choice and the number that settled it, and goes on to
-the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our few terms.
+the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our terms. A cost in B or µs is for each transaction at each node,
+and a bare *p99* is of the time from a client's OK until the last node has the transaction.
 
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
 [docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
-7,000 tx/s to 120 processes at 13.0 B of overhead. The protocol's control layer was later replaced, and the first design ends at `d40050c`.
+7,000 tx/s to 120 processes at 13.0 B of overhead. The rules that decide whom to ask, and for how much, were later replaced. *The first design* is the code before that, and ends at `d40050c`.
 
 ## Ten to read first
 
@@ -25,24 +26,24 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | The protocol | |
 |---|---|
 | [time-in-the-id](time-in-the-id.md) | Why an ID begins with its time |
-| [short-ids](short-ids.md), [salts](salts.md) | From 32 bits to about 18, and who chooses each salt |
+| [short-ids](short-ids.md), [salts](salts.md) | From 32 bits to 20, and who chooses each salt |
 | [reconcilers](reconcilers.md), [pinsketch](pinsketch.md) | Which scheme reconciles a slice, and making it cheap |
 | [estimating](estimating.md), [failed-decodes](failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
-| [second-design](second-design.md) | Why the first control layer was replaced |
+| [second-design](second-design.md) | Why the first design was replaced |
 | [mesh](mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](origins.md) | What spies learn from the first hop, beside flooding and Erlay |
-| [windows](windows.md) | How much a peer may owe |
+| [windows](windows.md) | How many requests may be open with one peer |
 | [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [bursts](bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |
-| [suppliers](suppliers.md) | Who describes a backlog, and how much of it |
+| [suppliers](suppliers.md) | How much of a backlog a comparison lists, and with which peer |
 | [yielding](yielding.md) | Keeping a catch-up from crowding out the flood |
 | [overtaking](overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](siege.md) | A node with one honest peer among 32 |
-| [orphans](orphans.md) | One overdraft for all peers, so that no link can fill the room |
+| [orphans](orphans.md) | Limiting the memory for orphans, so that no one link can fill it |
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
-| [unasked-answers](unasked-answers.md) | A byte on the wire that became sixteen in memory |
+| [unasked-answers](unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md) | When a node may say that it has caught up |
 | [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [discovery](discovery.md), [referrals](referrals.md), [partitions](partitions.md) | Finding peers, finding the last free slots, and finding peers again |
@@ -65,17 +66,17 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [store-index](store-index.md), [store-recovery](store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [store-failed-reads](store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
 | [parents-after-damage](parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
-| [store-time-bomb](store-time-bomb.md) | A minute that an attacker has spread over every segment |
-| [audit-of-durability](audit-of-durability.md) | Destroy nothing on evidence that may pass |
-| [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | The shell around the protocol |
+| [store-time-bomb](store-time-bomb.md) | An attack that makes every look-up read every file of the store |
+| [audit-of-durability](audit-of-durability.md) | Never delete data because of a fault that may be temporary |
+| [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | Threads, encryption of links, and the API's memory |
 | [api-refusals](api-refusals.md) | Three cases in which the API refuses rather than mislead |
 | [retry-storms](retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
-| [clean-stop](clean-stop.md) | What a stopping node waits for, and what that proves against liars |
+| [clean-stop](clean-stop.md) | How a stopping node makes sure that its peers hold all that it accepted |
 | [data-folder](data-folder.md) | A folder that records its network, and no longer holds a key |
 | [pins-and-bans](pins-and-bans.md) | Keys that last only where they are pinned, and who may choose a node's peers |
 | [reachability](reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
-| [live-page](live-page.md) | A page that needs no build and has no power, and a delivery time that costs 4 ns |
-| [client](client.md) | When to wrap a payment anew, and how a follower first moved from node to node |
+| [live-page](live-page.md) | A read-only status page on every node, and measuring delivery time for 4 ns |
+| [client](client.md) | When to stamp a payment anew, and how a follower first moved from node to node |
 | [failover](failover.md) | A cursor that is good at any node, and what starting at a time would skip |
 | [waiters](waiters.md) | Ten thousand payees on one node, and readers that starved submitters |
 | [relayed](relayed.md) | What a payer can learn from a peer's receipt |
@@ -85,7 +86,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [bridge](bridge.md) | How bridges that cannot talk make one transaction of one payment |
 | [validator](validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [spam](spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
-| [gossipsub](gossipsub.md) | Beside a real peer: fewer bytes and less CPU, but slower |
+| [gossipsub](gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](allocator.md), [profiled-builds](profiled-builds.md) | What other allocators did not gain, and what the compiler did |
 | [cold-caches](cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
@@ -97,10 +98,10 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [audit-of-promises](audit-of-promises.md) | An outsider's recorder, and what it found |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
 | [measuring-cpu](measuring-cpu.md) | Why two builds must run at the same time |
-| [one-page-of-results](one-page-of-results.md) | A page that a script writes, and that tells a promise from an aim |
+| [one-page-of-results](one-page-of-results.md) | Why a script writes the page of results |
 | [fleet](fleet.md), [fleet-runs](fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [fleet-real-network](fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
-| [html-report](html-report.md) | A page that may be forwarded without its author |
+| [html-report](html-report.md) | A run's report as one HTML file, for a reader who did not make the run |
 | [sweep](sweep.md) | Every scenario over many seeds, shrunk; and a simulator in which processors and paths can be slow |
 | [simulator](simulator.md), [baselines](baselines.md), [bugs-found-by-search](bugs-found-by-search.md) | The same protocol in virtual time |

@@ -2,12 +2,13 @@
 
 - **The problem.** The first design grew a rule for each failure, and twelve of them could be switched off together with no loss. The second must not go the same way.
 - **The choice.** Switch each mechanism off in turn, on the scenarios that it was made for, and remove what buys nothing.
-- **The number.** Of 32, two bought nothing and are gone. Eight buy little, or only in one small test.
+- **The number.** Of 32 mechanisms, two bought nothing and are gone. Eight buy little, or only in one small test.
 
     git checkout 2d5bfce && TIDEWIRE_WITHOUT=rewind cargo run --release -p tidewire-lab -- sweep scenarios/durability.toml --links 8 --seeds 1..3
 
 The networks are shrunk to 40 nodes and 1,000 tx/s, with 8 links, or 32 for a siege. Two figures are two seeds, and times are p99 unless the row says otherwise. The runs were made
-just before that commit, on `2c3bb69` with the same switches. Two seeds show only large effects.
+just before that commit, on `2c3bb69` with the same switches. Two seeds show only large effects. The names in the first column are values of `TIDEWIRE_WITHOUT`, which the present code does not read.
+Some rules have changed since: `absentees` is now [dialling first](partitions.md#dial-first-close-afterwards), and [something like `throttle`](yielding.md) came back.
 
 | Switch | What it does | Scenario | With | Without |
 |---|---|---|---|---|
@@ -22,11 +23,11 @@ just before that commit, on `2c3bb69` with the same switches. Two seeds show onl
 | `sticky` | A report of overload ends at a lower threshold than it starts | mild overload | 7, 8 s | 10, 12 s |
 | `floors` | Larger windows for a node that is behind | processors overloaded | 14, 23 s | 19, 24 s |
 | `queue` | A listener believes that its inbound peers are behind if it has a queue too | processors overloaded | 14, 23 s; 16 B | 16, 17 s; 21 B |
-| `rewind` | A new neighbour hears of the last 2 s | kills and power losses | 1.0 s; 18 B | 2.8 s; 14 B |
+| `rewind` | A new upstream or downstream peer hears of the last 2 s | kills and power losses | 1.0 s; 18 B | 2.8 s; 14 B |
 | `push` | Bodies go unannounced, on credit | peak | 0.6 s; 9.2 B | 0.8 s; 13.1 B |
-| `doubt-ration` | Limits the sketches sent to peers that count fewer | even heal | 13, 15 B | 18, 20 B |
+| `doubt-ration` | Limits speculative pulls, from peers that count fewer in a slice | even heal | 13, 15 B | 18, 20 B |
 | `hold-back` | [Passes on what a pull got first](overtaking.md) | siege, the slowest | 8.4, 9.6 s | 12.2, 9.6 s |
-| `spare-room` | A node that is behind takes the flood again | three sides | 2.2, 4.2 s | 2.2, 7.9 s |
+| `spare-room` | A node that is behind takes the flood again | a partition in three | 2.2, 4.2 s | 2.2, 7.9 s |
 | `reflood` | Passes on recent stamps that were pulled | siege, the slowest | 8.4, 9.6 s | 11.1, 9.9 s |
 | `refill` | Compares again with a peer that is delivering | sole holder, to heal | 15 s | 16, 18 s |
 | `checksum` | Solves a collision on the spot | short IDs of few bits | 2.7 s; 12 B of duplicates | 3.4 s; 0.4 B, and as much in all |

@@ -1,7 +1,7 @@
-# Destroy nothing on evidence that may pass
+# Never delete data because of a fault that may be temporary
 
 - **The problem.** Our tests covered kills, pauses, partitions and losses of power. Someone who had written none of the code gave real nodes wrong clocks and failing reads, and found seven faults, three of which lost accepted data.
-- **The choice.** Never destroy data on evidence that may pass. A clock only hides, a failed read proves nothing, and the record of what is synced is itself synced.
+- **The choice.** A clock that jumps ahead hides transactions and does not delete them. A read that fails is not taken for damage. And the record of how far the log is synced is itself synced.
 - **The number.** Reads that failed for 1.5 s had lost 200 of 200 transactions. The one remedy with a price, a second sync, adds up to 0.6 ms to the median OK.
 
 At `a265040`:

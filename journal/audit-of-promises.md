@@ -3,7 +3,7 @@
 - **The problem.** The test network's checker uses the node's own client, and shares its authors' assumptions.
 - **The choice.** Someone who wrote none of the code [lists the promises](../docs/promises.md), records what real nodes answer while they are killed, paused, cut off and damaged, and holds
   the record against each promise. That is [`audit/`](../audit/README.md), in Python. It is run again after each round of fixes, and [every change to a test is reviewed](changed-tests.md) too.
-- **The number.** In ten whole runs no OK was lost, except with a folder that the trial destroyed. New trials found four ways in which a node denied a transaction that had been accepted.
+- **The number.** In ten runs of all its *trials*, each a small network under one set of faults, no accepted transaction was lost, except with a data folder that the trial destroyed. New trials found four ways in which a node answered 404 for a transaction that had been accepted.
 - **Its limit.** No trial has more than 12 nodes, thin lines or attackers, so it says nothing of scale or of attacks.
 
 An [earlier audit](audit-of-durability.md) looked only at durability, with a recorder that was not kept.
@@ -26,9 +26,9 @@ Reading the driver's wait for a sync, the validator, the hash tree, the clock, t
 
 ## Every whole run
 
-Each is one run of `audit/run` with its default limits, by someone who had written none of the code. Up to `5b411fa` they are of the first design.
+Each is one run of `audit/run` with its default limits, by someone who had written none of the code. Up to `5b411fa` they are of the first design. Names such as `storm` and `full` are [trials](../audit/README.md).
 
-| Commit | Outcome | Checks kept | OKs: `storm`, `expiry`, `full`, `discovery`, `commands`, and by `submit` | Gone with a destroyed folder | Worst p99; after a fault | Lines before a parent, after damage |
+| Commit | Outcome | Checks kept | OKs: `storm`, `expiry`, `full`, `discovery`, `commands`, and by `submit` | Gone with a destroyed folder | Worst delivery at p99; worst heal | Transactions listed before their parent, after damage |
 |---|---|---|---|---|---|---|
 | `9bef0e1` | Nothing broken | 196 | 110,266; 38,168; 5,136; 31,656; 16,036; 7,996 | 4 | 1.7 s; 3.9 s | 50 of 186,894 |
 | `68662cc` | Nothing broken | 195 | 122,056; 40,804; 5,353; 38,320; 17,248; 8,818 | 36 | | 60 of 208,569 |
@@ -39,7 +39,7 @@ Each is one run of `audit/run` with its default limits, by someone who had writt
 | `5b411fa` | Nothing broken | 196 | 129,952; 43,131; 5,264; 41,816; 18,232; 9,325 | 29 | 0.4 s; 3.3 s | 38 of 221,828 |
 | `5e1ee0e`, eleven trials | Nothing broken | 363 | 379,052 in all; 8,875 | 4 | **8.4 s**; 10.3 s | Some |
 | `644f359` | **Too much `busy`** in four trials | | | | | |
-| `99054ae`, fifteen trials | **One check broken:** the last row of the table above | | | | | |
+| `99054ae`, fifteen trials | **One check broken:** ready nodes refused a listing, as told above | | | | | |
 
 - **The 8.4 s** were in `discovery`; the other trials took 0.2 s or less. Four earlier runs of it had 0.3 to 0.4 s, and three more made to look into it had 0.3, 2.4 and 8.2 s. In the last, the delay was within one side in the
   partition's first 10 s, which is how long a dead link takes to notice. Whether that side, with three outbound links a node, was connected meanwhile is not known.
@@ -74,7 +74,7 @@ These were planted once, when the recorder was written.
 | `--plant lost-addresses` | The node that only dials never found a peer |
 
 The last went unnoticed at first, when it struck only listeners: their old peers dial them, and so introduce themselves.
-The five trials that were added for the second design each fail on `b743d6d`, and `doubt` breaks four checks on `644f359`.
+The five trials that were added for the second design each fail on `b743d6d`, and the trial `doubt` breaks four checks on `644f359`.
 
 ## Tried once, by scripts that were not kept
 

@@ -2,7 +2,7 @@
 
 - **The problem.** A comparison with Erlay or flooding is worth nothing if they are set up badly.
 - **The choice.** Sweep each one's settings, and take the cheapest that delivers within 10 s at p99, at 8 links and at 32.
-- **The number.** At their best, flooding costs 1,086 B for each transaction, or 140 B with short IDs, and Erlay 82 B. Erlay as in its paper would have cost 216 B.
+- **The number.** At their best, flooding costs a node 1,086 B of overhead for each transaction, or 140 B with short IDs, and Erlay 82 B. Erlay as in its paper would have cost 216 B.
 
 Every figure is from one run of this command with the flags shown, on 300 nodes with 32 links unless it says otherwise:
 
@@ -29,6 +29,7 @@ No interval gets under one announcement for each link.
 ## Erlay
 
 `--fanout` is the outbound peers that a listener floods to. `--margin` is added to BIP 330's estimate of the difference.
+A node reconciles either with *one peer a second*, in rotation, as in the paper, or with *every peer every second*, which is faster and costs more.
 
 | Fanout, at a margin of 50% | One peer a second | p99 | Every peer every second | p99 |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 - **The problem.** A bridge wraps a payment from the old flooding network in a transaction, whose stamp is part of its ID. There must be several bridges, and they cannot wait for each other. If they stamp differently, one payment becomes two transactions.
 - **The choice.** The stamp is the time that the payer signed, moved in whole steps of two minutes if the payment is late.
-- **The number.** That doubled none of 540,000 payments. Stamping on arrival doubled 93 to 100%, and rounding the clock still 1%.
+- **The number.** None of 540,000 payments became two transactions. With the time of arrival as the stamp 93 to 100% did, and with that time rounded to two minutes, up to 1%.
 
 ## Why the clock cannot do it
 

@@ -1,13 +1,13 @@
 # Comparing while catching up
 
 - **The problem.** A heal was short of processor time, and a quarter of that went into hashes that nobody needed. Sixty real nodes took 32.6 s to heal a 90 s partition, with the cores full.
-- **The choice.** In a catch-up, compare counts and not hashes, and do even that seldom: four times a second to find suppliers, and four more with the suppliers that are running out of work.
-- **The number.** Salting and adding keys fell from 24% of a healing node's processor time to 9%. The second step alone took a run's overhead from 11.8 to 8.6 B.
+- **The choice.** While a node is catching up, it compares ranges by their counts and not by hashes. It does even that seldom: four times a second to find peers that have some of its backlog, and four more with peers that have nearly sent all that it knew them to have.
+- **The number.** Making fingerprints fell from 24% of a healing node's processor time to 9%. Comparing seldom, by itself, took a run's overhead from 11.8 to 8.6 B.
 
 ## How we knew
 
-`perf`, on real nodes. What a catch-up passes on has old stamps, so it looks like traffic from wrong clocks, and those are compared by salted sums over two minutes of keys.
-A healing node did that 16 times a second, and answered as often again. Nearly every range differed in its count, which had been known for nothing all along.
+`perf`, on real nodes. What a catch-up passes on has old stamps, so it looks like traffic from wrong clocks, and those are compared by sums of salted hashes, over two minutes of transactions.
+A healing node did that 16 times a second, and answered as often again. Nearly every range differed in its count, which costs nothing to compare.
 
 ## The options
 
@@ -43,13 +43,13 @@ On a quiet machine of 32 cores, 100 real nodes with 32 links, a 90 s partition a
 | `b743d6d` | 26.7, 23.0, 22.8 s | 19.4, 15.8, 14.4 s | 8.7 to 9.1 B | 10.5 to 12.8 µs |
 | `99054ae` | 29.2, 29.3, 27.3 s | 25.7, 25.1, 22.0 s | 12.0 to 15.7 B | 12.3 to 13.3 µs |
 
-At that commit the second design healed more slowly than the first. [The reason](suppliers.md) was the fix in the first wrong guess below.
+At that commit the second design healed more slowly than the first. [The reason](suppliers.md) was the rule that ends the first item below.
 
 ## Wrong guesses
 
-- **Following less would be harmless.** We cut the oldest parts that are followed from eight to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.
-  We then measured what is followed by the difference of the counts, which was wrong too.
-- **Rare comparisons would still give the backlog.** They do while it shrinks. A node that is too slow for the flood has one that grows, so it took itself for caught up, went back to the flood, and fetched 200 kB twice.
+- **Splitting fewer ranges would be harmless.** A comparison split the oldest eight ranges that differed, and we cut that to two. A backlog from wrong clocks is thin and wide, about 40 in each second, and it then took 26 to 38 s in place of under 15.
+  We then split ranges until their counts differed by enough, which was wrong too.
+- **Rare comparisons would still show how large the backlog is.** They do while it shrinks. A node that is too slow for the flood has one that grows, so it took itself for caught up, went back to the flood, and fetched 200 kB twice.
   Such a node compares counts at every probe.
 - **Oldest first is always right.** What the flood misses during a heal is at the young end, so it waited for the whole backlog: 12 s at p99, in a heal of three sides over thin lines. It now goes first, which gave 3 s.
 - **Pulls must be throttled while the flood lags.** [An ablation](ablations.md) said no. On slower nodes [something like it is needed](yielding.md) after all.

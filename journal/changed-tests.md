@@ -10,7 +10,7 @@ Changes that only add tests or reword code are left out. All but the last sectio
 ## A scenario that was bent to fit
 
 From `26d6844` to `1d7bf38`. **`sim-discovery.toml`** demands that no link is missing at the end. As that proved slow to come, its warm-up went from 14 s to 29, 69 and 109 s, and its rate from 20 to 2.
-At 14 s, [50 of 64,000 links were missing](referrals.md#the-last-links-are-slow-to-find) among 2,000 nodes. The cause [was then found](referrals.md#the-book-was-stale), and the warm-up and the rate are as they were.
+At 14 s, [50 of 64,000 links were missing](referrals.md#the-last-links-are-slow-to-find) among 2,000 nodes. The cause [was then found](referrals.md#the-address-book-was-stale), and the warm-up and the rate are as they were.
 
 The other changes were sound. The three `fleet-*.toml` drain for 16 s, where it was 12 or 15, which [no failure prompted](fleet.md#mistakes). **links** is not judged among attackers, whom no earlier scenario had.
 The checker's excuses for a stopped origin and for orphans of a wiped node were narrowed, and four changes that undo a part of that each fail one or two of its tests.

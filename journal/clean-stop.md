@@ -2,7 +2,7 @@
 
 - **The problem.** An OK waits for the disk and not for a peer, so a node that is stopped and retired takes with it what it has not handed on: 30 to 120 payments at 1,500 tx/s. Waiting for receipts
   fixed that, but believed any one of three peers, and knew nothing of what an earlier run had left behind.
-- **The choice.** A stopping node refuses submissions, and compares its whole pool with every outbound peer until each slice has once been seen there. One honest link is then enough.
+- **The choice.** A stopping node refuses submissions, and compares its whole pool with every outbound peer until that peer has been seen to hold all that the node has in each slice. One honest link is then enough.
 - **The number.** Under load that takes 2.3 to 2.4 s of the 5 s allowed, and about 0.1 s in a quiet network.
 
 ## How we knew

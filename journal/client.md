@@ -1,7 +1,7 @@
 # A client that sees a payment through
 
 - **The problem.** A wallet must retry, change nodes, and sometimes stamp a payment anew. Each new stamp is a second transaction, and the first may still spread.
-- **The choice.** The client stamps anew only after a whole round in which every node that answered found the stamp too old.
+- **The choice.** The client stamps anew only after it has tried all its nodes, and every one that answered found the stamp too old.
 - **The number.** With one of two nodes killed under load, 30,000 of 30,000 payments arrived, and none twice.
 
 The alternatives below were reasoned about, not built.

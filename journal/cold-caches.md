@@ -1,14 +1,13 @@
 # Doing less for each transaction
 
-The aim was 60% of the processor time of `b743d6d`, the first design, at 7,000 and at 700 tx/s. The store now takes a whole
-body batch at once, and recent short IDs have a table for each slice. That took a node from 7.3 to 6.2 µs for each transaction.
-Huge pages and fewer look-ups took [another tenth](#another-tenth).
-**The aim is missed:** a node takes 80% of what `b743d6d` does at 7,000 tx/s, and 84% at 700. What is left is
-spread thin, and mostly goes with messages. [Earlier rounds](cpu.md) found the same.
+- **The problem.** A node cost 7.3 µs of processor time for each transaction, no less than the first design (`b743d6d`). The aim was 60% of that design's cost, at 7,000 and at 700 tx/s.
+- **The choice.** Take fewer locks and miss the cache less. The store takes a whole batch of bodies at once, recent short IDs have a table for each slice, and the heap is in huge pages.
+- **The number.** The first two took a node to 6.2 µs. Huge pages and fewer look-ups took [another tenth](#another-tenth).
+- **The aim is missed.** A node takes 80% of what `b743d6d` does at 7,000 tx/s, and 84% at 700. What is left is spread thin, and mostly goes with the number of messages. [Earlier work](cpu.md) found the same.
 
 ## The figures
 
-They are from Kestrel's acceptance rig, with 120 nodes at 32 links, on a quiet VM of 32 AMD cores. Each pair of builds took turns three times.
+They are from Kestrel's acceptance rig, a test harness that is not in this repository, with 120 nodes at 32 links, on a quiet VM of 32 AMD cores. Each pair of builds took turns three times.
 
 ```sh
 cargo build --release
@@ -38,7 +37,7 @@ nodes (4.5 against 5.6). A node takes 1 MB more than before these changes. At an
 | The writer's own code: 3.5% | It cloned and dropped each record, on counts of references that another thread was using | The end of the log is kept in chunks, with one allocation for all their bodies |
 | A follower with `sample`: 2% | It was given every transaction, and threw nearly all away | The log does the sampling |
 | Sealing frames: 2% | A new, zeroed buffer for each write | One buffer for all links |
-| Naps that end with nothing to do | One short wait was taken for a busy spell | The thread naps by its average wait. With the last change, 97 wake-ups a second became 92 at 700 tx/s |
+| Naps, in which the relay's thread lets input gather, that end with nothing to do | One short wait was taken for a busy spell | The thread naps by its average wait. With the last change, 97 wake-ups a second became 92 at 700 tx/s |
 
 The changes were timed together, not apart. The price of the buffer is that the store's limits are no longer exact: it may overshoot one by
 32 KiB and a transaction. `what_is_buffered_cannot_take_the_pool_past_its_size` shows that the slack covers that. Asking for a sync flushes it, so durability is as it was.

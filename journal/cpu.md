@@ -1,9 +1,9 @@
 # Where a node's CPU goes, and which savings are worth their price
 
-- **The problem.** A node cost 15 to 22 µs for each transaction, too much for 100 of them to heal a long partition on 32 cores. The aim was 7 µs.
+- **The problem.** In the first design a node cost 15 to 22 µs of CPU for each transaction, too much for 100 of them to heal a long partition on 32 cores. The aim was 7 µs.
 - **The choice.** Take every saving that no user can notice: fewer wake-ups, data that lies together, and no fruitless reconciliation. Refuse those that delay clients or need copies of state.
 - **The number.** 7.4 to 8.4 µs, where the first commit takes 12.5 to 14 on the same machines. **The aim was missed.** Two more changes would about reach it, and each would delay payments to save half a percent of a core.
-- **The lesson.** The largest gain was not in the profile's top lines. It was work that the protocol should never have started.
+- **The lesson.** The largest gain was not in the profile's top lines. It was to stop reconciling slices whose transactions were still in flight.
 
 The figures are of the first design (`d40050c`). [A later entry](cold-caches.md) takes the store further, and [the results](../docs/results.md) have today's cost. Each comparison is [a pair of networks that ran at the same time](measuring-cpu.md),
 so compare only within a row. [The allocator](allocator.md) and [the compiler](profiled-builds.md) have entries of their own.

@@ -3,7 +3,7 @@
 - **The problem.** The folder did not say which network its pool belonged to, so one start with `--ttl 2s` deleted 200 of 200 payments, and a staging pool could pour into the live network.
   It did hold the node's key, so two nodes cloned from one image kept evicting each other at a listener.
 - **The choice.** The folder records the network's settings, and a node refuses others until `tidewire adopt` has checked the pool against them. The key is drawn anew at each start.
-- **The number.** The clones made 57 links in 20 s, and never held both at once. Now they make two, and keep them.
+- **The number.** Two clones made 57 links to one listener in 20 s, and were never both linked at once. Now each makes one, and keeps it.
 
 ## The settings
 

@@ -1,7 +1,7 @@
 # How large a sketch to send
 
 - **The problem.** A sketch must be sized before the difference is known. Too small wastes a round trip, and if the sets share little, no sketch is worth sending.
-- **The choice.** The gap between the two counts, an eighth more, and five. One sampled transaction says whether the sets are alike at all. If the asker lacks it, it sends a filter.
+- **The choice.** The capacity is the gap between the two nodes' counts, plus an eighth of that, plus five. The peer also names one sample transaction. If the asker lacks it, the sets probably share little, and it sends a filter, a list of all that it has, in place of a sketch.
 - **The number.** The sample costs 2 B for each slice. After an even partition it cuts failed first tries from 100% to 0.6%.
 - **Where it loses.** Counts cannot see a difference that cancels out. With three or more missing on each side, the first sketch nearly always fails.
 

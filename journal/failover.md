@@ -1,8 +1,8 @@
 # Moving a follower to another node
 
-- **The problem.** A cursor is a place in one node's log. On another node a follower read from the beginning, 51 million transactions, since nothing less was sure to skip nothing.
-- **The choice.** A cursor can carry a *checkpoint*: fingerprints of about 40 ranges of stamps, from a moment that its follower has read past. Another node leaves out the ranges that agree, and gives the rest.
-- **The number.** With full pools, a move repeated 15 s of traffic. After a partition of 3 minutes it skipped nothing, where starting 130 s back skipped 175,001.
+- **The problem.** A ledger follows all that a node admits, and its cursor is a place in that node's log. On moving to another node it had to read from the beginning, 51 million transactions, since nothing less was sure to skip nothing.
+- **The choice.** A cursor can carry a *checkpoint*: fingerprints of the first node's pool, in about 40 ranges of stamps, taken at a moment that the follower has read past. Another node leaves out the ranges that agree, and gives the rest.
+- **The number.** With full pools, a move repeated 15 s of traffic. After a partition of 3 minutes it skipped nothing, where simply resuming from 130 s earlier skipped 175,001 transactions.
 
 ## Why not a time
 

@@ -2,11 +2,9 @@
 
 - **The problem.** On many machines, every link passed through a proxy in the harness, which delayed, capped, cut and counted it. Cores are what limit the
   size of a run, and with 40 nodes at 7,000 tx/s a machine was 73% busy that way, against 45% with direct links. And when a large run was slow, nothing said why.
-
-**The choice.** Nodes dial each other directly. Delays and cuts are the real network's, and the harness measures them. Each node gets 16 ports, by which
-the kernel caps it and counts its bytes. Every machine records its gauges each second.
-
-**The number.** The harness takes 0.11 to 0.13 cores beside the 1.7 to 1.8 of its 40 nodes, or 7%. With the proxy it took 0.45, and the nodes 2.1.
+- **The choice.** Nodes dial each other directly. Delays and cuts are the real network's, and the harness measures them. Each node gets 16 ports, by which
+  the kernel caps it and counts its bytes. Every machine records its gauges each second.
+- **The number.** The harness takes 0.11 to 0.13 cores beside the 1.7 to 1.8 of its 40 nodes, or 7%. With the proxy it took 0.45, and the nodes 2.1.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # One verdict from many machines
 
 - **The problem.** Every accepted transaction must be checked on every node. On 10,000 nodes at 7,000 tx/s that is 70 million admissions a second, on machines that have no coordinator and need their cores for nodes.
-- **The choice.** Every machine makes the whole load from the seed. A transaction is then a small number, and what a node holds is the short list of what it lacks. One merge judges all afterwards.
+- **The choice.** Every machine can make all the run's transactions from one random seed, so each is known by its index. A machine records only the few that each of its nodes lacks, and the records are merged and judged afterwards.
 - **The number.** A machine's result is 11 to 76 kB, and 250 of the largest merge in 8.4 s and 420 MB.
 
 ## What is owed

@@ -2,7 +2,7 @@
 
 > **Of the first design.** This code is gone, and [the mesh](mesh.md) has replaced it. The full entry, with its tables, is in `9624f89`.
 
-- **The problem.** Announcing on every link costs 138 B for each transaction at 32 links, even with 4-byte IDs. Reconciling with one peer at a time is flat, but [takes 7 s](baselines.md).
+- **The problem.** Announcing on every link costs 138 B for each transaction at 32 links, even with 4-byte IDs. Reconciling with one peer at a time costs the same at any number of links, but [takes 7 s](baselines.md).
 - **The choice.** Every node had everything announced by two upstream peers, one near and one drawn at random. The repair fetched what they missed.
 - **The number.** That cost 7.5 B, and took 1.2 s at p99 on 120 nodes and 3.4 s on 60,000.
 - **The lesson.** One source is too few, and near sources alone split the network into islands.

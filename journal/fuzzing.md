@@ -1,7 +1,7 @@
 # Fuzzing past the checksums
 
 - **The problem.** Random bytes fail the first checksum, tag or handshake, so a fuzzer never reaches the code behind them.
-- **The choice.** The targets hold the keys and fix the checksums. Nothing is switched off, so what is fuzzed is what ships.
+- **The choice.** The fuzz targets hold the session's keys, and recompute the checksums of what they have mutated. Nothing is switched off, so what is fuzzed is what ships.
 - **The number.** That reached 92% of the lines, and within three minutes found a file that made the store ask for 150 GB.
 
 [docs/fuzzing.md](../docs/fuzzing.md) describes the targets.

@@ -2,7 +2,7 @@
 
 - **The problem.** The [baselines](baselines.md) are our own models. A team that did not build Tidewire would more likely take GossipSub.
 - **The choice.** Run its real code under our load and our checker, with its settings tuned in its favour.
-- **The number.** Its leanest mesh costs 323 to 378 B and 25 µs for each transaction, against our 7 B and about 10 µs. But it is several times faster.
+- **The number.** Its leanest mesh costs 323 to 378 B and 25 µs for each transaction, against our 7 B and about 10 µs. But GossipSub delivered several times faster.
 
 Tidewire's figures here are of the first design. [The results](../docs/results.md#real-beside-gossipsub) have the second's. Commands and every run are in
 [benchmarks/gossipsub](../benchmarks/gossipsub/README.md).

@@ -4,7 +4,7 @@
 
 - **The problem.** A heal is limited by CPU: 100 nodes that missed half of 90 s make 31 million admissions. A node that fetches its backlog flat out delays new transactions and refuses clients.
 - **The choice.** A window on the backlog, which starts small, doubles, and shrinks whenever the flood is 150 ms late.
-- **The number.** On 736 real nodes, new transactions took 5.0 s at p99 during a heal, where 384 had taken 11.4 s. The heal itself stayed at 21 s.
+- **The number.** On 736 real nodes, new transactions took 5.0 s at p99 during a heal. With an earlier form of the window they had taken 11.4 s, on 384 nodes. The heal itself stayed at 21 s.
 - **The lesson.** Work that grows with how far behind a node is feeds on itself. And trace a controller before tuning it: this one never reached the floor that I kept lowering.
 
 Simulated, 300 nodes healed 90 s of the peak in 14 s, and 24 real ones healed 40 s in 5.5 s. But 100 real nodes on one machine first took 48 s, at [20 µs for each transaction](cpu.md).

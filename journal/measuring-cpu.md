@@ -2,7 +2,7 @@
 
 - **The problem.** On a shared virtual machine, one binary's `relay` thread took anything from 7.2 to 12.4 µs for each transaction, from one minute to the next. Runs made one after the other showed gains and losses that were not there.
 - **The choice.** Compare only networks that run at the same time, on the same cores and from the same seed.
-- **The number.** In turn, huge pages seemed to save a fifth of that thread, and in a pair 7%. Two equal networks in a pair still differ by up to 5%, since their links are drawn at random.
+- **The number.** In runs made one after the other, huge pages seemed to save a fifth of that thread. In a *pair* of simultaneous runs they saved 7%. Two equal networks in a pair still differ by up to 5%, since their links are drawn at random.
 - **Its limit.** Two networks of 120 nodes do not fit one machine, so pairs are small, and small networks overstate what a node costs.
 
 The figures are of the first design (`d40050c`). Those by thread are from `/proc/*/task/*/schedstat`, over 7 s of steady relay. The entries on [CPU](cpu.md), [the allocator](allocator.md) and [profiled builds](profiled-builds.md) use these four kinds of pair:

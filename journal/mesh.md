@@ -1,8 +1,9 @@
 # The mesh at 60,000 nodes: the time was in the far links
 
 - **The problem.** A payee waits for the last node, and the first design reached the last of 60,000 in 3.4 s at p99. The aim was 1.5 s.
-- **The choice.** Flood over a two-way mesh of near listeners, with a random link for every other one, and push to the nodes that only dial. Ask little of a far peer until it has delivered, and send each new transaction to peers at unlike distances.
-- **The number.** Those last two took 5,000 simulated nodes from 1.83 s to 1.30, and 60,000 to 1.51 s, over a step from 100 to 7,000 tx/s. Over 20 s at 500 tx/s they take 1.14 s. No batch is shorter, and no node has more neighbours.
+- **The choice.** Each listener subscribes to two near listeners, and about half of them to a random one too. Subscriptions work both ways, and bodies are pushed to the nodes that only dial.
+  Two more rules deal with distance: ask little of a peer until it has delivered, and send each new transaction first to a near, a middling and a far peer.
+- **The number.** Those two rules took p99 from 1.83 s to 1.30 on 5,000 simulated nodes, with no shorter batches and no more subscriptions. 60,000 nodes take 1.51 s as the load steps from 100 to 7,000 tx/s, and 1.14 s over 20 s at 500 tx/s.
 
 ## How we knew
 
@@ -14,18 +15,18 @@ asked of that peer waits, while near neighbours get the same transactions and an
 
 ## What was tried
 
-The variants and the tracing are in `38ffee9`, and in no later commit. Each row changes one thing, from
-`K=floor=32,rate=1.5,init=4,hi=0.75,pen=100,tol=150`. Times are p99 to the last node, and bytes are a listener's overhead.
+The variants and the tracing are in `38ffee9`, and in no later commit. There the environment variable `K` chooses among them, by the names in brackets below. The first row is
+`K=floor=32,rate=1.5,init=4,hi=0.75,pen=100,tol=150`, and each other row changes one thing from it. Times are p99 to the last node, and bytes are a listener's overhead.
 
     tidewire-lab sim scenarios/sim-kestrel.toml --set network.nodes=5000 --set warm_up=3s --seed 1    # and 2
 
-| | Seed 1 | Seed 2 | Bytes | Kept |
+| | Seed 1 | Seed 2 | Bytes | In the code now |
 |---|---|---|---|---|
-| All of that | 1.37 s | 1.40 s | 11.2, 11.7 | |
-| A peer that has earned nothing may owe 128, as before (`floor`) | 1.59 | 1.56 | 11.2, 11.7 | |
+| That setting, in which a peer that has delivered nothing may owe 32 | 1.37 s | 1.40 s | 11.2, 11.7 | |
+| It may owe 128, as before (`floor`) | 1.59 | 1.56 | 11.2, 11.7 | |
 | It may owe 64 | 1.37 | 1.35 | 11.2, 11.7 | **Yes** |
-| An origin must have had a receipt before it may push, as before (`init=0`) | 1.41 | 1.44 | 11.9, 11.9 | No: it may push four |
-| The random link may be to any peer, as before (`hi=1`) | 1.44 | 1.41 | 11.8, 11.8 | No: not the farthest quarter |
+| An origin must have had a receipt before it may push, as before (`init=0`) | 1.41 | 1.44 | 11.9, 11.9 | No. It may push four without one |
+| The random link may be to any peer, as before (`hi=1`) | 1.44 | 1.41 | 11.8, 11.8 | No. The farthest quarter is left out |
 | A small batch waits 200 ms, as before (`rate=0`) | 1.37 | 1.40 | 11.7, 11.6 | No: see below |
 | An origin's first-hop peers are as far apart as can be (`spread=2`) | 1.31 | 1.29 | 11.2, 11.7 | In a weaker form |
 | Every listener has a random link (`prob=1`) | 1.36 | 1.33 | 12.8, 12.8 | No |
@@ -40,7 +41,7 @@ The variants and the tracing are in `38ffee9`, and in no later commit. Each row 
   That is unseen at p99 above, but 200 to 460 arrivals no longer came by the repair, and 4 s at 500 tx/s went from 1.10 to 1.02 s, for 1% more frames.
 - **A random link always, and early batches,** buy their time with packets: 10% more bytes at listeners, and 8% more processor time there at 500 tx/s.
 
-With the floor and the far quarter alone, 60,000 nodes took 1.62 s. With the first-hop peers, the pushes and the batches they took 1.51 s.
+With only the lower floor, and no random link to the farthest quarter, 60,000 nodes took 1.62 s. With the first-hop peers, the pushes and the batches they took 1.51 s.
 
 **Two collisions in one announcement** are beyond its checksum, and were left to the repair. On 1,000 nodes that made the slowest transaction take 2.3 s. The
 receiver now asks for the announcement again by wide tags, and the slowest takes 1.2 to 1.3 s.
@@ -48,12 +49,12 @@ receiver now asks for the announcement again by wide tags, and the slowest takes
 ## Thin and distant listeners
 
 In `sim-uneven.toml` a fifth of the listeners can upload only twice the load, and a tenth of the nodes are 600 ms away. The others took 1.9 s, against the usual 1.0.
-Nodes sat behind a thin listener's standing queue, which is no lag to them, or went to a distant listener because it alone had a free slot.
+Nodes stayed with a thin listener, whose standing queue did not show in their measure of lag, or went to a distant listener because it alone had a free slot.
 
 | On 400 nodes, three seeds | p99 |
 |---|---|
 | Any peer with a free slot comes before any without | 1.82, 1.00, 1.34 s |
-| Each slot that it is short of counts as 100 ms of distance (`pen=100`) | 1.30, 1.65, 2.15 |
+| Each slot that a full peer is short of counts as 100 ms of distance (`pen=100`) | 1.30, 1.65, 2.15 |
 | **And a peer whose answers queue is left** (`tol=150`) | **0.88, 0.99, 0.84** |
 | And a listener takes no more downstream peers while it has a standing queue (`close=150`) | 0.87, 0.93, 0.88 |
 
@@ -62,17 +63,17 @@ attracting newcomers, who each have to find out. Nobody leaves a peer for *repor
 
 ## The busiest listener
 
-At 8 links the busiest of 300 listeners uploaded 2.66 times the mean, against a limit of 2.3. It had seven dial-only peers and three listeners downstream. A trace of who insisted on a full listener showed nearly all of
-them in the network's first second and a half, when only their one to three nearest peers had answered. Nobody leaves a peer for being full, so that lasted. Now a full peer is not chosen until its link is a second old (`aa3e9c5`).
+At 8 links the busiest of 300 listeners uploaded 2.66 times the mean, against a limit of 2.3. It had seven dial-only peers and three listeners downstream. A node may *insist* on subscribing to a full listener if it has no good alternative. A trace showed that nearly all who insisted did so
+in the network's first second and a half, when only their one to three nearest peers had answered. Nobody leaves a peer for being full, so that lasted. Now a full peer is not chosen until its link is a second old (`aa3e9c5`).
 
     tidewire-lab sim scenarios/sim-thousand.toml --outbound 8 --rate 600 --warm-up 4s --duration 2s --seed 1    # 2 and 3
 
-| | The busiest, over the mean | Why not |
+| | The busiest listener's upload over the mean, on three seeds | Why not |
 |---|---|---|
 | Before | 2.53, 2.89, 2.21 | |
-| Each missing place counts as 300 ms, not 100 | 2.65, 2.89, 2.39 | No gain: there was no other candidate |
-| Each place that is taken counts as 15 ms | 2.29, 2.70, 2.21 | The same |
-| A listener refuses beyond 12 places | 1.90, 2.07, 1.89 | Where listeners are scarce, some nodes would have no upstream peer |
+| Each slot that a peer is short of counts as 300 ms, not 100 | 2.65, 2.89, 2.39 | No gain: there was no other candidate |
+| Each slot that is taken counts as 15 ms | 2.29, 2.70, 2.21 | The same |
+| A listener refuses beyond 12 slots | 1.90, 2.07, 1.89 | Where listeners are scarce, some nodes would have no upstream peer |
 | A node that insisted leaves within 3 s if the peer is crowded | 1.77, 1.86, 1.74 | More state, and a report of being full would drive nodes away |
 | **A full peer must have been linked for a second** | **1.85, 1.79, 1.85** | |
 

@@ -1,7 +1,7 @@
 # What the API does when it runs short of memory
 
-- **The problem.** Any client can send 4 MiB less a byte and stop, or open a stream and never read it. A few of those could take all of the API's memory.
-- **The choice.** Memory is lent as bytes really move. When it runs out, the node hangs up on whoever has sat on theirs for over a second.
+- **The problem.** Any client can send all but the last byte of a 4 MiB request and stop, or open a stream and never read it. A few of those could take all of the API's memory.
+- **The choice.** A client is given memory only as its bytes really arrive or leave. When memory runs out, the node closes the connections that have held theirs for over a second.
 - **The number.** Beside 300 stalled streams, an honest read takes 0.11 s, where waiting for memory had made it 11.2 s.
 
 ## Memory and connections

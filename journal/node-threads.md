@@ -2,7 +2,7 @@
 
 - **The problem.** A node should cost a few microseconds for each transaction. It wakes only 150 to 300 times a second, so each wake-up of a second thread shows. But it also serves HTTP to readers that may be greedy.
 - **The choice.** One thread for the protocol and all links, and one for the API.
-- **The number.** Worker threads cost a quarter more CPU. A single thread let readers delay relay from 24 ms to as much as 661.
+- **The number.** Worker threads cost a quarter more CPU. A single thread let HTTP readers slow one hop of the relay from 24 ms to as much as 661, at the median.
 
 ## What was tried
 

@@ -2,7 +2,7 @@
 
 - **The problem.** A runbook that has never been tried is a guess, and so is an alert that has never fired.
 - **The choice.** Carry out each procedure on real nodes, and raise each alert from a node that really has the fault.
-- **The number.** Eight drills found three faults, of which one lost payments. Nine of the twelve alerts of that time were raised for real, in 28 s.
+- **The number.** Eight drills found three faults, of which one lost payments. Nine of the twelve alerts of that time were raised by real faults, in a test of 28 s.
 
 ## The drills
 

@@ -2,7 +2,7 @@
 
 - **The problem.** The node that accepts a transaction sends it to a few *first-hop peers* and asks for a receipt, which tells them that it is the origin. Fewer peers learn less, and delivery takes longer.
 - **The choice.** Three, with `--first-hops` for a node that cares more about privacy.
-- **The number.** Spies that hold 5% of the listeners name 23% of origins, against 24% under flooding. With 30% they name **70%, against 66%**, which is slightly worse. Two peers bring that to 57%, for 0.08 s.
+- **The number.** Spies that run 5% of the listeners guess the origin of 23% of transactions, against 24% under flooding. With 30% of the listeners it is **70%, against 66%**, which is slightly worse. Two first-hop peers bring that to 57%, and add 0.08 s to delivery.
 
 ## The figures
 

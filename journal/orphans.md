@@ -1,8 +1,8 @@
-# One link filled the room for orphans
+# One link could fill the memory for orphans
 
-- **The problem.** A child of a parent that does not exist costs nothing to make. A peer that had filled its share of the orphans was still asked for the slices in which it said that the parents were,
-  so by naming parents in its children's own slice, one link could fill all 64 MiB. A node takes about 45 MB otherwise.
-- **The choice.** What peers hold beyond their shares comes out of one overdraft of 8 MiB, and the peer furthest over its share pays. The whole room is 32 MiB.
+- **The problem.** A child of a parent that does not exist costs nothing to make. Each peer has a share of the memory for orphans. But one that had used its share up was still asked for the slices in which the missing parents would lie.
+  By naming parents in its children's own slice, one link could go on sending orphans until it had filled all 64 MiB. A node takes about 45 MB otherwise.
+- **The choice.** What peers hold beyond their shares comes out of one overdraft of 8 MiB, and when that is full, the peer furthest over its share loses orphans. All orphans together may take 32 MiB.
 - **The number.** A stranger that offers 40 MB of such children now holds under 9 MB, and a chain of 195,000 is still caught up with no body fetched twice.
 
 ## Why a peer over its share is asked at all

@@ -4,7 +4,7 @@
 
 - **The problem.** An accepted transaction must reach everyone, so an overloaded network can shed load only by telling clients `busy`. But the full links are elsewhere: the node that takes a submission may be idle.
 - **The choice.** Each node tells its peers whether bodies reach it late. A node refuses clients while most outbound peers say so, and reopens by degrees.
-- **The number.** At five times capacity, delivery went from never to 19 s at p99.
+- **The number.** At five times capacity, p99 became 19 s. Without the rule, delivery had never finished.
 - **The lesson.** At five times capacity, each 100 ms before clients are refused lets in half a second of work. Yet a cut, a thin uplink and a hostile peer all look like lateness, and each needed rules of its own.
 
 All figures are single simulated runs with seed 1, unless they say otherwise.

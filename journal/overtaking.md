@@ -1,12 +1,12 @@
 # When a pull overtakes the flood
 
 - **The problem.** A listener passes on what the flood brings, and not old history that it has pulled. But a transaction with a wrong stamp looks like history while it is still in flight. If a pull got it first, the flood ended there.
-- **The choice.** What was pulled is held back for 5 s, and passed on if a peer then announces or pushes it.
+- **The choice.** A listener remembers for 5 s what it has pulled. If a peer announces or pushes one of those in that time, the transaction is still in the flood, and the listener passes it on.
 - **The number.** With all clients' clocks wrong by up to 5 s, the slowest delivery fell from 11.1 s to 0.7 s.
 
 ## How we knew
 
-The [bridge](bridge.md) gives payments stamps that are seconds old, and its author measured a p99 of 8.5 s where 0.7 was usual. Our scenarios had errors of up to 90 s, which spread the late stamps so thinly that a pull seldom meets one in flight.
+The [bridge](bridge.md) gives payments stamps that are seconds old, and with it we measured a p99 of 8.5 s where 0.7 was usual. Our scenarios had errors of up to 90 s, which spread the late stamps so thinly that a pull seldom meets one in flight.
 The same fault was behind a [besieged](siege.md) node's slow submissions: its honest peer had pulled them, so announcing them again did nothing.
 
 ## The options

@@ -2,7 +2,7 @@
 
 - **The problem.** A listener behind a closed port relays like any other node, so nothing told its operator that it gave the network no slots.
 - **The choice.** A listener with no inbound link asks its peers to dial it back, as libp2p's AutoNAT does.
-- **The number.** Of 20 sound listeners that joined a network of 200, half had waited from 90 s to 11 minutes for their first inbound link. Now all know within 7 s, and one that advertises a closed port says so after 20 s.
+- **The number.** Waiting for an inbound link is no test: of 20 reachable listeners that joined a network of 200, half had waited from 90 s to 11 minutes for their first inbound link. Now all know within 7 s, and one that advertises a closed port says so after 20 s.
 
 ## The options
 

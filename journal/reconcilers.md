@@ -20,7 +20,7 @@ Bytes are the mean of 1,000 trials, in both directions, without bodies and messa
 
     git checkout ad3c13a && cargo run --release -p tidewire-protocol --example reconcilers -- schemes
 
-| The asker lacks, and has extra | **Tidewire:** B | RT | µs | **Rateless:** B | at best | RT | µs | **Ranges:** B | RT | µs | **Filter alone:** B |
+| Of 450, the asker lacks; and has that the peer lacks | **Tidewire:** B | RT | µs | **Rateless:** B | at best | RT | µs | **Ranges:** B | RT | µs | **Filter alone:** B |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | *Misses:* 1 | **31** | 1 | 6 | 49 | 7 | 1 | 38 | 163 | 2 | 6 | 1,413 |
 | 4 | **55** | 1 | 10 | 89 | 50 | 1.06 | 50 | 425 | 2 | 5 | 1,404 |
@@ -41,7 +41,7 @@ Ranges cut four ways, down to lists of 4, took two fifths to a half fewer bytes 
 
 In [a slice stuffed with a million](stuffed-slices.md), over five trials, with times that varied up to twofold between runs:
 
-| Lacks, extra | **Tidewire:** kB | RT | ms | **Rateless:** kB | RT | ms | **Ranges:** kB | RT | ms |
+| The asker lacks; and has extra | **Tidewire:** kB | RT | ms | **Rateless:** kB | RT | ms | **Ranges:** kB | RT | ms |
 |---|---|---|---|---|---|---|---|---|---|
 | 12 | 1.0 | 1 | 96 | **0.17** | 1 | 198 | 2.9 | 3 | 14 |
 | 4,000 | **33** | 1 | 104 | 42 | 1 | 420 | 417 | 3 | 36 |
@@ -56,5 +56,5 @@ A filter alone takes 1,756 kB and 128 round trips there. Among a million, 32-bit
 - **A rateless IBLT's strength is that it needs no estimate.** But a sender that waits for "stop" overshoots by a round trip's worth, so it needs batches, and those need an estimate too.
   Its gain on two-sided differences can be had from [a second PinSketch](failed-decodes.md), in fewer round trips.
 - **Ranges take the least CPU and never fail,** for a second round trip. For a stuffed slice they would be three to seven times cheaper in CPU than what we do, if the store kept it in order of hash.
-- **The sketch earns its place only under faults.** With filters alone, a simulated healthy network pays at most 0.02 B more for each transaction, one under churn 1.5 to 2.8 B, and one with no flood 7 B.
+- **The sketch saves bytes only under faults.** With filters alone, a simulated healthy network pays at most 0.02 B more for each transaction, one under churn 1.5 to 2.8 B, and one with no flood 7 B.
   [The runs are here](failed-decodes.md#in-a-whole-network).

@@ -29,7 +29,7 @@ that works. Listeners could say how much room they have, but an attacker would a
 The scenario was bent to fit meanwhile, which was wrong. As it failed, its warm-up went from 14 s to 29, 69 and 109 s. Its
 rate also went from 20 to 2. Even then 10,000 nodes lacked 9 links after 115 s, and took 51 s at p99.
 
-## The book was stale
+## The address book was stale
 
 The uneven load looked like the cause, but half the listeners had room, so a fair draw would have needed two dials. The draw
 was not fair. A node asks for addresses only when fewer than 64 are untried, so with one vacancy it works through a queue of
@@ -51,18 +51,18 @@ The same command as above, single runs. The warm-up is 14 s again; the rate is s
 Naming the inbound peers, the last step of the table before, did harm: those of a full listener came early, and are full too.
 The load is as uneven as ever. Addresses cost 0.00 B a transaction in the last 5 s, where they cost 7.57, as the search is over.
 
-Nobody says how much room he has, so there is nothing to lie about, and a hostile listener can only pass on a slot that he
-could have taken. I thought that this made referrals harmless, and `eclipse` showed otherwise. An honest listener's answer is
+No listener says how much room it has, so there is nothing to lie about, and a hostile one can only pass on a slot that it
+could have taken. I thought that this made referrals harmless, and the `eclipse` experiment showed otherwise. An honest listener's answer is
 a sample of *addresses*, so it gave a few crowded netgroups a second chance beside the draw. Hence the last row.
 
-| His share of a new node's 8 links (`eclipse` arguments) | Before | `f0eb0c3` | Kept |
+| The attacker's share of a new node's 8 links (`eclipse` arguments) | Before | `f0eb0c3` | Kept |
 |---|---|---|---|
 | 90% of the addresses in 16 netgroups (none) | 52% | 72% | 52% |
 | 10% in many netgroups, half the honest listeners full (`300 0.5 0`) | 28% | 18% | 18% |
 | The same, and one hostile seed in three (`300 0.5 1`) | 75% | 47% | 55% |
 
 The last two improve because a slot that an honest listener refused used to go back to the book, where the attacker never
-refuses, and whose untried entries were more and more his.
+refuses, and whose untried entries were more and more the attacker's.
 
 Only reasoned about: listeners with room that introduce themselves more often, and answers that name the newest or least
 named first. Each rewards whoever dials most or has the freshest addresses, and that is the attacker.

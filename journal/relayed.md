@@ -1,7 +1,7 @@
 # What `until=relayed` waits for
 
 - **The problem.** A node with no peers gave a payer the same `accepted` as a healthy one.
-- **The choice.** `relayed` is true only after a peer has sent a receipt for that very transaction. If the node no longer has one, it announces the transaction again.
+- **The choice.** A client can ask to wait `until=relayed`. That is true only after a peer has sent a receipt for that very transaction. If the node no longer remembers a receipt, it announces the transaction again.
 - **The number.** At the peak, on loopback, the answer takes 244 ms at the median and 304 ms at most of 100 (`tidewire-lab scale FOLDER waiters`), against 5 ms for the OK alone. Receipts wait for others to share a frame.
 
 ## Repeats

@@ -3,7 +3,7 @@
 > **Of the first design.** This code is gone, and can be read at `d40050c`. Now the asker sends a sketch or a filter, and [the other end answers with bodies](failed-decodes.md).
 
 - **The problem.** A duplicate body costs as much as 200 announcements, so the repair must not fetch what the flood is already bringing. But the two
-  name transactions under different salts.
+  name transactions under different salts, so the repair cannot tell which those are.
 - **The choice.** The responder decodes the sketch, and announces the difference under the flood's names. If much differs, it lists all that it has, and the asker picks.
 - **The number.** Having the responder list, and not the asker, took the worst node from 72.7 B for each transaction to 39.4.
 - **The lesson.** A list that a busy peer may refuse is wasted. The second design has the asker list after all: the answer is now the bodies themselves, so it takes one round trip.

@@ -2,7 +2,7 @@
 
 - **The problem.** After a two-second stall, clients that send one transaction a request took a node past its 2,048 connections, and it never recovered. Each new connection evicted a client that was waiting for its answer, and that client connected again.
 - **The choice.** A client that waits for the node keeps its connection. Beyond 1,536 of those, the next is told `busy`.
-- **The number.** Of 5,000 tx/s offered, the node had gone on accepting 100 to 700 a second. Now it clears the backlog within 3 s.
+- **The number.** Of 5,000 tx/s offered, the node had accepted only 100 to 700 a second after the stall. Now it clears the backlog within 3 s.
 
 ## How we knew
 

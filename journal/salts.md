@@ -2,7 +2,7 @@
 
 - **The problem.** Short IDs, fingerprints and sketches all cut a hash down to 20 or 32 bits. If an attacker can predict those, it can make transactions that hide a chosen payment.
 - **The choice.** Three salts, each as short-lived as its job allows: one for each receiving node's announcements, one for each link's fingerprints, and a new one for each pull.
-- **The number.** Without a salt, 967 decoys that take 87 ms to find hide a chosen payment from a sketch of 64. With one, a slice's sketch takes 2 to 10 µs to make, and is rarely needed.
+- **The number.** Without a salt, an attacker needs 87 ms to make 967 transactions that hide a chosen payment from a sketch of capacity 64. With a salt, a slice's sketch takes 2 to 10 µs to make, and is rarely needed.
 
 The timings are medians on a busy Xeon, from
 

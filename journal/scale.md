@@ -2,7 +2,7 @@
 
 - **The problem.** A full pool takes two hours to fill through the API, which refuses old stamps. So the store had been measured only without a node around it, and no network beyond the peak.
 - **The choice.** `tidewire-lab scale` writes the history through the store, on a clock that runs fast, and starts real nodes on the result.
-- **The number.** Two hours take five minutes. The first runs found a late node's disk at 1.6 times its bodies, which is now 1.35.
+- **The number.** Two hours of history are written in five minutes. The first runs found that a node which joined late used 1.6 times the size of its transactions on disk. That is now 1.35.
 
 ## Two hours in five minutes
 

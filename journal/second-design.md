@@ -1,7 +1,7 @@
-# Why the first control layer was replaced
+# Why the first design was replaced
 
 - **The problem.** The first design guessed whose fault a delay was, and penalised or replaced the late peer. But a node that is slow itself finds every peer late. So each such rule needed another to excuse the peers, and attackers could claim each excuse.
-  In [the sweep](sweep.md), 89 of 244 runs failed, nearly all among long paths, thin lines, overload, a sole holder, and peers that turn hostile.
+  In [the sweep](sweep.md), 89 of 244 runs failed, nearly all among long paths, thin lines, overload, a backlog that only one node held, and peers that turn hostile.
 - **The choice.** Replace all that decides *whom to ask, and how much*. Judge nobody, and keep little outstanding with any one peer, so that a wrong choice is cheap. The store, the transport and the API stayed.
 - **The number.** With long paths, p99 fell from 23 s to under 5, and under a mild overload from 44 s or more to 14 or less. **At first it passed hardly more of the sweep:** 160 of 240 runs, against 155 of 244.
 
@@ -9,7 +9,7 @@ The first design's last commit is `d40050c`, and the second's first is `794c62e`
 
 ## What replaced it
 
-One measurement took the place of the peer scores: **a peer may owe twice the first copies that it has delivered lately**, and a small
+One measurement took the place of the peer scores: **a peer may be asked for twice as many transactions as it has lately been the first to deliver**, and a small
 floor. Whoever is slow, little waits on that link, so a wrong choice of peer is cheap and need not be explained.
 
 | Concern | First design | Second | Entry |
@@ -17,7 +17,7 @@ floor. Whoever is slow, little waits on that link, so a wrong choice of peer is 
 | How much to ask of a peer | Fixed limits, and penalties | A window | [windows](windows.md) |
 | Bodies | Always announced, then requested | Pushed on credit where no duplicate can result | below |
 | A collision of short IDs | Left to the repair | Solved on the spot, by a checksum | below |
-| Finding a miss | Reconciliation sessions, with state at both ends | Compare fingerprints, split the range, and pull; the responder keeps nothing | below |
+| Finding a miss | Reconciliation sessions, with state at both ends | Compare fingerprints, split the range, and pull; the responder keeps nothing | [the protocol](../docs/protocol.md#the-repair) |
 | Being late | Several notions | One: the lag behind the promptest upstream peer | [saying-busy](saying-busy.md) |
 | A thin uplink | Inferred from queues | Receipts from the first hop | [thin-uplinks](thin-uplinks.md) |
 
@@ -31,7 +31,7 @@ transaction, the difference shows which, and that one is requested after all. So
 **Sketches are salted, and made when they are needed.** The alternative was one unsalted 64-bit sketch for each slice, kept
 up to date and shared by all links. But sketches are linear: anyone who can choose
 transactions can make a set that sums to nothing, and hide a chosen payment behind it. We rejected it on that argument, and
-[measured later](salts.md) that it would save next to nothing. The node caches a 128-bit key for each transaction, and salts that.
+[measured later](salts.md) that it would save next to nothing. The node caches 128 bits of each transaction's hash, and salts those.
 
 **Nobody is asked for a parent.** The flood is bringing it, or the repair will, oldest first. That removed a message and its timers.
 
@@ -59,7 +59,7 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 - **Hedging at once.** Pulling a slice from a second peer as soon as its timeout ran out cost 36 to 67 B of duplicates in a heal, since the
   slice was usually on its way. It is now pulled once that peer has nothing else to send.
 - **Taking any backed-up link for congestion.** One slow reader then had a node refuse pulls to all the others.
-- **Comparing only by the hash tree while catching up** (`98124a0`). What a catch-up passes on looks like late stamps, so every probe sums two minutes of keys:
+- **Comparing only by the hash tree while catching up** (`98124a0`). Where late stamps are in flight, fingerprints are [sums of salted hashes](../docs/protocol.md#fingerprints). What a catch-up passes on looks like late stamps, so every probe summed two minutes of transactions:
   a quarter of a healing node's processor time. Without sums, a 40 s partition of 16 real nodes cost 15.4 µs for each transaction in place of 17.0, in one run each.
   But misses among wrong clocks then healed too late, so it was taken out. Telling a catch-up's own late stamps from those of clients should give both.
 - **Waiting 10 s to call a link dead.** With four links, a partition can leave one side in pieces until the dead links are replaced. `default.toml` took over 10 s to deliver
@@ -70,13 +70,13 @@ The protocol crate, without its tests, went from 11,400 lines and 313 constants 
 
 ## What it did not gain
 
-What follows is of `37263ed`. Later entries fix [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](overtaking.md), and say [what each rule buys](ablations.md).
+What follows is of `37263ed`. Later entries fix [the overload](saying-busy.md), [the heal](catching-up.md) and [the siege](siege.md), and say [what each rule buys](ablations.md).
 
 **Over the whole sweep it passes hardly more runs than the first design did**: 160 of the 240 that finished, against 155 of 244, on the same two seeds. The
 failures have moved. The first design's were mostly in time, and some never healed. The second's are mostly in bytes, and in `busy`
 that lingers:
 
-- **Worse than before:** the bytes of a heal in capped, crowded and one-way partitions; the overhead with no upstream peer, among attackers,
+- **Worse than before:** the bytes of a heal in capped, crowded and one-way partitions; the overhead with the flood switched off, among attackers,
   and with wrong clocks; and one wrong `ready` in four runs of `churn.toml`.
 - **Better, and still failing:** overloads of processors and of five times the load, thin uplinks at 32 links, and a besieged node's own submissions.
 
@@ -91,11 +91,11 @@ Most stories were carried over with their limits. These were not, because the se
 
 | Story | Was | Is |
 |---|---|---|
-| A parent that the flood missed | 600 ms | 3 s, by the repair |
+| The wait for a parent that the flood missed | 600 ms | 3 s, by the repair |
 | An orphan whose parent never comes | Dropped after 3.4 s | After 3 min |
-| A peer that is first to announce and slow to send | Soon asked for little | Asked for its floor in every round, and delays that by up to 3 s |
+| A peer that is first to announce and slow to send | Soon asked for little | Asked for the floor of its window again and again, and delays those transactions by up to 3 s |
 | A liar that reconnects | Keeps its penalties | Costs a pull in each round trip |
 | A submission whose first peers fail | Announced again until taken | For 9 s, and then left to the repair |
-| Scattered damage | 8,000 B | 8,635 B, probes included |
+| The bytes to repair scattered damage | 8,000 B | 8,635 B, probes included |
 | Duplicates in a healthy network | None | One for each collision at most, and where a client sends to several nodes |
 | A node that returns while what it missed is spreading | Waits at least 30 s | Waits until it agrees with its peer |

@@ -1,7 +1,7 @@
-# Short IDs: from 32 bits to about 18
+# Short IDs: from 32 bits to 20
 
 - **The problem.** Announcements were two thirds of all overhead. But a narrower ID collides more often, and a collision at any one of 60,000 nodes delays that transaction by seconds.
-- **The choice.** 20 salted bits within a slice, sorted and Rice-coded, and a way to notice a collision where it happens.
+- **The choice.** 20 salted bits within a slice, sorted and Rice-coded into about 18, and a way to notice a collision where it happens.
 - **The number.** Overhead fell from 13.0 B to 7.5. At 16 bits p99 doubles, and at 24 it gains nothing.
 
 The figures are of the first design (`d40050c`). The second keeps the width and the coding, and notices collisions by [a checksum](../docs/protocol.md#announcing).
@@ -23,6 +23,8 @@ With 450 transactions to a slice and *b* bits, a node skips one transaction in 2
 60,000 nodes. By that arithmetic 32 bits send 0.3% of transactions through the repair somewhere, and 24 bits 55%. So at first 32 looked like the least that would do.
 
 ## A repeat is a collision
+
+This was the first design's only way to notice one. It remains as a fallback, for when the checksum cannot tell.
 
 An upstream peer announces each transaction once. So if the peer that brought a short ID announces it *again*, that is another transaction, and can be requested at once.
 What still slips through is a collision with something that came from elsewhere. That is about five nodes for each transaction however large the network is, so the width need not grow with it.
@@ -54,8 +56,8 @@ Four bits cost one byte, as two upstream peers each send them. Below 20 the coll
 
 - **Duplicates at a change of role.** I guessed that they were old repairs, announced to peers that had forgotten them. That hole was real, but the duplicates stayed.
   A first-hop peer that then subscribed was told of one batch twice, and took it all for collisions. The announcer needs a high-water mark for each link.
-- **Half a link number.** To save memory I kept only its low 32 bits. Two upstream peers could share those, and one node then fetched 3,500 duplicates a second for good (`3ea7bc7`).
-- **Forgetting by time.** In an overload one upstream peer can lag the other by more than 11 s.
+- **Two links with one number.** To save memory I kept only the low 32 bits of a link's number. Two upstream peers could share those, and one node then fetched 3,500 duplicates a second for good (`3ea7bc7`).
+- **Forgetting short IDs by age.** In an overload one upstream peer can lag the other by more than 11 s, and then announces what the node has forgotten.
 
 ## Not done, on purpose
 

@@ -1,6 +1,6 @@
 # A slow node cannot tell that it is the slow one
 
-> **Of the first design.** Both remedies were removed. They can be read at `9419104` and `5b411fa`. [Windows](windows.md) took their place.
+> **Of the first design.** Both remedies on this page, excusing late peers and longer timeouts in a heal, were removed. They can be read at `9419104` and `5b411fa`. [Windows](windows.md) took their place.
 
 - **The problem.** A node that is short of CPU reads its peers' answers late. It timed them out, asked others, read both copies, and fell further behind.
   Among [10,028 real nodes](fleet-runs.md#ten-thousand-nodes-at-the-full-rate), that cost the slow ones 36 to 51 B of duplicates for each transaction.
@@ -42,7 +42,7 @@ One peer can produce the first kind of evidence at will, so I took the second. A
 
 The first row also showed that such a siege broke the promise of 10 s with no remedy at all.
 
-**2. Be one's own replacement.** One inbound stranger could supply both late answers. The test then needed two outbound peers.
+**2. Be both late peers.** One inbound stranger could send the first late answer, and also be the peer that was asked in its place. The test then needed two outbound peers.
 
 **3. Send just 256 kB a second,** a tenth of the peak. I believed that every request ended after 5 s, and the threat model said so. But an excused peer kept its rank, so no other was asked.
 
@@ -59,12 +59,12 @@ The first row also showed that such a siege broke the promise of 10 s with no re
 
 ## Why it went
 
-In a heal every node is short of CPU, and there the rule had seemed to halve duplicates. These are real nodes, with runs side by side on eight cores each:
+In a heal every node is short of CPU, and there the rule had seemed to halve duplicates. These are real nodes. Two, three or four runs shared the machine at a time, on eight cores each, so compare only within a group:
 
     tidewire-lab testnet scenarios/fleet-partition.toml --nodes 100 --seed 1 --rate 1800 --duration 88s \
         --set 'fault.0.lasting="60s"' --set 'drain="8s"' --data-dir /dev/shm
 
-| | Healed in, s | Bytes for each gained (limit 1.1) | New transactions, p99, s (limit 10) | Duplicates, B |
+| | Healed in, s | Bytes received for each byte gained (limit 1.1) | New transactions, p99, s (limit 10) | Duplicates, B |
 |---|---|---|---|---|
 | *Two at a time:* no excuse | 33.2, 31.0 | 1.197, 1.116 | 12.2, 10.7 | 14.3, 5.0 |
 | Excusing everything | 32.0, 31.2 | 1.062, 1.062 | 9.4, 8.1 | 1.8, 1.5 |
@@ -75,7 +75,7 @@ In a heal every node is short of CPU, and there the rule had seemed to halve dup
 | For 2 s | 29.4, 33.6, 28.4 | 1.14, 1.26, 1.15 | 12.0, 18.6, 12.6 | 4.1, 8.1, 4.4 |
 | For 4 s | 20.7, 32.4, 27.1 | 1.07, 1.22, 1.22 | 7.3, 20.1, 12.9 | 1.1, 10.4, 5.0 |
 
-The bounded form had both the best run and the worst. A node that is too slow has been promised nothing, and one with hostile peers has, so `2ea222c` removed it.
+The bounded form had both the best run and the worst. Tidewire promises 10 s to a node with hostile peers, and nothing to one that is too slow, so `2ea222c` removed it.
 
 ## <a id="patience-in-a-heal"></a>Longer timeouts in a heal
 

@@ -2,7 +2,7 @@
 
 - **The problem.** The first example rule demanded only a payer's signature of the payload. With no key at all, anyone could wrap one overheard payment in new stamps until every pool was full.
 - **The choice.** The payer signs the whole transaction, and a *sponsor* that knows the payer counts it and signs it again. Nodes check both signatures, and count nothing.
-- **The number.** The obvious alternative, in which each node counts, is far worse than no limit: 80 transactions from one payer took a network of eight nodes from 56 links to none.
+- **The number.** The obvious alternative, in which each node counts, is far worse than no limit: nodes disagree on which transactions are over the limit, and hang up on each other. 80 from one payer took a network of eight nodes from 56 links to none.
 
 ## Three holes, not one
 

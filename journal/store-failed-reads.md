@@ -2,7 +2,7 @@
 
 - **The problem.** The store had two answers, held and not held. So a disk that was away for 5 s made a node store its pool twice, and publish a digest of a tenth of it. And nothing said which segments there should be, so one that was emptied passed as sound.
 - **The choice.** A failed read is an error that every caller must handle, and a manifest of empty files lists each finished segment with its count.
-- **The number.** Under 5,000 tx/s with reads failing for 5 s, a node answers `busy` meanwhile, and 2 s after the load holds each of the 88,000 accepted once.
+- **The number.** Under 5,000 tx/s with reads failing for 5 s, a node answers `busy` meanwhile, and 2 s after the load ends it holds exactly one copy of each of the 88,000 accepted.
 
 That figure is from two real processes, one with `audit/shim.c`. The options that lost were reasoned about, not built.
 

@@ -1,7 +1,7 @@
 # The store's index: on disk, inside each segment
 
 - **The problem.** Two hours at the peak are 50 million transactions. Their IDs alone are 2 GB, the node may have 256 MB, and every arrival must be looked up.
-- **The choice.** Each segment of the log ends with its own sorted index. Memory keeps one fence for each 64 rows, and the open segment.
+- **The choice.** Each segment of the log ends with its own sorted index. Memory keeps only a fence pointer for each 64 rows of those, and the index of the segment that is being written.
 - **The number.** 51 million transactions take 65 MB of memory and 1.18 times their bodies on disk, and reopen in 0.16 s after a kill.
 
 All figures are from a shared 32-core machine, on `/dev/shm`, one run each unless a range is given, with

@@ -1,8 +1,8 @@
 # A slice that lies in every segment
 
-- **The problem.** Peers take stamps up to two hours ahead. With 43 tiny transactions a second, an attacker can put a little of some future minute into each of the store's 300 segments. When that minute comes, every look-up reads 300 indexes.
+- **The problem.** Peers take stamps up to two hours ahead. With 43 tiny transactions a second, an attacker can put a little of some future minute into each of the 300 segments, or files, of the store's log. When that minute comes, every look-up reads 300 indexes.
 - **The choice.** A slice whose look-ups waste reads gets a *locator* in memory, which says in which segment each transaction is. Slices in many segments share a small block cache.
-- **The number.** The node had taken 825 of 7,000 tx/s. Now it takes all, on 1.3 times its usual CPU and 1.6 times its usual memory.
+- **The number.** During that minute, a node had admitted only 825 of 7,000 tx/s. Now it takes all, on 1.3 times its usual CPU and 1.6 times its usual memory.
 
 ## How it was measured
 

@@ -2,7 +2,7 @@
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`.
 
-- **The problem.** From 640 real nodes to 5,280, sketches went from 0.09 B to 0.51, upstream peers were replaced twelve times as often, and p99 was 5.7 s.
+- **The problem.** From 640 real nodes to 5,280, the cost of sketches went from 0.09 B for each transaction to 0.51, upstream peers were replaced twelve times as often, and p99 was 5.7 s.
   The simulator predicted none of it. Children were still in flight when their slices were first compared, so every comparison differed.
 - **The choice.** Reconcile each second of recent stamps whole, every 2 s, and do not chase each difference down to its slice.
 - **The number.** Listeners' overhead went from 9.39 B to 8.00, with a seventh of the reconciliations, and misses were found no later.

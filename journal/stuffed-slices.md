@@ -1,10 +1,10 @@
 # A slice stuffed with a million
 
 - **The problem.** A client chooses its stamp, so anyone can put a million tiny transactions into one slice. Each one more then had every node read and hash the
-  whole slice again, which nobody paid for.
-- **The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which one can be added. The flood names what joins a crowded slice by a wider tag, and
-  the repair streams such a slice into a sketch of many parts.
-- **The number.** With twelve added a second at 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 to 86 MB with three million. Without the attack it
+  whole slice again, at no cost to the attacker.
+- **The choice.** Above 8,192 transactions ([at first 4,096](cold-caches.md#another-tenth)) a slice's digest is a lattice hash (LtHash), to which a transaction can be added without reading the others. The flood uses wider short IDs in such a slice, and
+  the repair reconciles it by many small sketches, built in one pass.
+- **The number.** With a million in the slice and twelve more each second, beside the usual 7,000 tx/s, a node took 44% of a core and 258 MB. Now it takes 9 to 12% and 68 to 80 MB, or 73 to 86 MB with three million. Without the attack it
   takes 12% and 47 to 50 MB. On cores so crowded that clients were turned away, three million took 117 MB.
 
 ## The digest

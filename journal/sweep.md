@@ -73,4 +73,4 @@ I had expected every new scenario to fail. `cut-off-partly`, `cut-off-one-way`, 
 and `unlike-lines` pass when shrunk. The first three had failed only over real TCP, so there the simulator is still too kind.
 
 Some failures look like the shrinking's doing. The limits on overhead in `peak`, `no-upstream`, `sim-thousand` and `sim-hostile` were set for larger loads or networks, and
-`sim-kestrel` and `sim-discovery` have too little load for growth to mean much. So may be `storm` in the two uneven partitions (1.17 in one run, against 1.1). Judge those at their own size.
+`sim-kestrel` and `sim-discovery` have too little load for growth to mean much. So may be the cost of healing the two uneven partitions (1.17 bytes for each gained in one run, against a limit of 1.1). Judge those at their own size.

@@ -1,8 +1,8 @@
 # Bad disks, lost power and wrong clocks, without root
 
 - **The problem.** A kill leaves the page cache, so the test network could not see a missing sync. Nor could it fill a disk or move a clock.
-- **The choice.** A hidden command runs the real node on a wrapped disk and clock.
-- **The number.** With the sync taken out, 15 kills lost nothing, and 15 such losses of power were caught 73 times.
+- **The choice.** A hidden command runs the real node with a disk and a clock that the test controls. That disk can undo unsynced writes, as a loss of power does.
+- **The number.** In a node built to say OK before its sync, 15 kills showed no fault, and 15 such losses of power failed the check of durability 73 times.
 
 ## Where the faults live
 

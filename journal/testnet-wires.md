@@ -2,7 +2,7 @@
 
 - **The problem.** A node's overhead must not be taken on its own word. The test network has to delay, cap, cut and count every link from outside, on a laptop, with no privileges.
 - **The choice.** A SOCKS5 proxy for each node, which models TCP's back-off and its window.
-- **The number.** With a window steered towards 25 ms of queue, eight links fill a cap with 52 to 60 ms of delay. A fixed window gave over a second.
+- **The number.** With the modelled window steered towards 25 ms of queue, eight links use all of a node's capped bandwidth, and are delayed by 52 to 60 ms. A fixed window gave over a second.
 
 ## The options
 

@@ -2,7 +2,8 @@
 
 - **The problem.** A node whose uplink is too thin for its clients must tell them `busy`, or what it accepts takes minutes to leave. But from inside, that looks like being cut off or being surrounded by attackers, and then it must go on accepting.
 - **The choice.** First-hop peers acknowledge each batch with a receipt. If none is prompt even after the node has tried all its peers, it accepts only about as fast as receipts come.
-- **The number.** p99 to the last node fell from 18 s to 6.4, and with an uplink that stays thin for minutes, the slowest from 140 s or more to 30.
+- **The number.** On the first two seeds, p99 fell from the first design's 18 s to 6.4, and with an uplink that stays thin for minutes, the slowest delivery fell from 140 s or more to 30.
+  **Later seeds were worse,** at 10 to 18 s, because of [what TCP has already sent](#what-tcp-has-already-sent).
 
 The exact test is that 192 kB have been sent since the last whole batch whose receipt was prompt, and the oldest of those is 1.5 s old. The code is `flood/first_hop.rs` and `flood/uplink.rs`.
 
@@ -14,11 +15,11 @@ differ only in that, in a siege, *some* peer would answer promptly. So the node 
 
 ## What was tried
 
-- **One peer for each batch.** It took 2 s to try 32, and the node was refusing clients by then: attackers caused 9% of `busy`.
+- **Searching with one peer for each batch.** It took 2 s to try 32, and the node was refusing clients by then: attackers made 9% of its answers `busy`.
 - **Waiting until all were tried.** That fixed the siege, and took a thin uplink from 15 to 22 s, since all that is accepted in
   the meantime has to leave too.
 - **Each batch in four pieces, to four peers** (chosen). That tries 32 in half a second, with no second copy. But a piece slips
-  through the thinnest line, so its receipt hid the bottleneck. Now it ends the search, and only a whole batch's receipt shows that the uplink is sound.
+  through the thinnest line, so its receipt hid the bottleneck. Now a piece's receipt ends the search for a peer, and only a whole batch's receipt shows that the uplink is sound.
 - **Timing from the last prompt receipt's arrival.** Our own queue lengthens the time that counts as prompt, so the node refused clients after 2.9 s and
   4,100 transactions. Timing from when that batch was *sent* does so after 2,300.
 - **A pile of unconfirmed batches as the sign.** Collisions of short IDs leave one too, and made a healthy node `busy`.
@@ -27,12 +28,12 @@ differ only in that, in a siege, *some* peer would answer promptly. So the node 
   be switched off**, since it is what makes every other rule safe to get wrong.
 
 **Every lost receipt looks like a thin line.** A peer gave up an announcement while its bodies were still coming, or could not solve
-its collisions, and the node went on refusing clients for batches that had long arrived: up to 85% of `busy` in the search over seeds. Now
+its collisions, and the node went on refusing clients for batches that had long arrived: up to 85% of answers were `busy` in the search over seeds. Now
 such an announcement is kept, and an unsolved one is asked for whole. For a while a receipt also cleared all that went before it on that link.
 That was wrong: a push overtakes what was only announced, so the window opened on 200 kB that had not left.
 
-**A cut raced a stall.** Silence counted as a cut after 1.2 s, and a stall as a thin uplink after 1.5 s. But answers that were already on their way came 0.4 s into a cut, so the stall could win,
-and the node was `busy` until the cut ended. A stall is now timed on a clock that only answers move, by at most 250 ms each, and only from a batch whose first peer is still heard.
+**A cut could pass for a thin uplink.** Silence counted as a cut after 1.2 s, and a stall as a thin uplink after 1.5 s. But answers that were already on their way came 0.4 s into a cut, so the stall could win,
+and the node was `busy` until the cut ended. A stall is now timed on a clock that advances only when a peer answers, by at most 250 ms each time, and only from a batch whose first peer is still heard.
 That ended `busy` in `cut-off-one-way.toml`, and in six of the seven seeds among the search's first 600 that had it.
 
 ## What TCP has already sent

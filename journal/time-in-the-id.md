@@ -3,14 +3,14 @@
 - **The problem.** Two nodes must find how their pools of 50 million differ. At any moment they differ by the last two seconds of traffic, which need no repair, and
   after a partition by 630,000.
 - **The choice.** The ID is the client's timestamp and then the hash. So every node files a transaction in the same 64 ms *slice*, and pools are compared by ranges of time.
-- **The number.** Finding a missed 90 s takes 908 B in the order of time, and 45 MB in the order of hashes.
+- **The number.** Finding a missed 90 s by comparing ranges takes 908 B if the pool is sorted by time, and 45 MB if it is sorted by hash.
 
 The ID has had this form since the first commit (`d709b1c`), and no alternative was built into the node. These are the reasons that hold now.
 
 ## What it buys
 
 Transactions go missing together: in a partition, a restart or a dead link, a node misses a range of time. The order of time keeps such a difference in a few ranges, and the order of hashes scatters it over all.
-This is [range-based reconciliation](reconcilers.md) of 50.4 million, sixteen ways at each step. Every case took 4 round trips.
+This is [range-based reconciliation](reconcilers.md) of 50.4 million transactions, with each range that differs split into sixteen. Every case took 4 round trips.
 
 | The node lacks | In the order of time | In the order of hashes |
 |---|---|---|
@@ -43,6 +43,6 @@ Without it, even a perfect sketch would take 56 kB for each comparison, to find 
 - A late stamp makes an old slice differ while it spreads: [wrong-clocks](wrong-clocks.md), [stragglers](stragglers.md).
 - An attacker can put a million transactions [into one slice](stuffed-slices.md), or one minute [into every file](store-time-bomb.md).
 - A node must [know the time](trusting-the-clock.md) to within two minutes, and so must a client.
-- A payment that waits too long needs [a new envelope and a new ID](client.md), and [two bridges](bridge.md) must agree on its stamp.
+- A payment that waits too long needs [a new stamp, and so a new ID](client.md), and [two bridges](bridge.md) must agree on its stamp.
 
 An ID is also 40 bytes and not 32. The width of a slice was never varied. At 64 ms one is small enough to hash again for each late arrival.

@@ -1,9 +1,9 @@
 # Peers may refute a node's clock, but not set it
 
 - **The problem.** Expiry goes by the wall clock, so a wrong clock could lose accepted payments. A node that started eight hours ahead deleted all 248 transactions of its full pool, and one that was three hours behind said OK to 200 that no peer would take.
-- **The choice.** A node has a second clock, *dead reckoning*: the last time that it had reason to believe, carried forward and kept in its folder. When the two differ, peers choose between them, and until then the node takes whichever cannot
+- **The choice.** A node has a second clock, *dead reckoning*: the last time that it had reason to believe, carried forward and kept in its folder. When the two differ, peers choose between them, and until then the node goes by whichever cannot
   lose a transaction. Peers cannot move the time beyond those two, so even if all of them lie, a right clock expires nothing early.
-- **The number.** The same two nodes keep 248 of 248, and accept 0 of 200.
+- **The number.** The node that is ahead now keeps all 248, and the one that is behind refuses all 200.
 
 ## What was wrong
 

@@ -2,7 +2,7 @@
 
 > **The figures are of the first design** (`d40050c`). The remedies remain: see [the last section](#in-the-second-design).
 
-- **The problem.** An answer to an unknown reconciliation was taken for a late one, and dropped after it had been decoded. Each zero byte of it became a fingerprint of 16 B, so every link could hold 4 MB, for free.
+- **The problem.** An answer that matched no open request was assumed to be merely late, and dropped after it had been decoded. Each zero byte of it became a fingerprint of 16 B, so every link could hold 4 MB, for free.
 - **The choice.** A node counts the answers that it is still owed, and closes a link that sends more. Every list has a limit, and nothing is decoded until the protocol has room for it.
 - **The number.** Under 114 such links a node took 383 MB and all of a core, and stopped relaying. Now it takes 41 MB and 6.1 s of CPU in the run, against 38 MB and 3.9 s without the attack.
 

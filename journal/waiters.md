@@ -2,7 +2,7 @@
 
 - **The problem.** A payee wants one payment out of 7,000 a second. It may know the ID, or only its own account.
 - **The choice.** One task on the API's thread reads the end of the log every 10 ms, and wakes whoever is listed under an admission's ID or key.
-  Those who are behind it search the log, and leave filters of the keys in each part of it for the others.
+  A client that asks about the past searches the log itself, and leaves a filter of the keys in each part of it, so that later searches can skip that part.
 - **The number.** With 10,000 waiting, the slowest of 60,000 answers came 36 ms after its admission, and relay through the node took as long as with none.
 
 ## How it was measured

@@ -1,13 +1,13 @@
 # Wiped nodes vouched for each other
 
-- **The problem.** Three wiped nodes, linked to each other and to one full node, said that they were ready while they lacked tens of thousands of transactions.
+- **The problem.** Three nodes that had restarted with empty folders, linked to each other and to one full node, said that they were ready while they lacked tens of thousands of transactions.
   A node went by the median of its outbound peers, and two of those three agreed with it.
 - **The choice.** Agreement proves nothing, so one peer that holds more outweighs all the rest, whoever dialled. It is believed for 30 s, and for longer only while a backlog really comes.
-- **The number.** In the story, a node was ready while it lacked 28,225 of 42,000. Now it lacks none. The price is that one liar can delay a start by 30 s, or by 35 [since a later change](readiness.md#the-flood-brings-old-transactions-too).
+- **The number.** In the test of that case, a node was ready while it lacked 28,225 of 42,000. Now it lacks none. The price is that one liar can delay a start by 30 s, or by 35 [since a later change](readiness.md#the-flood-brings-old-transactions-too).
 
 ## How I knew
 
-A veto [existed](readiness.md#the-last-look), with four holes. It belonged to outbound peers only. It held for an instant, so the others could clear the node between two probes of the peer that knew.
+This was in the first design, and the second keeps the rule. One peer that held more could [already](readiness.md#the-last-look) keep a node from being ready, but that veto had four holes. It belonged to outbound peers only. It held for an instant, so the others could clear the node between two probes of the peer that knew.
 A peer lost it by being slow. And it ended 30 s after *most* peers had last shown a backlog, which for wiped nodes is 30 s after the start.
 Three stories in `stories/readiness.rs` fail on the old code: a long catch-up, a full node that is slow to speak, and one that is met late.
 
@@ -57,5 +57,5 @@ Ten of the node's twelve peers had answered within the last 0.3 s, and none had 
 
 The ping now goes to every peer, so the origin of a stranded transaction is heard even if it dialled in. But what reaches a node's peers after their last answer, it cannot know of.
 
-In the second design, two of eight seeds of `churn.toml` (40 nodes, 8 links, 1,000 tx/s) broke `ready`, by 3 and 18 transactions. Sync peers are done one by one, so the first one's word could be seconds old. With a last look at
+In the second design, two of eight seeds of `churn.toml` (40 nodes, 8 links, 1,000 tx/s) broke `ready`, by 3 and 18 transactions. Sync peers are done one by one, so the first one's answer could be seconds old. With a last look at
 those, one of eight did, by one transaction. In each case a fault had held them at their origin until 3 to 4 s before. That became rarer when [answers were made to expire](readiness.md#an-answer-expires).
