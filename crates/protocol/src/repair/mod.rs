@@ -151,9 +151,9 @@ impl Repair {
         let is_catching_up = self.phase == Phase::CatchingUp && self.backlog.is_real(now);
         // Inbound peers are seldom probed, so nothing shows that they are prompt.
         let is_congested = is_catching_up && (!peer.is_outbound() || peer.round_trip().has_standing_queue());
-        let may_wait = is_congested && !self.pulls.is_owed_a_turn(link, now);
+        let must_yield = is_congested && !self.pulls.is_owed_a_turn(link, now);
         let is_better = |other: &Peer| other.repair.owed > 0 && other.repair.earned(now) > peer.repair.earned(now);
-        if may_wait && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
+        if must_yield && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
             if self.pulls.forget_claims(link) {
                 self.readiness.fell_short(now, link);
             }
@@ -162,7 +162,7 @@ impl Repair {
         let sharers = if peer.is_outbound() { links.outbound_count() } else { 32 };
         let floor = ((conditions.rate as usize / 6).max(FLOORS_MIN) / sharers).clamp(8, 64);
         let (pace, live) = (conditions.pace, self.zones.live());
-        let terms = Terms { floor, is_catching_up, is_congested, sharers, pace, live, is_owed_in };
+        let terms = Terms { floor, is_catching_up, must_yield, sharers, pace, live, is_owed_in };
         let Some(peer) = links.get_mut(link) else { return };
         holdings.limit_work(self.work.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
@@ -301,7 +301,7 @@ impl Repair {
         self.readiness.is_unverified().then(|| self.unverified_end(context))
     }
 
-    /// Whether it is for want of this peer's word that the node is unverified.
+    /// Whether it is for want of this peer's answer that the node is unverified.
     pub fn is_unverified_peer(&self, link: LinkId) -> bool {
         self.readiness.unverified_peers().any(|unverified| unverified == link)
     }

@@ -13,9 +13,9 @@
 //! 5. **Speculative pulls are rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out
 //!    whether it also has something new may cost a kilobyte a second.
 //! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
-//!    which makes more to pull. So a peer whose answers wait is asked nothing on speculation, and only once in
-//!    [`HEDGE_AFTER`] while [`SUPPLIERS_MAX`] that deliver more are being pulled from. Inbound peers all count as such.
-//!    Others cannot make an outbound peer's answers wait, short of overloading the node.
+//!    which makes more to pull. So a peer whose answers wait is asked on speculation only once in [`HEDGE_AFTER`],
+//!    and no more often at all while [`SUPPLIERS_MAX`] that deliver more are being pulled from. Inbound peers all count
+//!    as such. Others cannot make an outbound peer's answers wait, short of overloading the node.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
 //! within a rotation (2 s) of the flood's time (2 s), and has claimed a transaction a round trip later, or three if it is recent. Others can then
@@ -49,7 +49,7 @@ use source::{Open, Source};
 pub(super) const SUPPLIERS_MAX: usize = 4;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
-const PATIENCE_WITH_THE_FLOOD: Duration = Duration::from_secs(1);
+const HEDGE_NEWEST_AFTER: Duration = Duration::from_secs(1);
 /// A window is made to be worked off in this time.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 /// A claim that has not been made again for so long is out of date.
@@ -81,8 +81,8 @@ pub(super) struct Terms<F> {
     pub floor: usize,
     /// Pulls are bringing more than a liar could make up for nothing.
     pub is_catching_up: bool,
-    /// In such a catch-up, this peer's answers wait in a queue, at either end.
-    pub is_congested: bool,
+    /// In such a catch-up, this peer's answers wait in a queue, at either end, and it has had a turn lately.
+    pub must_yield: bool,
     /// Among how many peers what is granted unearned is shared.
     pub sharers: usize,
     pub pace: Pace,
@@ -143,8 +143,8 @@ impl Pulls {
         let last = holdings.orphans.limit_of(link).unwrap_or(SliceRange::END_MAX);
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
-            let is_held_up = claim.held_up + HEDGE_AFTER >= patience(peer) + PATIENCE_WITH_THE_FLOOD;
-            claim.waited >= patience(peer) || claim.is_newest && is_held_up && !self.is_bringing(slice)
+            let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
+            claim.waited >= claim_timeout(peer) || claim.is_newest && is_held_up && !self.is_bringing(slice)
         };
         let mut candidates = self.sources[&link].candidates(context, (last, terms.live), is_overdue, is_busy);
         let Some(source) = self.sources.get_mut(&link) else { return };
@@ -313,7 +313,7 @@ pub(super) fn expiry_margin(context: &Context, peer: &Peer) -> u64 {
 }
 
 /// If the node is slow itself, every peer's round trip shows it, and those that owe are given longer.
-fn patience(peer: &Peer) -> Duration {
+fn claim_timeout(peer: &Peer) -> Duration {
     HEDGE_AFTER + 4 * peer.round_trip().smoothed()
 }
 

@@ -7,8 +7,8 @@
 //! 1. **A sync peer is done** when a comparison of everything has ended, and all that it claimed there has come. One
 //!    that does not deliver is compared with again, and one that is slow is waited for. Either may be the only holder.
 //! 2. **All must be done at one moment.** What the node missed may be new to the sync peers too, since a fault can keep
-//!    it at its origin. So a word is good for [`WORD_LIFE`], and is asked for again until all are good together. If
-//!    something old does come, by a pull or by the flood, or is only announced, no word is good until the rest has had
+//!    it at its origin. So an answer is good for [`ANSWER_LIFE`], and is asked for again until all are good together. If
+//!    something old does come, by a pull or by the flood, or is only announced, no answer is good until the rest has had
 //!    time to spread.
 //! 3. **Liars can keep the node waiting for [`TIMEOUT`].** That time is the node's and not theirs, so coming back under
 //!    a new key renews nothing. Only a backlog that really comes does. Less than that adds [`GRACE`] at most.
@@ -30,8 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// coming then has this long to finish.
 const GRACE: Duration = Duration::from_secs(5);
 /// Less than the repair takes to carry something from a few nodes to most. A slow sync peer has as long again as it
-/// took to answer, which makes no other's word older.
-const WORD_LIFE: Duration = Duration::from_millis(500);
+/// took to answer, which makes no other's answer older.
+const ANSWER_LIFE: Duration = Duration::from_millis(500);
 
 /// The ranges in which a peer has more than this node had, each with how many it has.
 pub(super) type Shown = Vec<(SliceRange, u64)>;
@@ -144,11 +144,11 @@ impl Readiness {
 
     /// The sync peers that are to be probed.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = LinkId> {
-        let is_timing_out = now + 2 * WORD_LIFE >= self.times_out_at && now < self.times_out_at + GRACE;
+        let is_timing_out = now + 2 * ANSWER_LIFE >= self.times_out_at && now < self.times_out_at + GRACE;
         let is_all_but_ready = !self.is_caught_up && (now >= self.quiet_from && self.are_done() || is_timing_out);
         let is_due = move |sync_peer: &SyncPeer| match sync_peer.state {
             State::Due(at) => at <= now,
-            _ => is_all_but_ready && now - sync_peer.answered_at >= WORD_LIFE / 2,
+            _ => is_all_but_ready && now - sync_peer.answered_at >= ANSWER_LIFE / 2,
         };
         self.sync_peers.iter().filter(move |(_, sync_peer)| is_due(sync_peer)).map(|(&link, _)| link)
     }
@@ -165,7 +165,7 @@ impl Readiness {
     /// The flood is carrying something from before the node's return. It may be the first of many that a fault held at
     /// their origin. Or a client's clock is behind, which can go on for hours, so this must not keep the node unverified.
     pub fn spreading(&mut self, now: Instant) {
-        self.quiet_from = now + WORD_LIFE;
+        self.quiet_from = now + ANSWER_LIFE;
     }
 
     /// A peer has not delivered something that it claimed, or would not say what it holds.
@@ -198,7 +198,7 @@ impl Readiness {
         }
         if self.has_heard && !is_far_behind {
             let is_good = |it: &SyncPeer| {
-                now - it.answered_at <= WORD_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
+                now - it.answered_at <= ANSWER_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
             };
             let are_good = self.sync_peers.values().all(is_good);
             let is_quiet = now >= self.quiet_from.max(self.counts_from);

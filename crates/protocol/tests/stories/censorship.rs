@@ -151,8 +151,8 @@ fn a_slice_that_strangers_are_asked_for_again_and_again_waits_for_one_timeout_in
     }
 }
 
-#[test]
-fn strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_another_dialler() {
+/// Bob, who listens, and a node that has dialled him. Strangers keep him catching up.
+fn listener_fed_by_strangers() -> (Network, usize) {
     let count = 6;
     let mut network = Network::line(2);
     let dialler = Config { discovers: false, ..Config::default() };
@@ -169,9 +169,30 @@ fn strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_ano
     network.run_for(seconds(10));
     // As if it had been stranded by a short cut.
     network.intercept(honest, never_announce);
+    (network, honest)
+}
+
+#[test]
+fn strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_another_dialler() {
+    let (mut network, honest) = listener_fed_by_strangers();
     let payment = network.transaction();
     network.accept(honest, &payment);
     network.run_for(seconds(10));
     assert!(network.pool(BOB).admitted().len() < 20_000, "their backlog has run out");
     assert!(network.holds(BOB, &payment));
+}
+
+#[test]
+fn strangers_that_also_fill_the_slice_of_a_diallers_payment_do_not_hide_it() {
+    let (mut network, honest) = listener_fed_by_strangers();
+    // As if they added to that slice faster than the dialler can fetch it.
+    network.intercept(BOB, never_announce);
+    network.intercept(honest, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
+    let stamp = network.now_ms();
+    let slice: Vec<_> = (0..110).map(|_| network.stamped(stamp, &[])).collect();
+    slice[..100].iter().for_each(|transaction| network.accept(honest, transaction));
+    slice[1..].iter().for_each(|transaction| network.accept(BOB, transaction));
+    network.run_for(seconds(10));
+    assert!(network.pool(BOB).admitted().len() < 20_000, "their backlog has run out");
+    assert!(network.holds(BOB, &slice[0]));
 }

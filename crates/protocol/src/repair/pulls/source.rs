@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::draft::Draft;
-use super::{CLAIM_LIFE, HEDGE_AFTER, Terms, patience};
+use super::{CLAIM_LIFE, HEDGE_AFTER, Terms, claim_timeout};
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
@@ -97,7 +97,7 @@ impl Source {
             let is_speculative = matches!(prospect, Prospect::Speculative { .. });
             let held = holdings.pool.count(slice);
             if prospect == Prospect::Nothing
-                || is_speculative && (terms.is_congested || !self.may_speculation(context, &claim, held))
+                || is_speculative && (terms.must_yield || !self.may_speculate(context, &claim, held))
             {
                 continue;
             }
@@ -106,7 +106,7 @@ impl Source {
                 self.claims.insert(slice, claim);
                 break;
             }
-            let is_history = terms.is_catching_up && !claim.is_newest && claim.waited < patience(peer);
+            let is_history = terms.is_catching_up && !claim.is_newest && claim.waited < claim_timeout(peer);
             if is_idle && is_history {
                 room = room.max(prospect.size().min(WHOLE_MAX));
             }
@@ -135,7 +135,7 @@ impl Source {
     }
 
     /// Whether to pull a slice, of which the node holds so many, from a peer that has no more.
-    fn may_speculation(&mut self, context: &mut Context, claim: &Claim, held: u64) -> bool {
+    fn may_speculate(&mut self, context: &mut Context, claim: &Claim, held: u64) -> bool {
         // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell.
         let is_premature = claim.is_newest && claim.theirs.is_in_flight;
         !is_premature && self.speculation.level(context.now) > 0.0 && claim.is_worth_a_look(held, &mut context.random)

@@ -34,7 +34,7 @@ impl Node {
         let terms = Terms {
             floor: FLOOR,
             is_catching_up: false,
-            is_congested: false,
+            must_yield: false,
             sharers: 32,
             pace: self.pace,
             live,
@@ -100,7 +100,7 @@ fn only_a_peer_that_delivers_keeps_the_flood_out_of_a_slice_for_long() {
 #[test]
 fn peers_that_withhold_in_turn_hold_a_claim_up_for_one_timeout_in_all() {
     let mut node = Node::new();
-    let step = patience(node.bench.peer(CAROL)) / 10;
+    let step = claim_timeout(node.bench.peer(CAROL)) / 10;
     node.claim(CAROL, [1], 20);
     for withholder in [ALICE, BOB].into_iter().cycle().take(10) {
         node.claim(withholder, [1], 20);

@@ -75,7 +75,7 @@ fn the_timeout_follows_a_last_look_and_waits_a_little_for_what_that_brings() {
     let (mut readiness, timeout) = (started_with(&[ALICE]), at(0) + TIMEOUT);
     readiness.compared(settled(), ALICE, settled(), false);
     assert_eq!(readiness.due(at(0) + TIMEOUT / 2).count(), 0);
-    assert_eq!(readiness.due(at(0) + (TIMEOUT - WORD_LIFE)).count(), 1);
+    assert_eq!(readiness.due(at(0) + (TIMEOUT - ANSWER_LIFE)).count(), 1);
     readiness.gained(timeout, false);
     assert!(!is_ready(&mut readiness, timeout, &[ALICE]));
     readiness.gained(timeout + GRACE, false);
@@ -105,7 +105,7 @@ fn a_word_that_has_aged_while_another_sync_peer_was_waited_for_is_asked_for_agai
     for _ in 0..3 {
         [ALICE, BOB].into_iter().for_each(|link| readiness.compared(now, link, now, false));
         assert!(!is_ready(&mut readiness, now, &[BOB]));
-        now += 2 * WORD_LIFE;
+        now += 2 * ANSWER_LIFE;
         assert_eq!(readiness.due(now).count(), 0, "while a claim is unmet, no word would be of use");
         assert!(!is_ready(&mut readiness, now, &[]));
         assert_eq!(readiness.due(now).count(), 2);
@@ -117,7 +117,7 @@ fn a_word_that_has_aged_while_another_sync_peer_was_waited_for_is_asked_for_agai
 #[test]
 fn a_slow_sync_peer_has_longer_and_makes_no_other_word_last() {
     for slow_too in [false, true] {
-        let (mut readiness, took) = (started_with(&[ALICE, BOB]), 4 * WORD_LIFE);
+        let (mut readiness, took) = (started_with(&[ALICE, BOB]), 4 * ANSWER_LIFE);
         let answered_at = settled() + took;
         readiness.compared(answered_at, ALICE, if slow_too { settled() } else { answered_at }, false);
         readiness.compared(answered_at + took, BOB, answered_at, false);
