@@ -50,3 +50,28 @@ If its own line has stalled, no new link is made, so none is closed. Both timers
 A review showed that the second exception had done something that this did not. A wiped node whose only peer was slow over its first answer dialled an empty listener, gave the slow peer up, and said that it was ready, with nothing.
 Now a sync peer that is replaced before its 10 s are over counts as one that [left without delivering](wiped-nodes.md#when-the-only-holder-cannot-read), so the node waits up to 30 s for it to come back (`261b173`).
 The story is `the_only_holder_is_not_replaced_for_being_slow_over_its_first_answer`.
+
+## Cut off twice, and then wiped
+
+This is of the second design. At `d7645f4` this run broke **complete**, and with it **heal**, by three transactions:
+
+    tidewire-lab sim scenarios/churn.toml --seed 201 --nodes 32 --outbound 8 --rate 100 \
+        --set 'fault.0.every="3s"' --set 'fault.2.every="7s"' --set 'fault.3.every="10s"'
+
+I suspected a pause between dials, or TCP's back-off. It was neither. This is node 21, from a print that was not committed:
+
+| Time | |
+|---|---|
+| 528.76 s | It is cut off, alone. It accepts 23 transactions meanwhile, the three from 541.43 to 542.37 s. Its dead links are closed at 538 s |
+| 550.93 s | The cut ends. The first new link is up 0.36 s later |
+| 551.57 s | It has sent the five that were young enough to be announced again. The other 18 are left to the repair |
+| 551.94 to 553.56 s | Peers pull 15 of those, oldest first, while the node fetches the 22 s that it missed. It offers a slice when its own comparisons reach it. The first to pull is killed at 552.27 s |
+| 554.44 s | It is cut off again. A pull for two of the last three arrives 0.05 s later, and the answer never leaves |
+| 574.04 s | That cut ends. The first link is up at 574.76 s |
+| 574.77 s | It is wiped |
+
+So the node was 3.5 s into a heal that may take 30, and had nearly finished. Nothing is promised of a transaction whose only copy is destroyed.
+The checker excuses one that no node holds if its origin was wiped within 30 s of the OK. Here that was 32.4 to 33.3 s, of which the node was cut off for all but 4.2.
+
+Announcing everything that is stranded on the first new link would have saved these three, and [raced the repair](custody.md#what-failed) in the first design.
+A second cut that came a little sooner would defeat that too. The node is unchanged.
