@@ -294,6 +294,10 @@ impl Dialer {
         }
     }
 
+    pub fn is_dialling(&self) -> bool {
+        self.busy.values().any(|outbound| outbound.seniority.is_none())
+    }
+
     fn linked_addresses(&self) -> impl Iterator<Item = &Address> {
         self.busy.iter().filter(|(_, outbound)| outbound.seniority.is_some()).map(|(address, _)| address)
     }

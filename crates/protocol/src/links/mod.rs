@@ -190,6 +190,12 @@ impl Links {
         self.outbound().count()
     }
 
+    /// Whether an outbound peer is on its way: being dialled, or yet to greet.
+    pub fn is_dialling(&self) -> bool {
+        let is_wanted = |link: &Link| link.dialled.is_some() && !link.is_feeler;
+        self.dialer.is_dialling() || self.pins.is_dialling() || self.greeting.values().any(is_wanted)
+    }
+
     /// The share of the outbound peers that are nearer than this one.
     pub fn remoteness(&self, peer: &Peer) -> f64 {
         let nearer = self.outbound().filter(|(_, other)| other.round_trip().least() < peer.round_trip().least());

@@ -43,6 +43,10 @@ impl Pins {
         self.pins.contains_key(address)
     }
 
+    pub fn is_dialling(&self) -> bool {
+        !self.dialling.is_empty()
+    }
+
     /// The addresses under which this link's peer is pinned.
     pub fn addresses_of(&self, link: &Link) -> impl Iterator<Item = &Address> {
         self.pins.iter().filter(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)

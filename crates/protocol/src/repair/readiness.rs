@@ -173,12 +173,12 @@ impl Readiness {
         self.sync_peers.entry(link).and_modify(|sync_peer| sync_peer.state = State::Due(now + FLOOD_TIME));
     }
 
-    /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
-    /// Otherwise it counts only once the stamps of the node's absence have left those.
-    pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_exact: bool) {
+    /// A comparison of everything has ended. It is *conclusive* if the flood's slices agreed too, and no other peer is
+    /// being dialled. Otherwise it counts only once the stamps of the node's absence have left those slices.
+    pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_conclusive: bool) {
         let (Some(returned_at), Some(sync_peer)) = (self.returned_at, self.sync_peers.get_mut(&link)) else { return };
         let counts_from =
-            self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
+            self.counts_from.max(returned_at + if is_conclusive { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
         (sync_peer.answered_at, sync_peer.took) = (now, now - began_at);
         if began_at < counts_from {

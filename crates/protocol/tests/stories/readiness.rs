@@ -87,6 +87,17 @@ fn the_first_peer_to_speak_does_not_decide_alone() {
 }
 
 #[test]
+fn the_first_peer_to_be_linked_does_not_decide_while_another_is_being_dialled() {
+    // Bob has been away too, and lacks the same.
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    let missed = network.load(&[ALICE], 10, seconds(1));
+    network.run_for(seconds(5));
+    network.starve(ALICE, milliseconds(800));
+    let newcomer = network.join(Config::default(), &[ALICE, BOB]);
+    await_ready(&mut network, newcomer, &missed);
+}
+
+#[test]
 fn peers_that_dial_in_do_not_decide() {
     let mut network = Network::line(2);
     let liars = [(); 3].map(|()| network.join(Config::default(), &[BOB]));
