@@ -75,3 +75,6 @@ The checker excuses one that no node holds if its origin was wiped within 30 s o
 
 Announcing everything that is stranded on the first new link would have saved these three, and [raced the repair](custody.md#what-failed) in the first design.
 A second cut that came a little sooner would defeat that too. The node is unchanged.
+
+The checker was wrong, and its 30 s now leave out the time for which the origin was cut off alone. They do not start anew with each heal, as the promise's do,
+and a node that had company on its side gets no more time. The same 30 s decide whether the child of a lost parent is timed.

@@ -87,9 +87,27 @@ impl Checker {
 
     /// Whether the accepting node's folder was destroyed before the transaction was due anywhere else.
     pub(super) fn was_wiped_after(&self, accepted: Acceptance) -> bool {
-        let due = accepted.at + self.plan.scenario.limits.heal;
+        let due = self.due_elsewhere(accepted);
         let mut later = self.plan.episodes_ending_after(accepted.at);
         later.any(|(_, episode)| episode.kind == FaultKind::Wipe && episode.stops(accepted.node, accepted.at, due))
+    }
+
+    /// When the accepting node has had the time of a heal to pass a transaction on, leaving out any for which it was
+    /// cut off from every other node. Unlike the promise's, this time does not start anew with each heal.
+    fn due_elsewhere(&self, accepted: Acceptance) -> Duration {
+        let later = self.plan.episodes_ending_after(accepted.at).map(|(_, episode)| episode);
+        let mut cuts: Vec<_> =
+            later.filter(|it| it.kind == FaultKind::Partition && it.nodes == [accepted.node]).collect();
+        cuts.sort_unstable_by_key(|cut| cut.from);
+        let (mut due, mut counted_until) = (accepted.at + self.plan.scenario.limits.heal, accepted.at);
+        for cut in cuts {
+            if cut.from > due {
+                break;
+            }
+            due += cut.until.saturating_sub(cut.from.max(counted_until));
+            counted_until = counted_until.max(cut.until);
+        }
+        due
     }
 
     /// Whether a transaction expired during a fault that kept it from a node, or during the time allowed for its heal.

@@ -343,6 +343,38 @@ fn a_node_that_is_catching_up_may_not_put_off_what_is_new_for_ever() {
 }
 
 #[test]
+fn a_wipe_excuses_an_only_copy_until_its_node_has_been_connected_for_the_time_of_a_heal() {
+    const ALONE: f64 = 0.25;
+    // Node 0 accepts it just after 5 s. Times are from then.
+    let is_excused = |cuts: &[(u32, u32, f64)], wiped_at: u32, holder: Option<usize>| {
+        let cut = |&(at, lasting, share): &(u32, u32, f64)| {
+            format!("{{ kind = 'partition', at = '{at}s', lasting = '{lasting}s', share = {share} }},")
+        };
+        let cuts: String = cuts.iter().map(cut).collect();
+        let wipe = format!("{{ kind = 'wipe', at = '{wiped_at}s', lasting = '1s', share = {ALONE} }}");
+        let run = Run::new(&format!("load.families = 0\nfault = [{cuts} {wipe}]\nlimits.heal = '10s'"));
+        let id = *run.accepted.iter().find(|it| it.node == 0 && it.at > 5 * SECOND).unwrap().transaction.id();
+        holder.into_iter().for_each(|node| run.checker.admitted(34 * SECOND, node, [id]));
+        run.checker.clients.lock().owed = run.checker.serial(&id).into_iter().collect();
+        !run.broken().contains(&"complete".into())
+    };
+    assert!(is_excused(&[], 9, None));
+    assert!(!is_excused(&[], 11, None));
+
+    let twice = [(0, 5, ALONE), (8, 10, ALONE)];
+    assert!(is_excused(&twice, 24, None));
+    assert!(!is_excused(&twice, 26, None), "the time between the cuts counts");
+    assert!(!is_excused(&twice, 24, Some(1)), "it was not the only copy");
+
+    let overlapping = [(0, 12, ALONE), (2, 5, ALONE)];
+    assert!(is_excused(&overlapping, 21, None));
+    assert!(!is_excused(&overlapping, 23, None), "no time is left out twice");
+
+    assert!(!is_excused(&[(11, 10, ALONE)], 15, None), "it was overdue before the cut");
+    assert!(!is_excused(&[(0, 15, 0.5)], 16, None), "the node had company");
+}
+
+#[test]
 fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
     // At 45 s it is about to expire itself, and has no time left to spread, unless it has had some before.
     for (arrivals, is_excused) in [(&[75][..], false), (&[60], false), (&[45], true), (&[20, 45], false)] {
