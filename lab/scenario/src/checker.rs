@@ -214,8 +214,10 @@ impl Checker {
                 if is_orphan {
                     entry.freed.get_or_init(|| self.freeing(now, &record, entry));
                 }
-                // If its ancestor went with a wiped folder, it could not be admitted until that had expired.
-                if !(is_orphan && entry.accepted.get().is_some_and(|&accepted| self.was_wiped_after(accepted))) {
+                // If its ancestor went with a wiped folder, it could not be admitted until that had expired. Nothing
+                // here shows that it did, so a cut does not lengthen this excuse, as it does that for an only copy.
+                let was_wiped = |&it: &Acceptance| self.was_wiped_by(it.at + self.plan.scenario.limits.heal, it);
+                if !(is_orphan && entry.accepted.get().is_some_and(was_wiped)) {
                     self.time_arrival(now, node, entry);
                 }
             }

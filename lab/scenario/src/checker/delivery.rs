@@ -61,7 +61,8 @@ impl Checker {
             for serial in lacking.ones() {
                 let entry = &self.entries[serial];
                 let Some(&accepted) = entry.accepted.get() else { continue };
-                let was_wiped_out = nowhere.contains(serial) && self.was_wiped_after(accepted);
+                let was_wiped_out =
+                    nowhere.contains(serial) && self.was_wiped_by(self.due_elsewhere(accepted), accepted);
                 if !was_wiped_out && !self.expired_while_apart(entry, accepted, node) {
                     self.time_arrival(Latest::NEVER, node, entry);
                     let Acceptance { at, node: origin } = accepted;
@@ -85,9 +86,8 @@ impl Checker {
         Freeing { admitted_ms, possible_ms: awaited_until_ms.max().unwrap_or(admitted_ms).min(admitted_ms) }
     }
 
-    /// Whether the accepting node's folder was destroyed before the transaction was due anywhere else.
-    pub(super) fn was_wiped_after(&self, accepted: Acceptance) -> bool {
-        let due = self.due_elsewhere(accepted);
+    /// Whether the accepting node's folder was destroyed between its OK and `due`.
+    pub(super) fn was_wiped_by(&self, due: Duration, accepted: Acceptance) -> bool {
         let mut later = self.plan.episodes_ending_after(accepted.at);
         later.any(|(_, episode)| episode.kind == FaultKind::Wipe && episode.stops(accepted.node, accepted.at, due))
     }

@@ -375,6 +375,29 @@ fn a_wipe_excuses_an_only_copy_until_its_node_has_been_connected_for_the_time_of
 }
 
 #[test]
+fn a_cut_before_a_wipe_does_not_excuse_a_late_orphan() {
+    for (admitted_at, is_late) in [(40, false), (45, true)] {
+        let run = Run::new(
+            "load.families = 0\nnode = { ttl = '60s', max_clock_error = '5s' }\nlimits.heal = '10s'
+            fault = [
+                { kind = 'partition', at = '0s', lasting = '20s', share = 0.25 },
+                { kind = 'wipe', at = '25s', lasting = '1s', share = 0.25 },
+            ]",
+        );
+        let (checker, created_ms) = (&run.checker, run.checker.unix_ms(10 * SECOND));
+        // It expires during the cut, so the wipe takes nothing that the child has to wait for.
+        let parent = Transaction::new(created_ms - 55_000, &[], b"expired").unwrap();
+        let child = Transaction::new(created_ms, &[*parent.id()], b"late").unwrap();
+        [&parent, &child].into_iter().for_each(|it| checker.made(10 * SECOND, it));
+        let serial = checker.serial(child.id()).unwrap();
+        checker.entries[serial].accepted.get_or_init(|| super::Acceptance { at: 10 * SECOND, node: 0 });
+        checker.clients.lock().owed = [serial].into_iter().collect();
+        (0..NODES).for_each(|node| checker.admitted(admitted_at * SECOND, node, [*child.id()]));
+        assert_eq!(run.broken().contains(&"heal".into()), is_late, "{admitted_at}");
+    }
+}
+
+#[test]
 fn a_wipe_does_not_excuse_an_orphan_that_another_node_has_long_held() {
     // At 45 s it is about to expire itself, and has no time left to spread, unless it has had some before.
     for (arrivals, is_excused) in [(&[75][..], false), (&[60], false), (&[45], true), (&[20, 45], false)] {
