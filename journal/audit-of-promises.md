@@ -3,7 +3,7 @@
 - **The problem.** The test network's checker uses the node's own client, and shares its authors' assumptions.
 - **The choice.** Someone who wrote none of the code [lists the promises](../docs/promises.md), records what real nodes answer while they are killed, paused, cut off and damaged, and holds
   the record against each promise. That is [`audit/`](../audit/README.md), in Python. It is run again after each round of fixes, and [every change to a test is reviewed](changed-tests.md) too.
-- **The number.** In ten runs of all its *trials*, each a small network under one set of faults, no accepted transaction was lost, except with a data folder that the trial destroyed. New trials found four ways in which a node answered 404 for a transaction that had been accepted.
+- **The number.** In eleven runs of all its *trials*, each a small network under one set of faults, no accepted transaction was lost, except with a data folder that the trial destroyed. New trials found four ways in which a node answered 404 for a transaction that had been accepted.
 - **Its limit.** No trial has more than 12 nodes, thin lines or attackers, so it says nothing of scale or of attacks.
 
 An [earlier audit](audit-of-durability.md) looked only at durability, with a recorder that was not kept.
@@ -40,6 +40,7 @@ Each is one run of `audit/run` with its default limits, by someone who had writt
 | `5e1ee0e`, eleven trials | Nothing broken | 363 | 379,052 in all; 8,875 | 4 | **8.4 s**; 10.3 s | Some |
 | `644f359` | **Too much `busy`** in four trials | | | | | |
 | `99054ae`, fifteen trials | **One check broken:** ready nodes refused a listing, as told above | | | | | |
+| `be02ab7`, fifteen trials | Nothing broken | 538 | 564,847 in all; 9,198 | 6 | 0.3 s; 4.0 s | None |
 
 - **The 8.4 s** were in `discovery`; the other trials took 0.2 s or less. Four earlier runs of it had 0.3 to 0.4 s, and three more made to look into it had 0.3, 2.4 and 8.2 s. In the last, the delay was within one side in the
   partition's first 10 s, which is how long a dead link takes to notice. Whether that side, with three outbound links a node, was connected meanwhile is not known.
@@ -60,6 +61,40 @@ The first of those runs, trial by trial:
 | `discovery` | 181 | 31,656 | 0 | 9 | | 1.7 | 3.9 | 35 kept |
 | `commands` | 117 | 16,036, and 7,996 by `submit` | 6 | 52 | | 0.2 | 3.5 | 48 kept |
 | `solo` | 65 | | | | | | | 15 kept, 2 exceptions |
+
+## The run on `be02ab7`
+
+One run of `audit/run` on the release build, held to 10 cores of a machine with a load of 11 to 23, took 187 s. The audit takes no seed, and draws anew each time.
+All 538 checks were kept, with no exceptions. Six OKs were excused, four in `expiry` and two in `commands`: each was under 10 s old when its only folder was destroyed.
+
+| Trial | OKs | Delivery at p99, s | After a fault, s |
+|---|---|---|---|
+| `storm` | 130,302 | 0.2 | 3.3 |
+| `expiry` | 41,076 | 0.1 | 4.0 |
+| `full` | 5,015 | 0.1 | 0.5 |
+| `discovery` | 42,201 | 0.3 | 2.5 |
+| `commands` | 17,892, and 9,198 by `submit` | 0.2 | 2.4 |
+| `wiped` | 17,858 | 0.2 | 0.2 |
+| `retired` | 83,857 | 0.2 | 2.2 |
+| `disks` | 31,770 | 0.2 | 0.8 |
+| `clocks` | 15,730 | 0.2 | 0.4 |
+| `overload` | 32,800 | | |
+| `payees` | 33,834 | 0.2 | 1.2 |
+| `doubt` | 20,310 | 0.2 | 1.1 |
+| `scrub` | 76,100 | under 0.1 | 0.9 |
+| `operator` | 16,102 | 0.2 | 0.3 |
+
+Held against [the list of promises](../docs/promises.md), it leaves these to the scenarios and the crates' tests:
+
+| Not checked | What the audit has |
+|---|---|
+| A heal of 90 s at the peak, and that it makes no storm; any bandwidth, so also the 30% | The time of such a heal at 360 tx/s among 12 nodes. It counts no bytes |
+| Colliding short IDs, and orphans that are fetched over and over | Only that parents come first |
+| Hostile peers, a thin uplink, long paths, and cuts that are one-way or partial | Silent cuts of both directions, and one slow link |
+| A sync that fails or is slow, and a torn write | A full disk, failing reads, and files cut back to their last sync |
+| That `busy` comes within a second; an overload of a whole network | That one overloaded node answers, and keeps what it accepted |
+| **ready** while faults follow each other for minutes, where [the simulator has broken it](readiness.md#what-is-still-broken) | Returns from single faults, and from a few that overlap |
+| Level memory and disk, a lifetime of two hours, an upgrade under load, the validity rule and the bridge | Three minutes of one build of the plain command |
 
 ## Can it fail?
 

@@ -5,7 +5,7 @@
 - **The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
 - **The lesson.** Reviewers who attacked a change found more than those who read its tests: three rules were withdrawn on their evidence.
 
-Changes that only add tests or reword code are left out. All but the last section are of the first design (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
+Changes that only add tests or reword code are left out. The sections before [the second design](#the-second-design) are of the first (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
 
 ## A scenario that was bent to fit
 
@@ -204,3 +204,32 @@ A reviewer who wrote none of it went through every change, the two just above in
 | Simulated nodes pay for the keys that they salt | Stricter |
 | A sweep tells a broken promise from a missed aim | Yes. A seed still fails on either |
 | The interrupt is sent by a system call, not by `kill`; a report that a test reads has moved | Yes |
+
+## From `d90fb10` to `be02ab7`
+
+Again by a reviewer who wrote none of it. Each fix was also taken out of `be02ab7`, part by part.
+
+| Change | As strict? |
+|---|---|
+| The checker's 30 s for an only copy [leave out the time for which its node was cut off alone](partitions.md#cut-off-twice-and-then-wiped) | Yes, and the old rule was wrong: it demanded a transaction 24 s after a heal, and after its only copy was destroyed. A node that sits on one for 30 s of being connected still fails, and so does any that some node holds and another lacks |
+| In its draft, the same longer time exempted an orphan from being timed | **No.** Nothing there asks whether the wipe took the parent, so a child that came 14 s after a heal with a limit of 10 passed. That excuse keeps its old length, and `a_cut_before_a_wipe_does_not_excuse_a_late_orphan` fails on the draft. It may wrongly blame a node whose orphan did lose its parent so, which has not been seen |
+| `990e0fc`: a newcomer among clients with wrong clocks has 37 s to be ready, not 32 | **No.** The test was right, and followed the code: the node now takes 35 s, where it took 30. The list of promises admits that. If only what a pull brings earned the grace, the 32 s would hold, and no story or test of readiness would fail. So nothing tests the half of the rule that costs the 5 s |
+| `d90fb10`, `990e0fc`: three more tests of readiness | They only add. The one of what was announced fails if the flood's debts are ignored, and the one of the timeout without either the last look or the grace. The one of what the flood brings fails with all of `d90fb10` out, but **no test of readiness notices if only an old arrival by the flood is ignored** |
+| `d38e9e9`: an echo that differs | It only adds, and fails with "it is ready too soon" without its fix. The fix can only delay readiness, and not past the timeout |
+| `be02ab7`: strangers that also fill a payment's slice | It only adds, and fails for want of the payment without its fix. The older story keeps its load, times and assertions. **The fix is incomplete**, as told below |
+
+At `d7645f4`, seed 201 breaks **complete** with the old checker, and keeps every promise with the new one. On `be02ab7` it takes another course, and passes with either.
+
+### A turn is one pull, and a sketch can fail
+
+The story of `be02ab7` hides one payment, which the first sketch finds. I changed its slice to 120, of which the dialler holds the first 100, and the listener all but the first few:
+
+| Payments that only the dialler holds | At the listener |
+|---|---|
+| 1 or 3 | All, within 6 s |
+| 4, 5 or 10 | **None after 60 s**, with the strangers still feeding it |
+| 10, once the strangers' backlog has run out | All, within 3 s |
+
+From four on, the difference is too large for the first sketch. That pull has used the peer's turn, so the claim is dropped before the filter that should follow.
+Giving the turn back after a sketch that fails brought 3 of 4, 3 of 5 and 9 of 10. I did not find what holds up the rest. Neither that change nor the story is committed.
+The dialler is an inbound peer, for which [no bound is promised under siege](../docs/promises.md#attacks).

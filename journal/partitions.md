@@ -77,4 +77,4 @@ Announcing everything that is stranded on the first new link would have saved th
 A second cut that came a little sooner would defeat that too. The node is unchanged.
 
 The checker was wrong, and its 30 s now leave out the time for which the origin was cut off alone. They do not start anew with each heal, as the promise's do,
-and a node that had company on its side gets no more time. The same 30 s decide whether the child of a lost parent is timed.
+and a node that had company on its side gets no more time. Whether an orphan is timed [still goes by the plain 30 s](changed-tests.md#from-d90fb10-to-be02ab7).

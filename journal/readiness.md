@@ -141,5 +141,5 @@ when node 9 said that it was ready. It reached node 9 at 438.39 s. That is well 
 Nothing old had been announced or offered to node 9. But the echo of the first holder, at 438.12 s, differed in the oldest zone, and node 9 said that it was ready 0.11 s later.
 So it had a hint, and the checker stands. An echo that differs before the node's return should probably void that peer's last answer at once. That is not built.
 
-Seed 201 breaks `complete`, and did at `5c06984` too. A node accepted transactions while cut off, was cut off again 3.5 s after that ended, and was wiped 0.7 s after the second cut.
-The one that I followed had reached no other node.
+Seed 201 broke `complete`, and did at `5c06984` too. A node accepted transactions while cut off, was cut off again 3.5 s after that ended, and was wiped 0.7 s after the second cut.
+The one that I followed had reached no other node. [The checker was wrong there](partitions.md#cut-off-twice-and-then-wiped).
