@@ -26,8 +26,8 @@ use crate::{Instant, LinkId, SliceRange};
 const INBOUND_SYNC_PEERS_MAX: usize = 8;
 /// As long as a heal may take.
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// The timeout may fall just as something old is spreading. So the sync peers are asked once more before it, and what is
-/// coming then has this long to finish.
+/// The timeout may fall just as something old is spreading. So the sync peers are asked once more before it, and what a
+/// pull then brings has this long to finish.
 const GRACE: Duration = Duration::from_secs(5);
 /// Less than the repair takes to carry something from a few nodes to most. A slow sync peer has as long again as it
 /// took to answer, which makes no other's answer older.
@@ -201,8 +201,7 @@ impl Readiness {
                 now - it.answered_at <= ANSWER_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
             };
             let are_good = self.sync_peers.values().all(is_good);
-            let is_quiet = now >= self.quiet_from.max(self.counts_from);
-            let has_timed_out = now >= self.times_out_at + if is_quiet { Duration::ZERO } else { GRACE };
+            let has_timed_out = now >= self.counts_from.clamp(self.times_out_at, self.times_out_at + GRACE);
             self.is_caught_up |= self.are_done() && are_good || has_timed_out;
             if self.is_caught_up && self.are_done() {
                 self.settle();

@@ -270,14 +270,14 @@ fn a_node_is_not_ready_while_it_follows_up_an_echo_that_differs_before_its_retur
 }
 
 #[test]
-fn clients_whose_clocks_are_far_behind_cost_a_newcomer_one_timeout_and_its_grace() {
+fn clients_whose_clocks_are_far_behind_cost_a_newcomer_one_timeout() {
     let mut network = Network::line(2);
     let load = |network: &mut Network, duration| {
         network.load_with(&[ALICE], 5, duration, |it| it.stamped(it.now_ms() - 100_000, &[]))
     };
     load(&mut network, seconds(5));
     let newcomer = network.join(Config::default(), &[ALICE, BOB]);
-    load(&mut network, seconds(37));
+    load(&mut network, seconds(32));
     let status = network.status(newcomer);
     assert!(status.caught_up && status.unverified_before_ms.is_none());
 }
