@@ -99,7 +99,8 @@ group_pool() {
 }
 
 group_size() {
-    for nodes in 60000 10000 1000 120 16 2; do simulated "step-$nodes" scenarios/sim-kestrel.toml --nodes $nodes; done
+    for nodes in 60000 10000 1000 120 16; do simulated "step-$nodes" scenarios/sim-kestrel.toml --nodes $nodes; done
+    simulated step-2 scenarios/sim-kestrel.toml --nodes 2 --set network.listening=0.5
     simulated steady-60000 scenarios/sim-kestrel-steady.toml
 }
 

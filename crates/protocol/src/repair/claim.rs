@@ -98,6 +98,11 @@ impl Claim {
         }
     }
 
+    /// Whether a pull has found a difference here that it could not finish with.
+    pub fn is_begun(&self) -> bool {
+        self.failed_sketches > 0 || self.is_proven || self.paging.is_some()
+    }
+
     /// `salt` is the link's.
     pub fn assess(
         &self,

@@ -153,11 +153,9 @@ impl Repair {
         let is_congested = is_catching_up && (!peer.is_outbound() || peer.round_trip().has_standing_queue());
         let must_yield = is_congested && !self.pulls.is_owed_a_turn(link, now);
         let is_better = |other: &Peer| other.repair.owed > 0 && other.repair.earned(now) > peer.repair.earned(now);
-        if must_yield && links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX {
-            if self.pulls.forget_claims(link) {
-                self.readiness.fell_short(now, link);
-            }
-            return;
+        let is_outdone = || links.iter().filter(|(_, other)| is_better(other)).count() >= pulls::SUPPLIERS_MAX;
+        if must_yield && is_outdone() && self.pulls.forget_claims(link) {
+            self.readiness.fell_short(now, link);
         }
         let sharers = if peer.is_outbound() { links.outbound_count() } else { 32 };
         let floor = ((conditions.rate as usize / 6).max(FLOORS_MIN) / sharers).clamp(8, 64);

@@ -248,9 +248,10 @@ impl Pulls {
         self.sources.get(&link).is_some_and(|source| now - source.pulled_at >= HEDGE_AFTER)
     }
 
-    /// For a peer whose turn will not come before others have brought most of that. Returns whether it had any.
+    /// For a peer whose turn will not come before others have brought most of that. What its last turn began is kept,
+    /// or a slice that takes two pulls would never come. Returns whether any was forgotten.
     pub fn forget_claims(&mut self, link: LinkId) -> bool {
-        self.sources.get_mut(&link).is_some_and(|source| !std::mem::take(&mut source.claims).is_empty())
+        self.sources.get_mut(&link).is_some_and(|it| it.claims.extract_if(.., |_, claim| !claim.is_begun()).count() > 0)
     }
 
     pub fn link_down(&mut self, link: LinkId) {

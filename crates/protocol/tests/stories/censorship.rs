@@ -184,15 +184,18 @@ fn strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_ano
 
 #[test]
 fn strangers_that_also_fill_the_slice_of_a_diallers_payment_do_not_hide_it() {
-    let (mut network, honest) = listener_fed_by_strangers();
-    // As if they added to that slice faster than the dialler can fetch it.
-    network.intercept(BOB, never_announce);
-    network.intercept(honest, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
-    let stamp = network.now_ms();
-    let slice: Vec<_> = (0..110).map(|_| network.stamped(stamp, &[])).collect();
-    slice[..100].iter().for_each(|transaction| network.accept(honest, transaction));
-    slice[1..].iter().for_each(|transaction| network.accept(BOB, transaction));
-    network.run_for(seconds(10));
-    assert!(network.pool(BOB).admitted().len() < 20_000, "their backlog has run out");
-    assert!(network.holds(BOB, &slice[0]));
+    // From four payments on, the first sketch does not decode.
+    for (size, payments) in [(110, 1), (120, 1), (120, 3), (120, 4), (120, 5), (120, 10), (200, 10), (200, 50)] {
+        let (mut network, honest) = listener_fed_by_strangers();
+        // As if they added to that slice faster than the dialler can fetch it.
+        network.intercept(BOB, never_announce);
+        network.intercept(honest, |to, message| never_announce(to, message).and_then(|it| never_pull(to, it)));
+        let stamp = network.now_ms();
+        let slice: Vec<_> = (0..size).map(|_| network.stamped(stamp, &[])).collect();
+        slice[..100].iter().for_each(|transaction| network.accept(honest, transaction));
+        slice[payments..].iter().for_each(|transaction| network.accept(BOB, transaction));
+        network.run_for(seconds(10));
+        assert!(network.pool(BOB).admitted().len() < 20_000, "their backlog has run out");
+        assert!(network.holds_all(BOB, &slice[..payments]), "{payments} among {size}");
+    }
 }

@@ -96,8 +96,9 @@ impl Source {
             };
             let is_speculative = matches!(prospect, Prospect::Speculative { .. });
             let held = holdings.pool.count(slice);
+            let must_yield = terms.must_yield && !claim.is_begun();
             if prospect == Prospect::Nothing
-                || is_speculative && (terms.must_yield || !self.may_speculate(context, &claim, held))
+                || is_speculative && (must_yield || !self.may_speculate(context, &claim, held))
             {
                 continue;
             }
