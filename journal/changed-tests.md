@@ -216,7 +216,7 @@ Again by a reviewer who wrote none of it. Each fix was also taken out of `be02ab
 | `990e0fc`: a newcomer among clients with wrong clocks has 37 s to be ready, not 32 | **No.** The test was right, and followed the code: the node now takes 35 s, where it took 30. The list of promises admits that. If only what a pull brings earned the grace, the 32 s would hold, and no story or test of readiness would fail. So nothing tests the half of the rule that costs the 5 s |
 | `d90fb10`, `990e0fc`: three more tests of readiness | They only add. The one of what was announced fails if the flood's debts are ignored, and the one of the timeout without either the last look or the grace. The one of what the flood brings fails with all of `d90fb10` out, but **no test of readiness notices if only an old arrival by the flood is ignored** |
 | `d38e9e9`: an echo that differs | It only adds, and fails with "it is ready too soon" without its fix. The fix can only delay readiness, and not past the timeout |
-| `be02ab7`: strangers that also fill a payment's slice | It only adds, and fails for want of the payment without its fix. The older story keeps its load, times and assertions. **The fix is incomplete**, as told below |
+| `be02ab7`: strangers that also fill a payment's slice | It only adds, and fails for want of the payment without its fix. The older story keeps its load, times and assertions. **The fix was incomplete**, as told below |
 
 At `d7645f4`, seed 201 breaks **complete** with the old checker, and keeps every promise with the new one. On `be02ab7` it takes another course, and passes with either.
 
@@ -224,12 +224,25 @@ At `d7645f4`, seed 201 breaks **complete** with the old checker, and keeps every
 
 The story of `be02ab7` hides one payment, which the first sketch finds. I changed its slice to 120, of which the dialler holds the first 100, and the listener all but the first few:
 
-| Payments that only the dialler holds | At the listener |
+| Payments that only the dialler holds | At the listener, on `be02ab7` |
 |---|---|
 | 1 or 3 | All, within 6 s |
 | 4, 5 or 10 | **None after 60 s**, with the strangers still feeding it |
 | 10, once the strangers' backlog has run out | All, within 3 s |
 
-From four on, the difference is too large for the first sketch. That pull has used the peer's turn, so the claim is dropped before the filter that should follow.
-Giving the turn back after a sketch that fails brought 3 of 4, 3 of 5 and 9 of 10. I did not find what holds up the rest. Neither that change nor the story is committed.
+From four on, the difference is too large for the first sketch. That pull had used the peer's turn, so the claim was dropped before the filter that should follow.
+Since `6b4470a` a peer may finish the slices that its turn began. The story now has these cases, and up to 50 payments among 200, and all come within 10 s.
+
+Finishing a slice also puts off the peer's next turn. I kept adding 10 to 200 transactions a second to that slice at both ends, and timed a payment in another. That story is not committed.
+In 8 of 11 settings the fix made no difference. In three, with 800 or 1,000 in the slice, the payment took one turn more: 8.4 s, where it took 5.3. None was held up for longer.
 The dialler is an inbound peer, for which [no bound is promised under siege](../docs/promises.md#attacks).
+
+## From `be02ab7` to `6b4470a`
+
+Again by a reviewer who wrote none of it. All 203 stories pass on `6b4470a`. With the three fixes out, these three fail, and no other story of readiness does.
+
+| Change | As strict? |
+|---|---|
+| `5b39aa9`: the first peer to be linked does not decide while another is being dialled | It only adds, and fails with "it is ready too soon" without its fix. The fix waits until 3 s after the return at most, so a dial that never ends cannot hold a node, and one that takes longer is not waited for |
+| `5edda3a`: a newcomer among clients with wrong clocks has 32 s again | Stricter: the old limit is back. A test of the timeout still fails if the grace is taken out altogether. [The 24 harsh runs](readiness.md#the-flood-brings-old-transactions-too) had the wider grace, and I did not repeat them |
+| `6b4470a`: strangers that also fill a payment's slice, in eight cases | Stricter. The old case is the first, with the same 10 s. It fails if a begun claim is forgotten, or must yield, or if only a failed sketch counts as begun. A liar can make its claims count as begun, but the limits on its claims, window, speculation and work still apply |
