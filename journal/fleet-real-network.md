@@ -63,6 +63,17 @@ The clients still go by the scenario's times, since all machines must make the s
 - **Which machine is slowest?** By mean lag it is always one in Asia or South America, by about 200 ms, and a machine that stalls for 2 s would hide among them. So they
   are ranked by their worst second against the median's.
 
+## The prediction for 10,000 nodes
+
+Written before the run, at `6b4470a`. The simulator has no slow machine and no faults here, so the real run can only be worse.
+
+    tidewire-lab sim scenarios/fleet-peak.toml --seed 1 --warm-up 2s --duration 2s --set 'fault=[]' --set drain=5s --outbound N
+
+| Links | Last node at p99 | Overhead | Listeners | Dial-only nodes |
+|---|---|---|---|---|
+| 8 | 1.35 s | 4.61 B | 9.50 B | 2.10 B |
+| 32 | 1.10 s | 4.43 B | 9.43 B | 1.85 B |
+
 ## Every run
 
 All were on one shared machine whose cores were full of other work, so nearly all were *overloaded*, and none says how fast the protocol is.

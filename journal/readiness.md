@@ -3,8 +3,8 @@
 - **The problem.** A load balancer sends wallets to a node that says it is ready, so the node must then hold what it missed. It can only ask its peers, who may be behind too, or lying,
   and who may gain something old a moment after they have answered.
 - **The choice.** Believe only comparisons made after the node's return. Let any one peer that holds more outweigh the rest, for up to 30 s. An answer is good for half a second, and all must be good at once.
-- **The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires), and in one of about 11,000 after.
-  [That one was the node's fault](#the-flood-brings-old-transactions-too). It is mended, but the rate is no lower: one in 6,071 since, [a race of a quarter of a second](#what-is-still-broken). The median wait grew from 8 s to 11.
+- **The number.** In a harsh simulation, a node was ready too soon in 3 of 2,972 returns before [answers expired](#an-answer-expires). Three rarer causes were traced after that,
+  each at about one return in 10,000. With those mended there were [none in 23,821](#the-last-two-causes). The price is a median wait of about 11 s, where it was 8.
 - **What cannot be had.** An answer says what a peer held when it was sent. A transaction that leaves its origin after that looks like none at all.
 
 The present rules head `repair/readiness.rs`. The next four sections are of the first design, which can be read at `d40050c`.
@@ -127,19 +127,31 @@ Neither keeps a node unverified after that, so wrong clocks cost 35 s at most.
 
 Waiting longer was worse, which I had not expected. More nodes ran into the timeout, and both breaks were there, where a node said that it was ready whatever was going on.
 One had pulled something old 1.7 s before. The other was waiting for what a lost peer had shown, and so was not asking the rest again.
-So the sync peers are now asked throughout the last second, and if something old is coming the timeout waits for it, for up to 5 s.
+So the sync peers are now asked throughout the last second, and if something old was coming the timeout was made to wait for it, for up to 5 s.
 
 An older test then failed, and showed one more hole. In the first 3 s a comparison counts only if the flood's slices agreed too, but that was asked only of a peer's first answer. Now it is asked of each.
 
 These runs show no lower rate. The evidence for the change is in the tests that fail without it: `a_node_is_not_ready_while_the_flood_brings_what_it_missed`
 and `a_node_is_not_ready_while_it_awaits_something_old_that_was_announced`.
 
-## What is still broken
+The flood's part in that grace cost every return 5 s where clients' clocks are far behind, and a test had been eased from 32 s to 37 to allow for it. [A reviewer](changed-tests.md) found that no trace or test
+needed it. So only a pull earns the grace (`5edda3a`), and the test has its 32 s again.
 
-Seed 207 broke `ready` by 11 transactions. Their origin too was cut off and then paused, and woke at 437.13 s. The first of them left it at 438.00 s and was at most nodes by 438.24 s,
-when node 9 said that it was ready. It reached node 9 at 438.39 s. That is well within the life of an answer, and after one fault the checker would have excused it.
-Nothing old had been announced or offered to node 9. But the echo of the first holder, at 438.12 s, differed in the oldest zone, and node 9 said that it was ready 0.11 s later.
-So it had a hint, and the checker stands. An echo that differs before the node's return should probably void that peer's last answer at once. That is not built.
+## The last two causes
 
-Seed 201 broke `complete`, and did at `5c06984` too. A node accepted transactions while cut off, was cut off again 3.5 s after that ended, and was wiped 0.7 s after the second cut.
-The one that I followed had reached no other node. [The checker was wrong there](partitions.md#cut-off-twice-and-then-wiped).
+**An echo that differs.** Seed 207 broke `ready` by 11 transactions, 0.24 s after they had left an origin that two faults in a row had held. Nothing old had been announced or offered to the node. But one peer's echo differed in the
+oldest zone, and 0.11 s later the node said that it was ready, on that peer's answer before. Now a difference that is being followed up counts as a claim, until the comparison ends (`d38e9e9`).
+
+**The first link.** I had been judging by 20 or 30 seeds. Of 122, three broke `ready` in a way that none of those had shown, and by hundreds of transactions: the node was ready 0.4 s after a restart.
+In each it had one link so far, and agreed with that peer on everything, the flood's newest slices included. Such an agreement counts at once, so that an idle network need not wait 3 s. The peer must have lacked the same.
+Now it counts at once only if no other peer is being dialled (`5b39aa9`).
+
+| The command above | Seeds | Ready too soon |
+|---|---|---|
+| With the echo (`d38e9e9`) | 202 to 323 | 3 of about 29,000 returns |
+| And the first link (`5b39aa9`) | 401 to 495, and five that had failed | 0 of 23,929 |
+| **And the shorter grace (`6b4470a`)** | 501 to 594, and six that had failed | **0 of 23,821** |
+
+Each cause has a story in `tests/stories/readiness.rs` that fails without its fix. A race is left that no rule can close, since an answer is half a round trip old when it arrives.
+
+Four of those last hundred runs broke a limit of time: during or just after one of their faults, p99 was 10.2 to 13.7 s. They are not traced. Seed 201 used to break `complete`, [which was the checker's mistake](partitions.md#cut-off-twice-and-then-wiped).

@@ -2,7 +2,7 @@
 
 - **The problem.** On slow processors, pulling a partition's backlog delayed the flood of new transactions. What the flood then missed had to be pulled too, in small pieces, which delayed it further, until most clients heard `busy`.
 - **The choice.** Treat a backlog as LEDBAT treats a background transfer, and back off when a queue builds. The longer a pull has queued, the less it opens its peer's [window](windows.md).
-  A peer whose answers queue is pulled from only once in 3 s, unless it is among the four that deliver most, and only where it surely has something new.
+  A peer whose answers queue is pulled from only once in 3 s, unless it is among the four that deliver most and surely has something new.
 - **The number.** In a simulated heal at the limit of the processors, pulls fell from 244,000 to 28,000, new transactions took 4 s at p99 in place of 18, and `busy` went from 31% of answers to none.
 
 A *supplier* is a peer from which the node is pulling its backlog. A pull is *speculative* if the peer's fingerprint of the slice differs, but it counts no more there than the node, and so may have nothing new. The rules head `repair/pulls.rs`.
@@ -46,7 +46,17 @@ At first a peer that had to wait did so for as long as four better suppliers wer
 Four strangers that dial a listener, and feed it a backlog slowly, could keep it from ever pulling a payment that only an honest dial-only node held.
 
 Now a peer that has not been pulled from for 3 s is asked in any case (`261b173`). The story is `strangers_that_feed_a_listener_a_backlog_do_not_keep_it_from_pulling_from_another_dialler`.
-The figures on this page are from before that. Such a peer still gets no speculative pulls, and [the threat model](../docs/threat-model.md#what-is-not-defended) says what that leaves open.
+
+That took two more tries. Strangers who also filled the payment's slice made the honest peer count fewer there than the node, so the pull would have been speculative, and was not made. So a turn may be speculative (`be02ab7`).
+Then [a reviewer](changed-tests.md) hid four payments in place of one. The first sketch failed, that used up the turn, and the claim was forgotten before the filter that should follow. So a peer now finishes the slices that its turn began (`6b4470a`).
+
+| The command above, seeds 1 to 3 | Heal | New transactions, p99 | Pulls |
+|---|---|---|---|
+| A turn every 3 s (`d38e9e9`) | 13.1 to 14.5 s | 3.7 to 6.3 s | 23,600 to 26,700 |
+| Which may be speculative | 14.1 to 14.7 s | 3.5 to 4.3 s | 27,300 to 29,700 |
+| **And finishes what it began** | 13.6 to 14.6 s | 3.8 to 4.6 s | 27,700 to 29,900 |
+
+[The threat model](../docs/threat-model.md#what-is-not-defended) says what is still open.
 
 ## A window that could not open
 
