@@ -54,8 +54,10 @@ impl<P: Pool> Relay<P> {
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
         match message {
             Message::Probe(probe) => {
-                // A thin uplink has no room for comparisons with all comers. Its own probes find what they would.
-                let zones = match self.flood.first_hop().uplink.is_limited(parties.context.now) {
+                // A thin uplink has no room for comparisons with all comers. Its own probes find what they would, but
+                // only while somebody answers those.
+                let now = parties.context.now;
+                let zones = match self.flood.first_hop().uplink.is_limited(now) && self.repair.is_answered(now) {
                     true => vec![Parts::Refused; probe.zones.len()],
                     false => self.repair.describe(
                         parties,

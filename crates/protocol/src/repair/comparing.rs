@@ -58,6 +58,11 @@ impl Repair {
         self.comparisons.get(&link).map(|comparison| comparison.began_at)
     }
 
+    /// Whether some peer has lately said what it holds, and not refused to.
+    pub fn is_answered(&self, now: Instant) -> bool {
+        now - self.answered_at < zones::FLOOD_TIME
+    }
+
     /// A peer is about to be replaced that may only be slow, and may be the only holder of anything.
     pub fn replacing(&mut self, link: LinkId) {
         self.readiness.shown(link, None);
@@ -78,6 +83,9 @@ impl Repair {
         if is_echo {
             peer.link.round_trip.sample(now, now - comparison.began_at);
             peer.answered_at = now;
+        }
+        if parts.iter().any(|it| *it != Parts::Refused) {
+            self.answered_at = now;
         }
         if !self.work.allows(link, now) {
             let is_costly = |at: usize| !is_echo || comparison.queries.get(at).is_none_or(|query| !query.is_narrow());

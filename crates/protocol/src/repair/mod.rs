@@ -63,6 +63,8 @@ pub(crate) struct Repair {
     comparisons: BTreeMap<LinkId, Comparison>,
     /// When the newest zone was last compared with each peer.
     looked_at: BTreeMap<LinkId, Instant>,
+    /// When a peer last said what it holds.
+    answered_at: Instant,
     pulls: Pulls,
     responder: Responder,
     readiness: Readiness,
@@ -105,6 +107,7 @@ impl Repair {
             prober,
             comparisons,
             looked_at,
+            answered_at: now,
             pulls,
             responder,
             readiness,

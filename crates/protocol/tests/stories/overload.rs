@@ -1,10 +1,11 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
-use tidewire_protocol::wire::Backpressure;
+use tidewire_protocol::wire::{Backpressure, Parts};
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
+use crate::interceptors::never_announce;
 use crate::network::Network;
 use crate::*;
 
@@ -72,6 +73,27 @@ fn and_it_keeps_up_with_the_traffic_of_others_meanwhile() {
         network.offer(thin, 1500, seconds(1));
         others
     });
+}
+
+#[test]
+fn it_lets_peers_compare_with_it_if_they_all_leave_the_comparing_to_it() {
+    let mut network = Network::mesh(8, |_, _| {});
+    network.limit_uplink(ALICE, 50_000);
+    // As they would if their own uplinks were thin.
+    for peer in 1..8 {
+        network.intercept(peer, |to, mut message| {
+            if let (ALICE, Message::Echo(echo)) = (to, &mut message) {
+                echo.zones.fill(Parts::Refused);
+            }
+            never_announce(to, message)
+        });
+    }
+    network.offer(ALICE, 3000, seconds(20));
+    let missed = network.transaction();
+    network.accept(BOB, &missed);
+    let accepted = network.offer(ALICE, 3000, seconds(20));
+    assert!(accepted.len() < 20 * 3000, "her uplink is not thin");
+    assert!(network.holds(ALICE, &missed));
 }
 
 #[test]
