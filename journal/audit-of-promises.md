@@ -3,7 +3,7 @@
 - **The problem.** The test network's checker uses the node's own client, and shares its authors' assumptions.
 - **The choice.** Someone who wrote none of the code [lists the promises](../docs/promises.md), records what real nodes answer while they are killed, paused, cut off and damaged, and holds
   the record against each promise. That is [`audit/`](../audit/README.md), in Python. It is run again after each round of fixes, and [every change to a test is reviewed](changed-tests.md) too.
-- **The number.** In twelve runs of all its *trials*, each a small network under one set of faults, no accepted transaction was lost, except with a data folder that the trial destroyed. New trials found four ways in which a node answered 404 for a transaction that had been accepted.
+- **The number.** In thirteen runs of all its *trials*, each a small network under one set of faults, no accepted transaction was lost, except with a data folder that the trial destroyed. New trials found four ways in which a node answered 404 for a transaction that had been accepted.
 - **Its limit.** No trial has more than 12 nodes, thin lines or attackers, so it says nothing of scale or of attacks.
 
 An [earlier audit](audit-of-durability.md) looked only at durability, with a recorder that was not kept.
@@ -42,6 +42,7 @@ Each is one run of `audit/run` with its default limits, by someone who had writt
 | `99054ae`, fifteen trials | **One check broken:** ready nodes refused a listing, as told above | | | | | |
 | `be02ab7`, fifteen trials | Nothing broken | 538 | 564,847 in all; 9,198 | 6 | 0.3 s; 4.0 s | None |
 | `6b4470a`, fifteen trials | Nothing broken | 538 | 561,495 in all; 9,069 | 0 | 0.3 s; 3.9 s | None |
+| `fc9a6f0`, fifteen trials | Nothing broken | 538 | 547,657 in all; 9,075 | 18 | 0.3 s; 3.2 s | None |
 
 - **The 8.4 s** were in `discovery`; the other trials took 0.2 s or less. Four earlier runs of it had 0.3 to 0.4 s, and three more made to look into it had 0.3, 2.4 and 8.2 s. In the last, the delay was within one side in the
   partition's first 10 s, which is how long a dead link takes to notice. Whether that side, with three outbound links a node, was connected meanwhile is not known.
@@ -94,7 +95,7 @@ Held against [the list of promises](../docs/promises.md), it leaves these to the
 | Hostile peers, a thin uplink, long paths, and cuts that are one-way or partial | Silent cuts of both directions, and one slow link |
 | A sync that fails or is slow, and a torn write | A full disk, failing reads, and files cut back to their last sync |
 | That `busy` comes within a second; an overload of a whole network | That one overloaded node answers, and keeps what it accepted |
-| **ready** while faults follow each other for minutes, where [the simulator has broken it](readiness.md#what-is-still-broken) | Returns from single faults, and from a few that overlap |
+| **ready** while faults follow each other for minutes, where [the simulator has broken it](readiness.md#the-last-two-causes) | Returns from single faults, and from a few that overlap |
 | Level memory and disk, a lifetime of two hours, an upgrade under load, the validity rule and the bridge | Three minutes of one build of the plain command |
 
 ## The run on `6b4470a`
@@ -102,6 +103,13 @@ Held against [the list of promises](../docs/promises.md), it leaves these to the
 After [three more fixes](changed-tests.md#from-be02ab7-to-6b4470a), one run on the release build, held to 10 cores of a machine whose load rose from 13 to 61, took 193 s.
 The same 538 checks were kept, with no exceptions, and no OK had to be excused. The slowest delivery at p99 was 0.3 s, in `discovery`, and the slowest after a fault 3.9 s, in `expiry`.
 It leaves the same things unchecked. With no hostile peers, it says little of the fix to a peer's turn.
+
+## The run on `fc9a6f0`
+
+After [the last fix](changed-tests.md#from-6b4470a-to-fc9a6f0), one run on the release build, held to 10 cores of a machine whose load rose from 9 to 63, took 192 s.
+The same 538 checks were kept. Eighteen OKs were excused because their only folder was destroyed: 12 in `expiry`, four in `payees` and two in `commands`.
+The slowest delivery at p99 was 0.3 s, in `discovery`, and the slowest after a fault 3.2 s, in `expiry`.
+No trial sets out to give several nodes a thin uplink, so the run looks for harm elsewhere, and does not test the fix itself.
 
 ## Can it fail?
 

@@ -246,3 +246,13 @@ Again by a reviewer who wrote none of it. All 203 stories pass on `6b4470a`. Wit
 | `5b39aa9`: the first peer to be linked does not decide while another is being dialled | It only adds, and fails with "it is ready too soon" without its fix. The fix waits until 3 s after the return at most, so a dial that never ends cannot hold a node, and one that takes longer is not waited for |
 | `5edda3a`: a newcomer among clients with wrong clocks has 32 s again | Stricter: the old limit is back. A test of the timeout still fails if the grace is taken out altogether. [The 24 harsh runs](readiness.md#the-flood-brings-old-transactions-too) had the wider grace, and I did not repeat them |
 | `6b4470a`: strangers that also fill a payment's slice, in eight cases | Stricter. The old case is the first, with the same 10 s. It fails if a begun claim is forgotten, or must yield, or if only a failed sketch counts as begun. A liar can make its claims count as begun, but the limits on its claims, window, speculation and work still apply |
+
+## From `6b4470a` to `fc9a6f0`
+
+Again by a reviewer who wrote none of it. A node with a thin uplink now refuses probes only if some peer has answered one of its own comparisons within 2 s.
+The fix is sound among honest peers. Its story only adds, and without the fix fails for want of the missed transaction. The story forges the peers' refusals, so only one uplink in it is thin.
+
+- **One liar undoes it.** Any answer but Refused counts, from any peer that the node probes. I had one of the story's seven peers answer Same to everything: the node still lacked the transaction after the 20 s of overload,
+  and had it within 4 s of their end. It fares the same without the fix. That variant is not committed.
+- **By reading, an honest peer can do so too**, if it answers but cannot get the transaction, while the only holder is inbound and so is not among those probed in rotation.
+- **Attackers gain little.** Outbound peers that refuse or stall for 2 s make a thin node answer all comers. The limits on work still apply, and a Split was never refused for a thin uplink. I did not measure the bytes.
