@@ -100,6 +100,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [measuring-cpu](measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](one-page-of-results.md) | Why a script writes the page of results |
 | [fleet](fleet.md), [fleet-runs](fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
+| [ten-thousand](ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |
 | [fleet-real-network](fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](html-report.md) | A run's report as one HTML file, for a reader who did not make the run |

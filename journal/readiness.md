@@ -117,7 +117,7 @@ Again the trace showed that the node could have known. The checker is unchanged.
 
 Only a *pull* that brought something old made the node wait. I had left the flood out because a client whose clock is behind looks just the same, and never stops.
 Now, while the flood brings or owes something from before the return, and for half a second after, no answer is good. Until the 30 s are up, what a peer marks as in flight counts too.
-Neither keeps a node unverified after that, so wrong clocks cost 35 s at most.
+Neither keeps a node unverified after that, so wrong clocks cost one timeout at most.
 
 | The command above | Ready too soon | Ready after: median | p90 | Worst | 30 s or more |
 |---|---|---|---|---|---|

@@ -36,6 +36,13 @@ That was wrong: a push overtakes what was only announced, so the window opened o
 and the node was `busy` until the cut ended. A stall is now timed on a clock that advances only when a peer answers, by at most 250 ms each time, and only from a batch whose first peer is still heard.
 That ended `busy` in `cut-off-one-way.toml`, and in six of the seven seeds among the search's first 600 that had it.
 
+**Two thin nodes refused each other.** A node with a thin uplink refuses its peers' probes, on the ground that its own find the same differences. [The search](../docs/simulator.md#the-search-for-bugs) found networks of two and three nodes
+in which all believed that of themselves, so nobody compared anything for as long as clients kept retrying. Heals took up to 63 s, and with a `ttl` of 43 s some transactions expired undelivered.
+I first blamed the budget for peers' work, which had not been touched. Now a node refuses only while some peer has answered its own probes in the last 2 s (`fc9a6f0`).
+
+**Not mended: a node with one peer, or none that it dialled, may never notice.** The clock for a stall runs only while echoes come. A node that dials nobody sends no probes, and a single link's echoes can queue for longer than the 1.2 s that mean a cut.
+Either node takes itself for cut off, and goes on accepting. Two nodes with lines of 50 kB/s, each offered more than twice that, never said `busy` in 90 s, and their first second's transactions took over 75 s.
+
 ## What TCP has already sent
 
 When a listener's line turns thin, each of its busy links has a whole congestion window in the router's queue. Closing a link takes back only what is still in the socket. In `thin-uplink-half.toml` the rest
