@@ -154,4 +154,7 @@ Now it counts at once only if no other peer is being dialled (`5b39aa9`).
 
 Each cause has a story in `tests/stories/readiness.rs` that fails without its fix. A race is left that no rule can close, since an answer is half a round trip old when it arrives.
 
+**Not mended: a short pause.** On 120 real nodes, one was paused for 1.9 s, which is under the 2 s that it notices. It stayed ready, and lacked one transaction that a restarted origin had let go just before.
+A lower threshold would only move the case, and would make every stall of a busy machine cost a whole catch-up. The node should probably be unready after any stall just until it has read what waited in its sockets. That is not built.
+
 Four of those last hundred runs broke a limit of time: during or just after one of their faults, p99 was 10.2 to 13.7 s. They are not traced. Seed 201 used to break `complete`, [which was the checker's mistake](partitions.md#cut-off-twice-and-then-wiped).
