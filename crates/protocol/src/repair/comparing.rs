@@ -125,9 +125,7 @@ impl Repair {
         if comparison.was_refused {
             self.readiness.fell_short(now, link);
         } else if comparison.depth == Depth::Hashes {
-            // The first peer to be linked may have been away too. Those that are still being dialled get time to speak.
-            let is_conclusive = comparison.is_exact && !links.is_dialling();
-            self.readiness.compared(now, link, comparison.began_at, is_conclusive);
+            self.readiness.compared(now, link, comparison.began_at, comparison.is_exact);
         }
         if let Some(handover) = self.handover.as_mut().filter(|_| comparison.depth == Depth::Hashes) {
             handover.compared(link, comparison.began_at, comparison.unconfirmed_ranges);

@@ -50,6 +50,8 @@ pub(super) struct Readiness {
     /// Nor does one that began before this make the node ready, though it may verify it after the timeout.
     quiet_from: Instant,
     times_out_at: Instant,
+    /// The last tick at which a dial was waited for.
+    dialled_at: Option<Instant>,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
     /// What sync peers that have left had shown, and until when that is waited for.
@@ -84,6 +86,7 @@ impl Readiness {
             counts_from: now,
             quiet_from: now,
             times_out_at: now + TIMEOUT,
+            dialled_at: None,
             has_heard,
             debts,
             unverified_until,
@@ -168,17 +171,25 @@ impl Readiness {
         self.quiet_from = now + ANSWER_LIFE;
     }
 
+    /// Some outbound peer is still being dialled. Those that were linked first may have been away too, so it is waited
+    /// for, but no longer than an answer that is not exact would be.
+    pub fn dialling(&mut self, now: Instant) {
+        if self.returned_at.is_some_and(|at| now < at + FLOOD_TIME + LEAD_TIME) {
+            self.dialled_at = Some(now);
+        }
+    }
+
     /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
         self.sync_peers.entry(link).and_modify(|sync_peer| sync_peer.state = State::Due(now + FLOOD_TIME));
     }
 
-    /// A comparison of everything has ended. It is *conclusive* if the flood's slices agreed too, and no other peer is
-    /// being dialled. Otherwise it counts only once the stamps of the node's absence have left those slices.
-    pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_conclusive: bool) {
+    /// A comparison of everything has ended. If it is `exact`, it covered the flood's slices too, and they agreed.
+    /// Otherwise it counts only once the stamps of the node's absence have left those.
+    pub fn compared(&mut self, now: Instant, link: LinkId, began_at: Instant, is_exact: bool) {
         let (Some(returned_at), Some(sync_peer)) = (self.returned_at, self.sync_peers.get_mut(&link)) else { return };
         let counts_from =
-            self.counts_from.max(returned_at + if is_conclusive { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
+            self.counts_from.max(returned_at + if is_exact { Duration::ZERO } else { FLOOD_TIME + LEAD_TIME });
         self.has_heard |= began_at >= returned_at;
         (sync_peer.answered_at, sync_peer.took) = (now, now - began_at);
         if began_at < counts_from {
@@ -200,7 +211,7 @@ impl Readiness {
             let is_good = |it: &SyncPeer| {
                 now - it.answered_at <= ANSWER_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
             };
-            let are_good = self.sync_peers.values().all(is_good);
+            let are_good = self.dialled_at != Some(now) && self.sync_peers.values().all(is_good);
             let has_timed_out = now >= self.counts_from.clamp(self.times_out_at, self.times_out_at + GRACE);
             self.is_caught_up |= self.are_done() && are_good || has_timed_out;
             if self.is_caught_up && self.are_done() {
