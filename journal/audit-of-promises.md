@@ -43,6 +43,7 @@ Each is one run of `audit/run` with its default limits, by someone who had writt
 | `be02ab7`, fifteen trials | Nothing broken | 538 | 564,847 in all; 9,198 | 6 | 0.3 s; 4.0 s | None |
 | `6b4470a`, fifteen trials | Nothing broken | 538 | 561,495 in all; 9,069 | 0 | 0.3 s; 3.9 s | None |
 | `fc9a6f0`, fifteen trials | Nothing broken | 538 | 547,657 in all; 9,075 | 18 | 0.3 s; 3.2 s | None |
+| `de70098`, fifteen trials, a development build | Nothing broken | 538 | 549,724 in all; 9,124 | 16 | 0.3 s; 3.5 s | None |
 
 - **The 8.4 s** were in `discovery`; the other trials took 0.2 s or less. Four earlier runs of it had 0.3 to 0.4 s, and three more made to look into it had 0.3, 2.4 and 8.2 s. In the last, the delay was within one side in the
   partition's first 10 s, which is how long a dead link takes to notice. Whether that side, with three outbound links a node, was connected meanwhile is not known.
