@@ -144,17 +144,19 @@ oldest zone, and 0.11 s later the node said that it was ready, on that peer's an
 
 **The first link.** I had been judging by 20 or 30 seeds. Of 122, three broke `ready` in a way that none of those had shown, and by hundreds of transactions: the node was ready 0.4 s after a restart.
 In each it had one link so far, and agreed with that peer on everything, the flood's newest slices included. Such an agreement counts at once, so that an idle network need not wait 3 s. The peer must have lacked the same.
-Now it counts at once only if no other peer is being dialled (`5b39aa9`).
+So it was made to count at once only if no other peer was being dialled (`5b39aa9`). That put nearly every start off by 3 s, and a test in which a peer is paused just then
+failed on 22 of 32 seeds. Now the node waits only until its dials have ended, and for 3 s at most (`de70098`), and the test, unchanged, holds on all 32.
 
 | The command above | Seeds | Ready too soon |
 |---|---|---|
 | With the echo (`d38e9e9`) | 202 to 323 | 3 of about 29,000 returns |
 | And the first link (`5b39aa9`) | 401 to 495, and five that had failed | 0 of 23,929 |
-| **And the shorter grace (`6b4470a`)** | 501 to 594, and six that had failed | **0 of 23,821** |
+| And the shorter grace (`6b4470a`) | 501 to 594, and six that had failed | 0 of 23,821 |
+| **And ready once the dials have ended (`de70098`)** | 601 to 657, and three that had failed | **0 of 14,203** |
 
 Each cause has a story in `tests/stories/readiness.rs` that fails without its fix. A race is left that no rule can close, since an answer is half a round trip old when it arrives.
 
 **Not mended: a short pause.** On 120 real nodes, one was paused for 1.9 s, which is under the 2 s that it notices. It stayed ready, and lacked one transaction that a restarted origin had let go just before.
 A lower threshold would only move the case, and would make every stall of a busy machine cost a whole catch-up. The node should probably be unready after any stall just until it has read what waited in its sockets. That is not built.
 
-Four of those last hundred runs broke a limit of time: during or just after one of their faults, p99 was 10.2 to 13.7 s. They are not traced. Seed 201 used to break `complete`, [which was the checker's mistake](partitions.md#cut-off-twice-and-then-wiped).
+Four of the hundred runs of `6b4470a`, and one of the last sixty, broke a limit of time: during or just after one of their faults, p99 was 10.2 to 13.7 s. They are not traced. Seed 201 used to break `complete`, [which was the checker's mistake](partitions.md#cut-off-twice-and-then-wiped).

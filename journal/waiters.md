@@ -19,6 +19,8 @@ profile, on a machine with a load average of about 60 on 32 cores. Each cell has
 | 10,000 by key | 17 to 21 | 27 | 70 to 90 | 107 to 136 | 18 to 19 | 0.45 to 0.50 |
 | 10,000 by ID, all paid at once | **323 to 438** | 446 | | | | |
 
+A release build of `fc9a6f0`, on an idle machine, answered within 19 ms by ID or by key, within 71 ms beside the greedy readers, and within 236 ms with all paid at once. Relay took 88 to 126 ms at p99, and 95 to 129 with nobody waiting.
+
 A waiter takes about 22 kB, most of it for its connection.
 
 **The last row misses the 100 ms.** An answer costs the API's thread 16 to 26 µs, and a profile has no one place to blame. So about 5,000 can be answered
