@@ -248,10 +248,7 @@ impl Repair {
             differs || self.pulls.has_claim_before(link, end, or_in_flight)
         };
         self.readiness.write_off(now, |range| parties.holdings.count(range));
-        if links.is_dialling() {
-            self.readiness.dialling(now);
-        }
-        self.readiness.tick(now, has_claims, is_far_behind);
+        self.readiness.tick(now, has_claims, is_far_behind, links.is_dialling());
         if self.is_caught_up() && parties.holdings.span().start >= self.unverified_end(parties.context) {
             self.readiness.settle();
         }

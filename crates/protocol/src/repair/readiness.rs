@@ -50,8 +50,6 @@ pub(super) struct Readiness {
     /// Nor does one that began before this make the node ready, though it may verify it after the timeout.
     quiet_from: Instant,
     times_out_at: Instant,
-    /// The last tick at which a dial was waited for.
-    dialled_at: Option<Instant>,
     /// Whether any peer has been compared with since the return.
     has_heard: bool,
     /// What sync peers that have left had shown, and until when that is waited for.
@@ -86,7 +84,6 @@ impl Readiness {
             counts_from: now,
             quiet_from: now,
             times_out_at: now + TIMEOUT,
-            dialled_at: None,
             has_heard,
             debts,
             unverified_until,
@@ -171,14 +168,6 @@ impl Readiness {
         self.quiet_from = now + ANSWER_LIFE;
     }
 
-    /// Some outbound peer is still being dialled. Those that were linked first may have been away too, so it is waited
-    /// for, but no longer than an answer that is not exact would be.
-    pub fn dialling(&mut self, now: Instant) {
-        if self.returned_at.is_some_and(|at| now < at + FLOOD_TIME + LEAD_TIME) {
-            self.dialled_at = Some(now);
-        }
-    }
-
     /// A peer has not delivered something that it claimed, or would not say what it holds.
     pub fn fell_short(&mut self, now: Instant, link: LinkId) {
         self.sync_peers.entry(link).and_modify(|sync_peer| sync_peer.state = State::Due(now + FLOOD_TIME));
@@ -201,7 +190,13 @@ impl Readiness {
 
     /// `has_claims` says whether a peer's claims from before the node's return are unmet, with or without those that are in
     /// flight. `is_far_behind` says whether there is proof of a large backlog.
-    pub fn tick(&mut self, now: Instant, has_claims: impl Fn(LinkId, bool) -> bool, is_far_behind: bool) {
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        has_claims: impl Fn(LinkId, bool) -> bool,
+        is_far_behind: bool,
+        is_dialling: bool,
+    ) {
         for (&link, sync_peer) in self.sync_peers.iter_mut().filter(|(_, it)| !matches!(it.state, State::Due(_))) {
             // Late stamps are always in flight. They could hide a miss, so they are only news once the timeout is over.
             let or_in_flight = sync_peer.state != State::Done || !self.is_caught_up;
@@ -211,7 +206,10 @@ impl Readiness {
             let is_good = |it: &SyncPeer| {
                 now - it.answered_at <= ANSWER_LIFE + it.took && it.answered_at >= self.quiet_from + it.took
             };
-            let are_good = self.dialled_at != Some(now) && self.sync_peers.values().all(is_good);
+            // The peers that were linked first may have been away too. So those that are being dialled are waited for, but
+            // no longer than an answer that is not exact would be.
+            let awaits_dials = is_dialling && self.returned_at.is_some_and(|at| now < at + FLOOD_TIME + LEAD_TIME);
+            let are_good = !awaits_dials && self.sync_peers.values().all(is_good);
             let has_timed_out = now >= self.counts_from.clamp(self.times_out_at, self.times_out_at + GRACE);
             self.is_caught_up |= self.are_done() && are_good || has_timed_out;
             if self.is_caught_up && self.are_done() {

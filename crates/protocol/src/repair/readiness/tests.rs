@@ -14,7 +14,7 @@ fn started_with(outbound: &[LinkId]) -> Readiness {
 
 /// Whether the node has caught up, if only these peers have claims that are unmet.
 fn is_ready(readiness: &mut Readiness, now: Instant, claimants: &[LinkId]) -> bool {
-    readiness.tick(now, |link, _| claimants.contains(&link), false);
+    readiness.tick(now, |link, _| claimants.contains(&link), false, false);
     readiness.is_caught_up()
 }
 
@@ -87,7 +87,7 @@ fn no_time_makes_a_node_ready_that_has_heard_nobody_or_is_far_behind() {
     let (mut readiness, late) = (started_with(&[ALICE]), at(0) + 10 * TIMEOUT);
     assert!(!is_ready(&mut readiness, late, &[]));
     readiness.compared(late, ALICE, late, true);
-    readiness.tick(late, |_, _| false, true);
+    readiness.tick(late, |_, _| false, true, false);
     assert!(!readiness.is_caught_up());
 }
 
