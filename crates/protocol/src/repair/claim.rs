@@ -135,7 +135,7 @@ impl Claim {
     ///
     /// A stuffed slice that keeps gaining never agrees, and only reading it shows whether that hides a miss. The odds
     /// make a speculative pull cost the same on average, however large the slice. In one that is merely large, they
-    /// ration filters.
+    /// limit how often a filter is sent.
     pub fn is_worth_a_look(&self, held: u64, random: &mut impl Rng) -> bool {
         let affordable = if held > STUFFED_FROM { STUFFED_FROM } else { LARGE_FROM as u64 };
         match self.failed_sketches {

@@ -10,7 +10,7 @@
 //! 4. **A backlog comes in whole slices.** Part of a slice costs both ends as much work as all of it, and on a slow node
 //!    each of many windows is a small part. So a peer that owes nothing may be asked for one slice beyond its window.
 //!    That is not for what the flood has just missed, or what is overdue, which another peer may be sending too.
-//! 5. **Speculative pulls are rationed.** A peer that has fewer is mostly about to catch up by itself. Finding out
+//! 5. **Speculative pulls have a budget.** A peer that has fewer is mostly about to catch up by itself. Finding out
 //!    whether it also has something new may cost a kilobyte a second.
 //! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
 //!    which makes more to pull. So a peer whose answers wait is asked on speculation only once in [`HEDGE_AFTER`],
