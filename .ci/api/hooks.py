@@ -9,6 +9,10 @@ import jsonschema_rs
 import schemathesis
 
 has_sent_orphan = set()
+LARGEST = 2**64 - 1
+# Where arithmetic overflows. Random text never comes near these.
+EXTREME_DURATIONS = [f"{LARGEST}s1000ms", f"500ms{LARGEST}.5s", f"{LARGEST}s", f"{2**63 - 1}s"]
+EXTREME_NUMBERS = [2**32, 2**63 - 1, 2**63, LARGEST]
 
 
 def transaction(payload, age_ms=0, parent=b""):
@@ -16,11 +20,23 @@ def transaction(payload, age_ms=0, parent=b""):
     return struct.pack(">BQB", 1, created_ms, len(parent) // 40) + parent + payload
 
 
+def make_extreme(query):
+    """Replaces about a quarter of the durations and numbers."""
+    for name, value in query.items():
+        choice, dice = divmod(zlib.crc32(repr((name, value)).encode()), 4)
+        if dice == 0 and name in ("wait", "duration"):
+            query[name] = EXTREME_DURATIONS[choice % len(EXTREME_DURATIONS)]
+        elif dice == 0 and name in ("from", "from_ms", "to_ms", "sample", "limit"):
+            query[name] = EXTREME_NUMBERS[choice % len(EXTREME_NUMBERS)]
+
+
 @schemathesis.hook
 def before_call(context, case, kwargs):
     """Turns some of the generated requests into ones that get further."""
     if case.query and re.fullmatch(r"\d+ ?\w+", str(case.query.get("wait"))):
         case.query["wait"] = "1ms"
+    if case.query and case.meta.generation.mode.is_positive:
+        make_extreme(case.query)
     if case.path == "/v1/admissions":
         # Otherwise the answer never ends.
         case.query = case.query or {}

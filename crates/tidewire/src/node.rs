@@ -89,10 +89,10 @@ struct LinkFlags {
     #[arg(long)]
     no_discovery: bool,
     /// How many links to dial and keep
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().outbound)]
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().outbound)]
     outbound: usize,
     /// The most links to accept
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_inbound)]
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().max_inbound)]
     max_inbound: usize,
     /// The most to send to all peers together in a second, written like 12MB. Live relay comes before history [default: no limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_upload)]
@@ -126,13 +126,13 @@ struct NetworkFlags {
 #[command(next_help_heading = "Tuning")]
 struct TuningFlags {
     /// How many near peers to subscribe to (one at most, without --listen). With none, it learns by reconciliation alone
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().upstream)]
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().upstream)]
     upstream: usize,
     /// How many peers may subscribe to this node. Each costs up to the whole of the network's traffic in upload
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().max_downstream)]
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().max_downstream)]
     max_downstream: usize,
     /// How many peers are sent a transaction that was accepted from a client
-    #[arg(long, value_name = "N", default_value_t = RelayConfig::default().first_hops)]
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().first_hops)]
     first_hops: usize,
     /// How long transactions are collected before they are passed on, when traffic is heavy
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -143,7 +143,7 @@ struct TuningFlags {
     #[arg(default_value_t = RelayConfig::default().short_id_bits)]
     short_id_bits: u8,
     /// How many threads apply the validity rule, in a build that has one [default: all cores but one, up to 8]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = parse_threads)]
     validator_threads: Option<NonZeroUsize>,
 }
 
@@ -296,9 +296,20 @@ fn parse_upload(text: &str) -> Result<NonZeroU64> {
     NonZeroU64::new(size.as_u64()).filter(|_| size >= LEAST).context("it must be at least 100kB")
 }
 
+/// The protocol makes room for some of these beforehand, and counts up to others.
+fn parse_count(text: &str) -> Result<usize> {
+    const MOST: usize = 100_000;
+    Some(text.parse()?).filter(|&count| count <= MOST).with_context(|| format!("it must be at most {MOST}"))
+}
+
+fn parse_threads(text: &str) -> Result<NonZeroUsize> {
+    const MOST: usize = 1024;
+    NonZeroUsize::new(text.parse()?).filter(|it| it.get() <= MOST).with_context(|| format!("it must be 1 to {MOST}"))
+}
+
 fn parse_time(text: &str) -> Result<Duration> {
     const YEAR: Duration = Duration::from_hours(365 * 24);
-    let time = humantime::parse_duration(text)?;
+    let time = tidewire_node::parse_duration(text)?;
     ensure!((Duration::from_millis(1)..=YEAR).contains(&time), "it must be at least 1ms, and at most a year");
     Ok(time)
 }

@@ -13,6 +13,8 @@ use crate::{print, status};
 
 /// As much of a key as the list of peers shows.
 const KEY_PREFIX_MIN: usize = 8;
+/// The end of the year 9999. A ban that was written into the file by hand may last longer.
+const LAST_PRINTABLE_MS: u64 = 253_402_300_799_000;
 
 #[derive(Args)]
 pub struct Flags {
@@ -47,7 +49,7 @@ enum Action {
         #[arg(value_name = "IP|SUBNET|KEY")]
         target: BanTarget,
         /// How long, written like 90m or 7d
-        #[arg(long = "for", value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
+        #[arg(long = "for", value_name = "TIME", default_value = "24h", value_parser = tidewire_node::parse_duration)]
         duration: Duration,
     },
     /// Lift a ban
@@ -120,7 +122,8 @@ async fn list_bans(client: &Client, as_json: bool) -> Result<String> {
         let bans = bans.iter().map(|ban| serde_json::json!({"target": ban.target, "until_ms": ban.until_ms}));
         return Ok(format!("{}\n", serde_json::Value::from_iter(bans)));
     }
-    let until = |until_ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(until_ms));
+    let time = |until_ms: u64| UNIX_EPOCH + Duration::from_millis(until_ms.min(LAST_PRINTABLE_MS));
+    let until = |until_ms| humantime::format_rfc3339_seconds(time(until_ms));
     let lines: String = bans.iter().map(|ban| format!("\n  {} until {}", ban.target, until(ban.until_ms))).collect();
     Ok(if bans.is_empty() { "has no bans".into() } else { format!("has banned{lines}") })
 }

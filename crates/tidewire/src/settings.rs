@@ -30,22 +30,24 @@ pub struct Source {
     config: Option<PathBuf>,
 }
 
-/// Reads a command line, the environment and the file. Like clap, it exits on `--help` and on a bad flag.
+/// Reads a command line, the environment and the file. It never exits, since a running node calls it too.
+///
+/// `--help` and a bad flag are a [`clap::Error`].
 pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
     let declared = A::command();
     let full_set = find(&declared, FULL_SET);
     let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
-    let mut matches = command.clone().try_get_matches_from(&words).unwrap_or_else(|error| blame_variable(error).exit());
+    let mut matches = command.clone().try_get_matches_from(&words).map_err(blame_variable)?;
     let (name, chosen) = subcommand(&matches);
     let name = name.to_owned();
     let mut file = File::default();
     if let Ok(Some(path)) = chosen.try_get_one::<PathBuf>("config") {
         file = File::read(path, full_set)?;
         command = command.mut_subcommand(&name, |subcommand| file.apply(subcommand));
-        matches = command.clone().get_matches_from(&words);
+        matches = command.clone().try_get_matches_from(&words)?;
     }
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
-    Ok((A::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), listing))
+    Ok((A::from_arg_matches(&matches)?, listing))
 }
 
 /// Clap names the flag even when the bad value came from the environment.

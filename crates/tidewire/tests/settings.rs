@@ -77,3 +77,18 @@ fn a_mistake_in_the_environment_is_named_with_its_variable() {
     assert!(error.contains("it comes from TIDEWIRE_MAX_INBOUND"), "{error}");
     assert!(!config("", &[("TIDEWIRE_UPSTREAM", "1")], &["--upstream", "many"]).unwrap_err().contains("TIDEWIRE_"));
 }
+
+#[test]
+fn an_extreme_value_of_any_setting_is_taken_or_refused() {
+    let listing = config("", &[], &[]).unwrap();
+    let keys = listing.lines().filter_map(|line| Some(line.strip_prefix("# ")?.split_once(" = ")?.0));
+    for key in keys {
+        for value in ["18446744073709551615", "18446744073709551615s1000ms", "99999999999EiB", "1e999", ",", "é"] {
+            let error = config(&format!("{key} = '{value}'"), &[], &[]).err().unwrap_or_default();
+            assert!(!error.contains("panicked"), "{key} = {value}: {error}");
+        }
+    }
+    for count in ["outbound", "max-inbound", "upstream", "max-downstream", "first-hops", "validator-threads"] {
+        assert!(config(&format!("{count} = '18446744073709551615'"), &[], &[]).is_err(), "{count}");
+    }
+}

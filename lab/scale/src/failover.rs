@@ -27,10 +27,10 @@ const MARGIN_MS: u64 = 130_000;
 #[derive(Args)]
 pub struct Options {
     /// Sets the size of the pool. Two hours are 51 million transactions, in 24 GB.
-    #[arg(long, default_value = "2h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2h", value_parser = tidewire_node::parse_duration)]
     ttl: Duration,
     /// How long the nodes are apart.
-    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3m", value_parser = tidewire_node::parse_duration)]
     partition: Duration,
 }
 

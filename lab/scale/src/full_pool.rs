@@ -25,10 +25,10 @@ const WARM_UP: Duration = Duration::from_secs(10);
 #[derive(Args)]
 pub struct Options {
     /// Sets the size of the pool. Two hours are 51 million transactions, in 24 GB.
-    #[arg(long, default_value = "2h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2h", value_parser = tidewire_node::parse_duration)]
     ttl: Duration,
     /// How long each comparison with empty pools lasts.
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = tidewire_node::parse_duration)]
     window: Duration,
     /// Another folder for the node that joins, which needs as much room again.
     #[arg(long, value_name = "FOLDER")]

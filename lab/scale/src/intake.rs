@@ -18,7 +18,7 @@ pub struct Options {
     /// How many go in one request. With 1 they are not sent as batches.
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..=1000))]
     batch: u64,
-    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "20s", value_parser = tidewire_node::parse_duration)]
     duration: Duration,
 }
 

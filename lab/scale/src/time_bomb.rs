@@ -27,7 +27,7 @@ const FUSE_MS: u64 = 25_000;
 #[derive(Args)]
 pub struct Options {
     /// How much time the attacker has prepared.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = tidewire_node::parse_duration)]
     duration: Duration,
     /// The share of the load that is dated up to two minutes ahead.
     #[arg(long, default_value_t = 0.0)]

@@ -18,6 +18,7 @@ use super::operator::Operator;
 use super::{Api, Query, Shared};
 use crate::driver::Request;
 use crate::limiter::{Client, Purpose};
+use crate::parse_duration;
 use crate::peering::TooMany;
 use crate::status::Ban;
 
@@ -122,7 +123,7 @@ pub(super) struct NewBan {
 ))]
 pub(super) async fn ban(_: Operator, State(api): Shared, Query(ban): Query<NewBan>) -> Result<StatusCode, Problem> {
     let target: BanTarget = ban.target.parse().map_err(Problem::invalid)?;
-    let parse = |text: String| humantime::parse_duration(&text).ok().filter(|it| !it.is_zero() && *it <= BAN_MAX);
+    let parse = |text: String| parse_duration(&text).ok().filter(|it| !it.is_zero() && *it <= BAN_MAX);
     let duration = ban.duration.map_or(Some(BAN_DEFAULT), parse);
     let duration = duration.ok_or_else(|| Problem::invalid("a duration is written like 90m or 7d, up to 99y"))?;
     api.peering.ban(target, api.clock.unix_ms() + duration.as_millis() as u64)?;

@@ -15,6 +15,7 @@ use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::{OpenApi, RefOr};
 
 use super::answer::Problem;
+use crate::parse_duration;
 
 /// Longer than most proxies let a request be silent.
 const WAIT_MAX: Duration = Duration::from_mins(5);
@@ -48,7 +49,7 @@ impl TryFrom<String> for Wait {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let time = humantime::parse_duration(&text).ok().filter(|time| *time <= WAIT_MAX);
+        let time = parse_duration(&text).ok().filter(|time| *time <= WAIT_MAX);
         time.map(Self).ok_or("it must be a time like 500ms or 10s, and at most 5m")
     }
 }

@@ -5,6 +5,7 @@ mod admin;
 mod ancestry;
 mod discovery;
 mod disk;
+mod extremes;
 mod feeds;
 mod harness;
 mod operating;

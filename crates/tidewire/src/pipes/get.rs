@@ -18,7 +18,7 @@ pub struct Flags {
     #[arg(value_name = "ID", required = io::stdin().is_terminal())]
     ids: Vec<TransactionId>,
     /// How long to wait for each that has not arrived, written like 30s
-    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = tidewire_node::parse_duration)]
     wait: Duration,
     #[command(flatten)]
     output: OutputFlags,

@@ -63,7 +63,7 @@ fn parse_start(text: &str) -> Result<Start> {
     let time = match (text.parse(), text.strip_suffix("ago")) {
         _ if text == "now" => return Ok(Start::Now),
         (Ok(time_ms), _) => return Ok(Start::At(time_ms)),
-        (_, Some(age)) => SystemTime::now().checked_sub(humantime::parse_duration(age)?).unwrap_or(UNIX_EPOCH),
+        (_, Some(age)) => SystemTime::now().checked_sub(tidewire_node::parse_duration(age)?).unwrap_or(UNIX_EPOCH),
         (_, None) => humantime::parse_rfc3339_weak(text)?,
     };
     Ok(Start::At(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))

@@ -71,6 +71,11 @@ fn values(flag: &Arg, value: &DeValue, folder: &Path) -> Result<Vec<OsString>> {
             DeValue::Boolean(truth) => truth.to_string(),
             other => bail!("expected one value, not this {}", other.type_str()),
         };
+        // Clap would cut it there, as it does a variable, and take parts that have not been checked.
+        ensure!(
+            !is_list(flag) || !text.contains(','),
+            "cannot be {text:?}: write several as an array, like [\"a\", \"b\"]"
+        );
         check(flag, &text).with_context(|| format!("cannot be {text:?}"))?;
         Ok(if is_path { folder.join(text).into() } else { text.into() })
     };

@@ -105,6 +105,17 @@ impl Node {
         kill_process(self.pid(), Signal::CONT).unwrap();
     }
 
+    /// Sends SIGHUP.
+    pub fn reload(&self) {
+        kill_process(self.pid(), Signal::HUP).unwrap();
+    }
+
+    /// Sends SIGTERM, and returns the exit status.
+    pub fn exit_status_when_told_to_stop(mut self) -> Option<i32> {
+        kill_process(self.pid(), Signal::TERM).unwrap();
+        self.process.take().unwrap().wait().unwrap().code()
+    }
+
     fn pid(&self) -> Pid {
         Pid::from_child(self.process.as_ref().unwrap())
     }
