@@ -1,0 +1,70 @@
+//! What one peer's orphans take, and whether they are getting anywhere.
+
+use std::collections::BTreeMap;
+use tidewire_transaction::Slice;
+
+use super::{PATIENCE, SHARE_MIN};
+use crate::{Instant, SliceRange};
+
+#[derive(Default)]
+pub(super) struct Account {
+    /// The memory that its orphans' bodies take.
+    pub held: usize,
+    pub stubs: usize,
+    pub slices: Tally,
+    /// The bytes from it that have been admitted, up to the greatest share.
+    pub earned: usize,
+    /// None of its orphans has had a later parent, since it last had none.
+    pub newest_awaited: Slice,
+    /// Since when it has been over its share, and no catch-up has been under way that could bring those parents.
+    stalled_since: Option<Instant>,
+    /// That has lasted for [`PATIENCE`].
+    pub is_given_up: bool,
+    /// The oldest slice in which a stub of its own has been forgotten, and how many it then had left.
+    pub forgotten: Option<(Slice, usize)>,
+}
+
+impl Account {
+    /// How far it is over its share.
+    pub fn excess(&self) -> isize {
+        self.held as isize - (SHARE_MIN + self.earned) as isize
+    }
+
+    /// What it has earned counts only while there is room, and its orphans are getting somewhere.
+    pub fn is_over(&self, is_crowded: bool) -> bool {
+        self.excess() > 0 || self.stubs > 0 || (is_crowded || self.is_given_up) && self.held > SHARE_MIN
+    }
+
+    pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
+        let is_coming = catching_up_at.is_some_and(|slice| slice <= self.newest_awaited);
+        let is_stalled = self.is_over(is_crowded) && !is_coming;
+        self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
+        self.is_given_up = self.stalled_since.is_some_and(|since| now - since >= PATIENCE);
+        self.forgotten.take_if(|&mut (_, left)| self.stubs <= left / 2);
+    }
+}
+
+/// How many bodies and stubs each slice has.
+#[derive(Default)]
+pub(super) struct Tally(BTreeMap<Slice, u64>);
+
+impl Tally {
+    pub fn add(&mut self, slice: Slice) {
+        *self.0.entry(slice).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, slice: Slice) {
+        match self.0.get_mut(&slice) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.0.remove(&slice),
+        }
+    }
+
+    pub fn first(&self) -> Option<Slice> {
+        self.0.keys().next().copied()
+    }
+
+    pub fn count(&self, range: SliceRange) -> u64 {
+        self.0.range(range.start..range.end.max(range.start)).map(|(_, count)| count).sum()
+    }
+}

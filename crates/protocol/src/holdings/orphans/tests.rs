@@ -1,0 +1,52 @@
+use super::*;
+
+const CHILD_SIZE: usize = 16 << 10;
+
+/// Adds a little less than so much, each child newer than those before.
+fn fill(orphans: &mut Orphans, link: u64, size: usize) {
+    let (parent, source) = (
+        TransactionId { created_ms: 640, hash: [0; 32] },
+        Source { link: LinkId(link), is_pulled: true, is_flooded: false, seen_index: None },
+    );
+    for _ in 0..size / CHILD_SIZE {
+        let created_ms = 640 + (orphans.children.iter().count() + orphans.dropped) as u64;
+        let child = Transaction::new(created_ms, &[parent], &[0; CHILD_SIZE - 512]).unwrap();
+        orphans.add(&child, parent, source, Instant::default());
+    }
+}
+
+#[test]
+fn a_share_grows_with_what_a_peer_has_delivered() {
+    let mut orphans = Orphans::default();
+    orphans.credit(LinkId(1), 4 * SHARE_MIN);
+    [1, 2].into_iter().for_each(|link| fill(&mut orphans, link, 2 * SHARE_MIN));
+    assert_eq!([1, 2].map(|link| orphans.limit_of(LinkId(link))), [None, Some(Slice(10))]);
+    [1, 2].into_iter().for_each(|link| orphans.link_down(LinkId(link)));
+    assert!(orphans.children.iter().all(|child| child.note.link == LinkId(1)) && orphans.size() > SHARE_MIN);
+}
+
+fn count_from(orphans: &Orphans, link: u64) -> usize {
+    orphans.children.iter().filter(|child| child.note.link == LinkId(link)).count()
+}
+
+#[test]
+fn at_the_limit_the_peer_with_the_most_pays_though_another_brings_the_last() {
+    let mut orphans = Orphans::default();
+    for (link, size) in [(1, SHARE_MAX), (2, SHARE_MAX), (3, SIZE_MAX / 8)] {
+        orphans.credit(LinkId(link), SHARE_MAX);
+        fill(&mut orphans, link, size);
+    }
+    assert!(orphans.size() <= SIZE_MAX);
+    assert_eq!(count_from(&orphans, 3), SIZE_MAX / 8 / CHILD_SIZE);
+}
+
+#[test]
+fn strangers_have_one_overdraft_between_them_and_push_out_nothing_that_was_earned() {
+    let mut orphans = Orphans::default();
+    orphans.credit(LinkId(0), SHARE_MAX);
+    fill(&mut orphans, 0, SHARE_MAX);
+    let earned = orphans.size();
+    (1..=3).for_each(|link| fill(&mut orphans, link, SIZE_MAX));
+    assert!(orphans.size() - earned <= OVERDRAFT_MAX + 3 * SHARE_MIN, "{} B", orphans.size());
+    assert_eq!(count_from(&orphans, 0), SHARE_MAX / CHILD_SIZE);
+}
