@@ -18,6 +18,7 @@ use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
+use crate::quarantine::Salvage;
 use crate::segment::Segment;
 
 pub(crate) struct Catalog {
@@ -27,6 +28,8 @@ pub(crate) struct Catalog {
     filters: Filters,
     /// Under this lock, so that nobody sees damage without its gap.
     pub ancestry: Ancestry,
+    pub salvage: Salvage,
+    quarantined_bytes: u64,
     /// The first slice that is not hidden.
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
@@ -94,6 +97,8 @@ impl Catalog {
             locators: Locators::default(),
             filters: Filters::default(),
             ancestry: Ancestry::default(),
+            salvage: Salvage::default(),
+            quarantined_bytes: 0,
             floor,
             kept_from: Slice(0),
             writing: 0,
@@ -229,6 +234,21 @@ impl Catalog {
 
     pub fn has_damaged_segment(&self) -> bool {
         self.segments.values().any(|filed| filed.damaged)
+    }
+
+    /// Whether what the pool holds is about to change, for worse or for better.
+    pub fn is_mending(&self) -> bool {
+        self.has_damaged_segment() || self.salvage.is_under_way
+    }
+
+    pub fn set_quarantined_bytes(&mut self, bytes: u64) {
+        self.stats.disk_bytes += bytes;
+        self.stats.disk_bytes -= std::mem::replace(&mut self.quarantined_bytes, bytes);
+    }
+
+    /// Has the owner told of a slice that has gained something by salvage, as it is of a loss.
+    pub fn note_salvaged(&mut self, slice: Slice) {
+        self.damaged_slices.insert(slice);
     }
 
     pub fn take_damaged_slices(&mut self) -> Vec<Slice> {

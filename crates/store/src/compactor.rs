@@ -14,6 +14,7 @@ use crate::catalog::{Catalog, Filed};
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
+use crate::quarantine::Quarantine;
 use crate::record::Scanner;
 use crate::rows::Rows;
 use crate::scrub::Scrub;
@@ -41,6 +42,8 @@ pub(crate) struct Compactor {
     /// Locked for the length of a job, since the owner may lend a hand.
     folder: Mutex<Arc<Folder>>,
     ancestry_check: Mutex<AncestryCheck>,
+    /// Locked after the folder.
+    quarantine: Mutex<Quarantine>,
     /// How long a pass of the scrub is to take, once the owner has said.
     pub scrub_period: OnceLock<Duration>,
 }
@@ -55,8 +58,26 @@ enum Job {
 #[derive(Clone, Copy)]
 pub(crate) enum BadSectors {
     WaitFor,
-    /// Provided that the rest of the disk works.
+    /// Provided that the rest of the disk works. Its file is kept in quarantine.
     GiveUp,
+    /// The same, for the one segment that has been waited for long enough.
+    GiveUpIn(u64),
+}
+
+/// A job that failed.
+pub(crate) struct Stall {
+    segment: u64,
+    pub error: DiskError,
+}
+
+impl BadSectors {
+    fn may_give_up_in(self, segment: &Segment) -> bool {
+        match self {
+            Self::WaitFor => false,
+            Self::GiveUp => true,
+            Self::GiveUpIn(number) => number == segment.number(),
+        }
+    }
 }
 
 impl Compactor {
@@ -65,27 +86,31 @@ impl Compactor {
             shared,
             folder: folder.into(),
             ancestry_check: AncestryCheck::new().into(),
+            quarantine: Mutex::default(),
             scrub_period: OnceLock::new(),
         }
     }
 
     pub fn run(&self) {
-        let (mut stalled_since, mut files_checked_at) = (None::<Instant>, Instant::now());
+        let (mut stalled_on, mut files_checked_at) = (None::<(u64, Instant)>, Instant::now());
         let mut scrub = Scrub::new();
         while !self.shared.is_closing() {
             if files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
                 files_checked_at = Instant::now();
             }
-            let outcome = self.work(match stalled_since {
-                Some(since) if since.elapsed() >= Unreadable::TIMEOUT => BadSectors::GiveUp,
+            let outcome = self.work(match stalled_on {
+                Some((segment, since)) if since.elapsed() >= Unreadable::TIMEOUT => BadSectors::GiveUpIn(segment),
                 _ => BadSectors::WaitFor,
             });
-            if let (Err(error @ DiskError::Stalled(_)), None) = (&outcome, stalled_since) {
+            if let (Err(Stall { error: error @ DiskError::Stalled(_), .. }), None) = (&outcome, stalled_on) {
                 tracing::warn!("cannot finish a segment for now: {error}");
             }
             let stalled = outcome.is_err();
-            stalled_since = stalled.then(|| stalled_since.unwrap_or_else(Instant::now));
+            stalled_on = outcome.err().map(|Stall { segment, .. }| {
+                stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
+            });
+            self.salvage();
             self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period));
             if self.check_ancestry(TICK) {
                 continue;
@@ -120,6 +145,32 @@ impl Compactor {
                 self.shared.report_damage(&segment);
             }
         }
+        self.quarantine_returned_files(&folder);
+        let mut quarantine = self.quarantine.lock().expect(POISONED);
+        quarantine.retry();
+        // If this fails, the next check will do it.
+        let _ = quarantine.list(&folder, &self.shared);
+    }
+
+    /// Takes in the files that the folder has in quarantine.
+    pub fn list_quarantine(&self, folder: &Folder) -> std::io::Result<()> {
+        self.quarantine.lock().expect(POISONED).list(folder, &self.shared)
+    }
+
+    /// Finds more for the owner to salvage. Returns whether there will be more to do once it has.
+    pub fn salvage(&self) -> bool {
+        let folder = self.folder.lock().expect(POISONED);
+        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared)
+    }
+
+    fn quarantine_returned_files(&self, folder: &Folder) {
+        for number in folder.segments().unwrap_or_default() {
+            // The owner lists a segment before the writer makes its file.
+            let has_returned = self.shared.catalog().segment(number).is_none();
+            if has_returned && let Err(error) = folder.quarantine(number) {
+                self.shared.note_failure(error);
+            }
+        }
     }
 
     /// Goes on with the check that follows damage, for about so long. Returns whether it could go on at once.
@@ -140,21 +191,18 @@ impl Compactor {
     }
 
     /// Does jobs until there are none, or one fails.
-    pub fn work(&self, bad_sectors: BadSectors) -> Result<(), DiskError> {
+    pub fn work(&self, bad_sectors: BadSectors) -> Result<(), Stall> {
         let folder = self.folder.lock().expect(POISONED);
         while !self.shared.is_closing() {
-            self.shared.tail().failure().map_or(Ok(()), Err)?;
+            self.shared.tail().failure().map_or(Ok(()), |error| Err(Stall { segment: 0, error }))?;
             self.retry_failed_reads();
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 Job::Seal => self.seal(&segment),
-                Job::Rewrite => self.rewrite(&folder, &segment, bad_sectors),
+                Job::Rewrite => self.rewrite(&folder, &segment, bad_sectors.may_give_up_in(&segment)),
             };
-            if let Err(failure @ DiskError::Failed(_)) = &outcome {
-                self.shared.report_trouble(Some(failure.clone()));
-            }
-            outcome?;
+            outcome.map_err(|error| Stall { segment: segment.number(), error: self.shared.note_failure(error) })?;
         }
         Ok(())
     }
@@ -191,19 +239,19 @@ impl Compactor {
         Ok(())
     }
 
-    fn rewrite(&self, folder: &Folder, segment: &Segment, bad_sectors: BadSectors) -> Result<(), DiskError> {
+    fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
         let draft = folder.create_draft().map_err(DiskError::stalled)?;
         let mut unreadable = Unreadable::default();
-        let mut records = match bad_sectors {
-            BadSectors::WaitFor => segment.scan(0..u32::MAX),
-            BadSectors::GiveUp => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
+        let mut records = match may_give_up {
+            false => segment.scan(0..u32::MAX),
+            true => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
         };
         let kept_from = self.shared.catalog().kept_from();
         let needs_repair = || self.shared.catalog().needs_repair(segment.number());
         let is_mending = needs_repair();
         let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
         let has_skipped = records.take_skipped() > 0;
-        if is_mending && written.is_ok() && !has_skipped && matches!(bad_sectors, BadSectors::WaitFor) {
+        if is_mending && written.is_ok() && !has_skipped && !may_give_up {
             // The disk may have come back just after the read was last tried.
             self.retry_failed_reads();
             if !needs_repair() {
@@ -217,6 +265,11 @@ impl Compactor {
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
             has_gap.then(|| folder.record_gap(segment.number())).transpose()?;
             folder.set_count(segment.number(), Some(rows.count())).map_err(DiskError::stalled)?;
+            if !unreadable.is_empty() {
+                tracing::error!(segment = segment.number(), "sectors cannot be read; keeping their file in quarantine");
+                folder.quarantine(segment.number())?;
+                self.list_quarantine(folder).map_err(DiskError::stalled)?;
+            }
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
             Ok((table, listings))
         });

@@ -36,6 +36,8 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes its bytes and length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Asks the system to drop what is synced of it from its cache, so that the next read goes to the device.
+    fn uncache(&self) {}
 }
 
 /// A real folder, locked against other processes for as long as this exists.
@@ -107,5 +109,11 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self) {
+        // It is only advice, which some file systems do not take.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -23,6 +23,7 @@ const DRAFT: &str = "draft";
 const SEGMENT_SUFFIX: &str = ".segment";
 /// An empty file that says that a segment has lost records.
 const GAP_SUFFIX: &str = ".gap";
+const QUARANTINE_SUFFIX: &str = ".quarantined";
 
 /// Two random numbers that a pool keeps for life.
 #[derive(Debug, Clone, Copy)]
@@ -83,7 +84,7 @@ impl Folder {
     /// Reads around bad sectors in the watermark, and gives its file for confirming them.
     pub fn manifest(&self, unreadable: &mut Unreadable) -> io::Result<(Manifest, &dyn File)> {
         let watermark = read_watermark(&*self.watermark, self.identity, unreadable);
-        let roll = manifest::read_roll(&*self.roll_file, self.checksum(0)).unwrap_or_default();
+        let roll = manifest::read_roll(&*self.roll_file, self.checksum(0));
         Ok((Manifest::read(&*self.disk, segments(&*self.disk)?, roll, watermark)?, &*self.watermark))
     }
 
@@ -128,15 +129,40 @@ impl Folder {
         self.disk.open(&segment_name(number))
     }
 
+    /// The numbers of all segments that have a file, oldest first.
+    pub fn segments(&self) -> io::Result<Vec<u64>> {
+        segments(&*self.disk)
+    }
+
     pub fn create_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
         self.disk.create(&segment_name(number))
     }
 
     pub fn remove_segment(&self, number: u64) -> io::Result<()> {
-        self.disk.remove(&segment_name(number)).or_else(|error| match error.kind() {
-            io::ErrorKind::NotFound => Ok(()),
-            _ => Err(error),
-        })
+        unless_gone(self.disk.remove(&segment_name(number)))
+    }
+
+    /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
+    pub fn quarantine(&self, number: u64) -> Result<(), DiskError> {
+        let name = format!("{number:012}-{:08x}{QUARANTINE_SUFFIX}", rand::random::<u32>());
+        unless_gone(self.disk.rename(&segment_name(number), &name)).map_err(DiskError::stalled)?;
+        self.sync().map_err(DiskError::failed)
+    }
+
+    /// The files in quarantine, oldest first: the number of the segment that each was, and its name.
+    pub fn quarantined(&self) -> io::Result<Vec<(u64, String)>> {
+        let number = |name: &str| number_before("", name.strip_suffix(QUARANTINE_SUFFIX)?.split_once('-')?.0);
+        let mut files: Vec<_> = self.disk.list()?.into_iter().filter_map(|name| Some((number(&name)?, name))).collect();
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    pub fn open_quarantined(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open(name)
+    }
+
+    pub fn remove_quarantined(&self, name: &str) -> io::Result<()> {
+        unless_gone(self.disk.remove(name))
     }
 
     pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {
@@ -170,7 +196,12 @@ pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError
     let watermark = disk.open(WATERMARK).ok();
     let watermark = watermark.and_then(|file| read_watermark(&*file, identity, &mut Unreadable::default()));
     let roll = disk.open(ROLL).ok().and_then(|file| manifest::read_roll(&*file, Checksum::new(identity.secret, 0)));
-    Ok((identity, Manifest::read(disk, segments(disk)?, roll.unwrap_or_default(), watermark)?))
+    Ok((identity, Manifest::read(disk, segments(disk)?, roll, watermark)?))
+}
+
+/// A file that somebody else has removed is no obstacle.
+fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// The numbers of all segments, oldest first.

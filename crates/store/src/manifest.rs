@@ -37,8 +37,8 @@ pub(crate) struct Manifest {
     /// Those that have a file, oldest first.
     pub present: Vec<u64>,
     counts: BTreeMap<u64, u32>,
-    roll: BTreeSet<u64>,
-    /// `None` if it is damaged.
+    /// This and the next are `None` if they are damaged.
+    roll: Option<BTreeSet<u64>>,
     watermark: Option<Watermark>,
 }
 
@@ -46,7 +46,7 @@ impl Manifest {
     pub fn read(
         disk: &dyn Disk,
         present: Vec<u64>,
-        roll: BTreeSet<u64>,
+        roll: Option<BTreeSet<u64>>,
         watermark: Option<Watermark>,
     ) -> io::Result<Self> {
         let mut entries = list(disk)?;
@@ -73,6 +73,18 @@ impl Manifest {
         self.watermark.is_some() && self.synced(segment).is_some_and(|synced| offset > synced)
     }
 
+    /// Whether a segment that has a file was struck out, as missing or as dead. Streams may have passed its place.
+    ///
+    /// Each is entered before the next one's file is made, so only the newest can have yet to be.
+    pub fn was_struck(&self, segment: u64) -> bool {
+        let is_entered = match &self.roll {
+            Some(roll) => roll.contains(&segment),
+            // The first releases kept no manifest.
+            None => self.counts.is_empty() || self.counts.contains_key(&segment),
+        };
+        !is_entered && self.present.last() > Some(&segment)
+    }
+
     /// The segments that should have a file and have none, each with what that has cost if that is known.
     pub fn missing(&self) -> BTreeMap<u64, Option<Flaw>> {
         let is_absent = |segment: &u64| self.present.binary_search(segment).is_err();
@@ -81,7 +93,7 @@ impl Manifest {
         let unfinished = unfinished.map(|watermark| (watermark.segment, Flaw::LostBytes(watermark.offset.into())));
         let finished = self.counts.iter().filter(|(segment, _)| is_absent(segment));
         let finished = finished.map(|(&segment, &count)| (segment, Flaw::LostTransactions(count.into())));
-        let enrolled = self.roll.iter().copied().filter(is_absent).map(|segment| (segment, None));
+        let enrolled = self.roll.iter().flatten().copied().filter(is_absent).map(|segment| (segment, None));
         enrolled.chain(unfinished.into_iter().chain(finished).map(|(segment, loss)| (segment, Some(loss)))).collect()
     }
 }

@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 use std::slice::from_ref;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak, mpsc};
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
@@ -14,7 +14,7 @@ use crate::catalog::{Catalog, Shortcut};
 use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::filters::Filter;
-use crate::folder::Identity;
+use crate::folder::{Folder, Identity};
 use crate::index::Place;
 use crate::locator::Locator;
 use crate::record::{Checksum, Position};
@@ -33,6 +33,8 @@ const READ_WHOLE_MAX: u64 = 32_768;
 pub(crate) struct Shared {
     pub config: Config,
     identity: Identity,
+    /// A reader that outlives the store must not keep the folder locked.
+    pub folder: Weak<Folder>,
     pub runs: Runs,
     catalog: Mutex<Catalog>,
     tail: Mutex<Tail>,
@@ -46,10 +48,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: Config, identity: Identity, runs: Runs, catalog: Catalog, active: u64) -> Self {
+    pub fn new(config: Config, folder: &Arc<Folder>, runs: Runs, catalog: Catalog, active: u64) -> Self {
         Self {
             config,
-            identity,
+            identity: folder.identity(),
+            folder: Arc::downgrade(folder),
             runs,
             catalog: catalog.into(),
             tail: Tail::new(active).into(),
@@ -189,6 +192,17 @@ impl Shared {
         }
     }
 
+    /// Whether a position is synced. If not, it sees to it that it will be.
+    pub fn hasten_sync_of(&self, position: Position) -> bool {
+        let tail = self.tail();
+        let (is_synced, is_asked_for) = (tail.is_synced(position), tail.waiters() > 0);
+        drop(tail);
+        if !is_synced && !is_asked_for {
+            self.when_synced(Box::new(drop));
+        }
+        is_synced
+    }
+
     /// Waits until the writer has caught up and synced, even if its last attempt stalled.
     pub fn flush(&self) -> Result<(), DiskError> {
         let (sender, receiver) = mpsc::channel();
@@ -205,6 +219,14 @@ impl Shared {
             None if changed => tracing::info!("the disk takes writes again"),
             _ => {}
         }
+    }
+
+    /// Stops the store if this was a failed sync, and hands it back.
+    pub fn note_failure(&self, error: DiskError) -> DiskError {
+        if let DiskError::Failed(_) = error {
+            self.report_trouble(Some(error.clone()));
+        }
+        error
     }
 
     pub fn report_damage(&self, segment: &Segment) {

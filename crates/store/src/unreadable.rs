@@ -2,12 +2,14 @@
 //!
 //! A failed checksum proves that a record is gone. A failed read proves nothing: the cable may be back in a second. So
 //! it ends a question with a [`ReadError`], and nothing is concluded or cached. Only to repair a file is it worth
-//! reading around what does not answer, and whoever does must [confirm](Unreadable::confirm) that it never will before
-//! doing anything that cannot be undone.
+//! reading around what does not answer, and whoever does must [confirm](Unreadable::confirm) that the rest of the disk
+//! works. Even that does not prove the sectors lost, so the file is then kept in [quarantine](crate::quarantine).
 
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
+
+use rand::seq::IndexedRandom;
 
 use crate::{File, ReadError};
 
@@ -62,13 +64,27 @@ impl Unreadable {
 
     /// Succeeds if every sector still fails, each between two good reads of a `reference` that has just been synced.
     pub fn confirm(&self, file: &dyn File, reference: &dyn File) -> io::Result<()> {
+        let read_reference = || {
+            // A read from the system's cache would say nothing of the device.
+            reference.uncache();
+            reference.read(0, &mut [0])
+        };
         for sector in &self.0 {
-            reference.read(0, &mut [0])?;
-            if read_into(file, sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok() {
+            read_reference()?;
+            if is_readable(file, sector) {
                 return Err(io::Error::other("reads from the disk fail now and then"));
             }
-            reference.read(0, &mut [0])?;
+            read_reference()?;
         }
         Ok(())
     }
+
+    /// Whether one of the sectors, drawn at random, can be read after all. A bad one may take seconds to fail.
+    pub fn has_come_back(&self, file: &dyn File) -> bool {
+        self.0.choose(&mut rand::rng()).is_some_and(|sector| is_readable(file, sector))
+    }
+}
+
+fn is_readable(file: &dyn File, sector: &Range<u64>) -> bool {
+    read_into(file, sector.start, &mut [0; SECTOR][..(sector.end - sector.start) as usize]).is_ok()
 }

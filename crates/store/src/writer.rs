@@ -2,6 +2,7 @@
 //!
 //! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -95,10 +96,19 @@ impl Writer {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
+            self.check_name();
             self.synced = self.written;
             self.shared.tail().mark_written_as_synced();
         }
         Ok(())
+    }
+
+    /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
+    fn check_name(&self) {
+        let size = self.folder.open_segment(self.segment.number()).and_then(|file| file.size());
+        if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| size < self.written.into()) {
+            self.shared.report_damage(&self.segment);
+        }
     }
 
     fn next_segment(&mut self) -> Result<(), DiskError> {

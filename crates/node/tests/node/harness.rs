@@ -278,4 +278,8 @@ impl File for Faulty<Arc<dyn File>> {
         let health = *self.1.changed.wait_timeout_while(self.1.disk.lock().unwrap(), DEADLINE, hangs).unwrap().0;
         if health == Health::SyncsFail { Err(io::Error::other("the platter fell off")) } else { self.0.sync() }
     }
+
+    fn uncache(&self) {
+        self.0.uncache();
+    }
 }

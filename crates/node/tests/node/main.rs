@@ -3,6 +3,7 @@
 mod absence;
 mod admin;
 mod ancestry;
+mod confirming;
 mod discovery;
 mod disk;
 mod extremes;

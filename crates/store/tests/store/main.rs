@@ -10,6 +10,7 @@ mod forgery;
 mod memory;
 mod model;
 mod power;
+mod quarantine;
 mod real;
 mod room;
 mod scattered;

@@ -73,6 +73,10 @@ pub struct Faults {
     pub unreadable: Option<(usize, Range<usize>)>,
     /// So many reads succeed, and then so many fail, whatever they are for.
     pub read_outage: (usize, usize),
+    /// The device fails all reads but takes writes. What was written or read since it was last uncached is still served.
+    pub device_fails_reads: bool,
+    /// Files that cannot be read at all, under any name, while the rest of the disk works.
+    pub unreadable_files: BTreeSet<usize>,
     /// Every change waits.
     pub frozen: bool,
 }
@@ -84,6 +88,8 @@ struct State {
     faults: Faults,
     size_peak: usize,
     reads: usize,
+    /// The files that the system's cache holds.
+    in_cache: BTreeSet<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -122,6 +128,12 @@ impl SimulatedDisk {
     pub fn change_faults(&self, change: impl FnOnce(&mut Faults)) {
         change(&mut self.state().faults);
         self.0.1.notify_all();
+    }
+
+    /// Empties the system's cache of all that is synced.
+    pub fn drop_caches(&self) {
+        let State { image, in_cache, .. } = &mut *self.state();
+        in_cache.retain(|&inode| !image.inodes[inode].dirty_sectors.is_empty());
     }
 
     pub fn sync_has_failed(&self) -> bool {
@@ -256,6 +268,11 @@ impl File for SimulatedFile {
         let (mut state, wanted) = (self.disk.state(), offset as usize..offset as usize + buffer.len());
         state.reads += 1;
         state.faults.attempt_read()?;
+        let is_cold = state.faults.device_fails_reads && !state.in_cache.contains(&self.inode);
+        if is_cold || state.faults.unreadable_files.contains(&self.inode) {
+            return Err(io::Error::other("input/output error"));
+        }
+        state.in_cache.insert(self.inode);
         if let Some((inode, bad)) = &state.faults.unreadable
             && (*inode == self.inode && bad.start < wanted.end && wanted.start < bad.end)
         {
@@ -266,6 +283,7 @@ impl File for SimulatedFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.state().in_cache.insert(self.inode);
         self.disk.change(|image, faults| {
             let free = faults.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(image.size()));
             let (inode, start) = (Arc::make_mut(&mut image.inodes[self.inode]), offset as usize);
@@ -292,5 +310,12 @@ impl File for SimulatedFile {
             inode.dirty_sectors.clear();
             outcome
         })
+    }
+
+    fn uncache(&self) {
+        let mut state = self.disk.state();
+        if state.image.inodes[self.inode].dirty_sectors.is_empty() {
+            state.in_cache.remove(&self.inode);
+        }
     }
 }

@@ -144,3 +144,31 @@ fn a_running_store_mends_a_sealed_file_that_loses_its_last_byte() {
     store.tidy().unwrap();
     assert_eq!((findings(&disk), store.reader().stats().damage_found), ((100, vec![]), 1));
 }
+
+#[test]
+fn an_empty_segment_that_is_removed_is_mended_before_anything_is_written_to_it() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    disk.remove(&disk.segments()[0]).unwrap();
+    store.tidy().unwrap();
+    store.expire_before(floor_at(START_MS));
+    store.tidy().unwrap();
+    assert!(!store.is_mending());
+    let held = fill(&mut store, START_MS, 1, 200);
+    sync(&store).unwrap();
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+}
+
+#[test]
+fn what_is_synced_to_a_file_that_has_lost_its_name_is_not_on_the_disk_until_it_is_written_again() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let (reader, soundness) = (store.reader(), store.reader().soundness());
+    disk.remove(&disk.segments()[0]).unwrap();
+    let ids = [*fill(&mut store, START_MS, 1, 200)[0].id()];
+    sync(&store).unwrap();
+    assert!(soundness.is_some() && reader.soundness().is_none() && reader.read_back(&ids) == [false]);
+    store.expire_before(floor_at(START_MS));
+    store.tidy().unwrap();
+    assert!(reader.soundness().is_some_and(|now| Some(now) != soundness) && reader.read_back(&ids) == [true]);
+}

@@ -174,6 +174,10 @@ impl File for FaultyFile {
         *synced = Synced { size: self.real.size()?, sectors: BTreeMap::new() };
         if fails { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
+
+    fn uncache(&self) {
+        self.real.uncache();
+    }
 }
 
 impl Synced {

@@ -1,0 +1,53 @@
+//! Whether a transaction is on the disk now, which is what an OK says.
+//!
+//! That it was inserted and synced is not enough: damage may have taken it since, or its file may have lost its name.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use tidewire_transaction::TransactionId;
+
+use crate::segment::Segment;
+use crate::shared::Shared;
+
+/// A time in which a store knows of no damage, and has no failing reads. While it lasts, nothing leaves the pool but by
+/// expiry, so whatever was inserted and synced within it needs no [reading back](crate::Reader::read_back).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Soundness {
+    damage_found: u64,
+}
+
+impl Shared {
+    pub fn soundness(&self) -> Option<Soundness> {
+        let catalog = self.catalog();
+        let is_sound = catalog.is_readable() && !catalog.has_damaged_segment();
+        is_sound.then(|| Soundness { damage_found: catalog.stats().damage_found })
+    }
+
+    /// For each, whether it is held and synced, and lies intact in a file that the next run would find.
+    pub fn read_back(&self, ids: &[TransactionId]) -> Vec<bool> {
+        let mut sizes = BTreeMap::new();
+        let is_durable = |id| {
+            let Ok(Some((segment, place))) = self.find(id) else { return false };
+            let is_synced = self.tail().is_synced(segment.position(place));
+            is_synced
+                && matches!(self.read(&segment, id, place), Ok(Some(_)))
+                && *sizes.entry(segment.number()).or_insert_with(|| self.size_in_folder(&segment)) >= place.end().into()
+        };
+        ids.iter().map(is_durable).collect()
+    }
+
+    /// The size of the file that has a segment's name, which need not be the one that is open.
+    fn size_in_folder(&self, segment: &Segment) -> u64 {
+        let Some(folder) = self.folder.upgrade() else { return 0 };
+        match folder.open_segment(segment.number()).and_then(|file| file.size()) {
+            Ok(size) => size,
+            Err(error) => {
+                if error.kind() == ErrorKind::NotFound {
+                    self.report_damage(segment);
+                }
+                0
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Files that may hold the only copy of a transaction, but can have no place in the log.
+//!
+//! There are two kinds. One is the original of a segment that had to do without sectors that could not be read, since no
+//! test tells a sector that is lost from one that will be back in an hour. The other is a segment's file that was missing
+//! and has come back, after streams have passed its place.
+//!
+//! The compactor reads through each, and has the owner *salvage* what the pool lacks by appending it to the log. A file is
+//! removed only once all of it has been read and is on the disk elsewhere, or has expired.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewire_transaction::{Slice, TransactionId};
+
+use crate::File;
+use crate::folder::Folder;
+use crate::record::{Checksum, Position, Record, Scanner};
+use crate::shared::Shared;
+use crate::unreadable::Unreadable;
+
+/// The most that is read at a time, and so that waits for the owner in memory, give or take a record.
+const STEP_BYTES: u32 = 4 << 20;
+
+#[derive(Default)]
+pub(crate) struct Quarantine {
+    files: Vec<Quarantined>,
+}
+
+struct Quarantined {
+    name: String,
+    file: Arc<dyn File>,
+    checksum: Checksum,
+    size: u32,
+    /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
+    end: Option<Slice>,
+    pass: Pass,
+}
+
+/// One reading of a file.
+#[derive(Default)]
+struct Pass {
+    offset: u32,
+    is_over: bool,
+    /// What the last step gave to the owner.
+    offered: Vec<TransactionId>,
+    /// Whether something that was offered has not reached the disk.
+    has_failed: bool,
+    unreadable: Unreadable,
+    /// The newest slice that it passed over as hidden, which the pool may or may not hold.
+    last_hidden: Option<Slice>,
+}
+
+/// What passes from the compactor to the owner.
+#[derive(Default)]
+pub(crate) struct Salvage {
+    pub records: Vec<Record>,
+    /// The last position that the owner has given to one.
+    pub last: Option<Position>,
+    /// Whether a file is being read, so that the pool may lack what it holds.
+    pub is_under_way: bool,
+}
+
+impl Quarantine {
+    /// Takes in the files that have been put in quarantine since the last call.
+    pub fn list(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
+        let listed = folder.quarantined()?;
+        self.files.retain(|file| listed.iter().any(|(_, name)| *name == file.name));
+        for (number, name) in listed {
+            if self.files.iter().all(|file| file.name != name) {
+                let (file, checksum) = (folder.open_quarantined(&name)?, folder.checksum(number));
+                let size = file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32;
+                self.files.push(Quarantined { name, file, checksum, size, end: None, pass: Pass::default() });
+            }
+        }
+        self.report(shared);
+        Ok(())
+    }
+
+    /// Begins to read anew each file that may now yield more.
+    pub fn retry(&mut self) {
+        for Quarantined { file, pass, .. } in self.files.iter_mut().filter(|file| file.pass.is_over) {
+            if pass.has_failed || pass.unreadable.has_come_back(&**file) {
+                *pass = Pass::default();
+            }
+        }
+    }
+
+    /// Reads on until the owner has something to salvage. Returns whether there is more to do once it has.
+    pub fn advance(&mut self, folder: &Folder, shared: &Shared) -> bool {
+        loop {
+            self.files.retain_mut(|file| !(file.is_spent(shared) && file.remove(folder, shared).is_ok()));
+            let is_under_way = self.report(shared);
+            let next = self.files.iter_mut().find(|file| !file.pass.is_over);
+            match next {
+                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared),
+                _ => return is_under_way,
+            }
+        }
+    }
+
+    /// Returns whether a file is being read.
+    fn report(&self, shared: &Shared) -> bool {
+        let mut catalog = shared.catalog();
+        catalog.set_quarantined_bytes(self.files.iter().map(|file| u64::from(file.size)).sum());
+        catalog.salvage.is_under_way = self.files.iter().any(|file| !file.pass.is_over);
+        catalog.salvage.is_under_way
+    }
+}
+
+/// Whether all that the owner was offered is synced, or was not taken.
+fn has_owner_finished(shared: &Shared) -> bool {
+    let catalog = shared.catalog();
+    let (is_taken, last) = (catalog.salvage.records.is_empty(), catalog.salvage.last);
+    drop(catalog);
+    is_taken && last.is_none_or(|last| shared.hasten_sync_of(last))
+}
+
+impl Quarantined {
+    fn step(&mut self, shared: &Shared) {
+        let (pass, floor) = (&mut self.pass, shared.catalog().floor());
+        pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
+        if pass.offset >= self.size {
+            pass.is_over = true;
+            return;
+        }
+        let (mut records, step_end) = (Vec::new(), pass.offset + STEP_BYTES);
+        let scanner = Scanner::new(&*self.file, self.checksum, pass.offset..self.size);
+        let mut scanner = scanner.reading_around(&mut pass.unreadable);
+        while scanner.offset() < step_end
+            && let Some((_, record)) = scanner.next()
+        {
+            match record.transaction.id().slice() {
+                slice if slice < floor => pass.last_hidden = pass.last_hidden.max(Some(slice)),
+                _ => records.push(record),
+            }
+        }
+        pass.offset = scanner.offset();
+
+        let ids = |records: &[Record]| records.iter().map(|record| *record.transaction.id()).collect::<Vec<_>>();
+        let mut is_held = shared.read_back(&ids(&records)).into_iter();
+        records.retain(|_| is_held.next() == Some(false));
+        pass.offered = ids(&records);
+        shared.catalog().salvage.records = records;
+    }
+
+    /// Whether it can hold nothing that the pool lacks. Begins anew if the clock has been put back to show more.
+    fn is_spent(&mut self, shared: &Shared) -> bool {
+        let catalog = shared.catalog();
+        let (kept_from, pass) = (catalog.kept_from(), &mut self.pass);
+        if kept_from > Slice(0) {
+            // The present is a lifetime after the floor, and no node takes a stamp that is another ahead of that.
+            let lifetime = shared.config.lifetime.span_ms().div_ceil(Slice::MS);
+            self.end.get_or_insert(Slice(catalog.end().0.max(catalog.floor().0 + lifetime) + lifetime));
+        }
+        if pass.is_over && pass.last_hidden >= Some(catalog.floor()) {
+            *pass = Pass::default();
+        }
+        let is_salvaged = !pass.has_failed && pass.unreadable.is_empty() && pass.last_hidden < Some(kept_from);
+        pass.is_over && (is_salvaged || self.end.is_some_and(|end| end <= kept_from))
+    }
+
+    fn remove(&self, folder: &Folder, shared: &Shared) -> io::Result<()> {
+        // Until now the file itself has told the next run to check the order of what was salvaged.
+        let gaps = shared.catalog().ancestry.gaps();
+        for segment in gaps {
+            folder.record_gap(segment).map_err(|error| io::Error::other(shared.note_failure(error)))?;
+        }
+        folder.remove_quarantined(&self.name)?;
+        tracing::info!(file = self.name, "removed a file from quarantine, since it holds nothing that the pool lacks");
+        Ok(())
+    }
+}
