@@ -38,7 +38,7 @@ fn get(flags: Flags) -> Result<Outcome> {
     let piped = flags.ids.is_empty().then(|| lines(io::stdin().lock()).zip(1..).map(parse));
     let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
     for id in flags.ids.into_iter().map(Ok).chain(piped.into_iter().flatten()) {
-        let id = id?;
+        let Ok(id) = id.inspect_err(|error| outcome = Outcome::report(error)) else { continue };
         match runtime.block_on(network.wait_for(&id, flags.wait))? {
             Some(transaction) => flags.output.write(&mut output, &transaction, || json!({}))?,
             None => outcome = Outcome::report(&anyhow!("{id} is not held: it has not arrived, or has expired")),

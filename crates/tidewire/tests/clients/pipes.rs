@@ -143,3 +143,36 @@ fn a_payee_waits_for_a_payment_and_a_payer_learns_whether_it_has_left() {
     );
     assert_eq!(succeed(&alone, &script), format!("coffee{id}"));
 }
+
+#[test]
+fn a_line_that_is_too_long_costs_only_itself() {
+    let (node, long) = (Node::start(""), "head -c 300000 /dev/zero | tr '\\0' x; echo");
+    let (status, output, errors) =
+        shell(&node.api(), &format!("(echo 1; {long}; seq 3 100) | tidewire submit -f lines"));
+    let refused: Vec<_> = output.lines().map(|answer| answer == "-").collect();
+    assert_eq!((status, refused), (1, (1..=100).map(|number| number == 2).collect()), "{errors}");
+
+    let last = output.lines().last().unwrap();
+    let (status, output, _) = shell(&node.api(), &format!("({long}; echo -; echo {last}) | tidewire get"));
+    assert_eq!((status, output.as_str()), (1, "100"));
+}
+
+/// On one core, a submission can fail before the thread that started it has run again.
+#[test]
+fn a_submission_that_fails_at_once_is_never_taken_for_done() {
+    let script = r#"
+        echo payment >payment
+        taskset -pc "$(taskset -pc $$ | grep -o '[0-9]*$')" $$ >/dev/null
+        for ((SECONDS = 0; SECONDS < 10;)); do
+            tidewire submit payment --patience 0s 2>/dev/null && status=0 || status=$?
+            [ $status = 3 ]
+        done"#;
+    succeed(&Node::absent(""), script);
+}
+
+#[test]
+fn giving_up_does_not_wait_for_more_input() {
+    let script = "mkfifo input; exec 3<>input; echo payment >&3; tidewire submit -f lines --patience 0s <input";
+    let (status, output, errors) = shell(&Node::absent("").api(), script);
+    assert_eq!((status, output.as_str()), (3, "-\n"), "{errors}");
+}

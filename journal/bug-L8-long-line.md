@@ -1,0 +1,9 @@
+# L8: `submit` dropped its input after an overlong line
+
+- **State:** fixed.
+- **How it showed:** 2 answers to 100 lines, with the status and message of any one bad line.
+- **Cause:** Every error of the reader ended the input, since the rest of a long line would have passed for the next.
+- **Fix:** The rest of such a line is skipped. Only a failure to read ends the input, and its message says so. `get` too goes
+  on after a bad line.
+- **Test:** `a_line_that_is_too_long_costs_only_itself`.
+- **Cost:** None.
