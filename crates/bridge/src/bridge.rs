@@ -4,16 +4,18 @@
 //! their end, and only then wraps what is not among them. So however long it has been down or paused, it does not wrap a
 //! payment that its node already holds. If it is paused in the middle of a round, the node refuses the stale stamps.
 //!
+//! A node may stop being ready at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
+//!
 //! After any failure it starts over, and both nodes tell it again what they hold.
 
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
-use tidewire_client::{AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, Readiness};
+use tidewire_client::{Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, Readiness};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
 use crate::envelope::STEP_MS;
@@ -83,8 +85,9 @@ impl Bridge<'_> {
             let is_ready = self.node.readiness().await? == Readiness::Ready;
             let now_ms = self.node.status().await?.time_ms;
             self.index.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            self.carry_to_legacy(now_ms).await?;
-            if !is_ready || !self.carry_to_tidewire(now_ms).await? {
+            if !is_ready || !self.read_to_end(now_ms).await? {
+                self.follow_for(RETRY_INTERVAL, now_ms).await?;
+            } else if !self.carry_to_tidewire(now_ms).await? {
                 sleep(RETRY_INTERVAL).await;
             } else if !has_backlog {
                 sleep(ROUND_INTERVAL).await;
@@ -92,22 +95,44 @@ impl Bridge<'_> {
         }
     }
 
-    /// Notes and passes on all that the node has admitted. What came from the legacy node is a repeat there.
-    async fn carry_to_legacy(&mut self, now_ms: u64) -> Result<()> {
-        let query = AdmissionsQuery { after: self.cursor.clone(), bodies: true, ..AdmissionsQuery::default() };
-        let mut admissions = self.node.admissions(&query).await?;
-        while let Some(admitted) = admissions.next().await? {
-            self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
-            let mut payments = Vec::with_capacity(admitted.len());
-            for admission in admitted {
-                let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
-                let Some(payment) = Payment::carried_by(&transaction) else { continue };
-                self.index.insert(payment.id(), *transaction.id());
-                payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
+    /// Carries over all that the node has admitted. Returns whether it vouched for that being all.
+    async fn read_to_end(&mut self, now_ms: u64) -> Result<bool> {
+        // A node that is no longer ready refuses the listing, or breaks it off. Any other trouble shows again next.
+        let Ok(mut admissions) = self.node.admissions(&self.query(false)).await else { return Ok(false) };
+        loop {
+            match admissions.next().await {
+                Ok(Some(admitted)) => self.carry_to_legacy(admitted, now_ms).await?,
+                end => return Ok(end.is_ok()),
             }
-            self.legacy.send(&payments).await?;
+        }
+    }
+
+    /// Carries over what comes in this time. A partial listing would not do, since it may give a child without its parent.
+    async fn follow_for(&mut self, time: Duration, now_ms: u64) -> Result<()> {
+        let (mut admissions, deadline) = (self.node.admissions(&self.query(true)).await?, Instant::now() + time);
+        while Instant::now() < deadline
+            && let Ok(admitted) = timeout_at(deadline, admissions.next()).await
+        {
+            self.carry_to_legacy(admitted?.context("the node's stream has ended")?, now_ms).await?;
         }
         Ok(())
+    }
+
+    fn query(&self, follow: bool) -> AdmissionsQuery {
+        AdmissionsQuery { after: self.cursor.clone(), follow, bodies: true, ..AdmissionsQuery::default() }
+    }
+
+    /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
+    async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, now_ms: u64) -> Result<()> {
+        self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
+        let mut payments = Vec::with_capacity(admitted.len());
+        for admission in admitted {
+            let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
+            let Some(payment) = Payment::carried_by(&transaction) else { continue };
+            self.index.insert(payment.id(), *transaction.id());
+            payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
+        }
+        self.legacy.send(&payments).await
     }
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
@@ -143,13 +168,18 @@ impl Bridge<'_> {
     ///
     /// A parent has come out of the queue before its child. So one that is neither in the index nor in the batch has
     /// expired or could not cross, and the envelope does without it.
+    ///
+    /// An envelope that is stamped too far ahead for a client does not count. Only a peer can have brought it, and the
+    /// node would refuse every child that named it. So its payment is wrapped anew, if it can still cross.
     fn wrap_batch(&mut self, now_ms: u64) -> (Vec<Payment>, Vec<Transaction>) {
         let (mut payments, mut transactions, mut wrapped) = (Vec::new(), Vec::new(), HashMap::new());
         let mut size = 0;
         while size + 4 + Transaction::SIZE_MAX <= BATCH_BYTES_MAX
             && let Some(payment) = self.waiting.pop_front()
         {
-            let carrier = |id: &PaymentId| self.index.get(id).or_else(|| wrapped.get(id).copied());
+            let can_be_named =
+                |carrier: &TransactionId| carrier.created_ms <= now_ms + self.lifetime.max_clock_error_ms;
+            let carrier = |id: &PaymentId| self.index.get(id).filter(can_be_named).or_else(|| wrapped.get(id).copied());
             if carrier(&payment.id()).is_some() {
                 continue;
             }

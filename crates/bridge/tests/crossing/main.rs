@@ -153,3 +153,37 @@ async fn a_wallet_that_stamps_by_its_clock_is_told_what_to_do() {
         networks.clients[0].submit(&Transaction::new(payment.time_ms() + 1, &[], payment.bytes()).unwrap()).await;
     assert!(matches!(answer, Ok(Answer::Invalid { detail }) if detail.contains("the payment's own time")));
 }
+
+#[tokio::test]
+async fn the_children_of_a_parent_that_is_stamped_far_ahead_cross_and_hold_nothing_up() {
+    let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
+    // One is too old to cross again, and the other is an honest payment that an attacker was first to wrap.
+    let parents = [time_ms - 120 * MINUTE_MS, time_ms].map(|time_ms| Payment::new(time_ms, &[], b"parent").unwrap());
+    let ahead = parents.each_ref().map(|it| Transaction::new(time_ms + 100 * MINUTE_MS, &[], it.bytes()).unwrap());
+    networks.plant(0, &ahead).await;
+
+    let child = |serial: usize| Payment::new(time_ms, &[parents[serial % 2].id()], &serial.to_be_bytes()).unwrap();
+    let honest = Payment::new(time_ms, &[], b"honest").unwrap();
+    let payments: Vec<_> = parents.iter().cloned().chain((0..2000).map(child)).chain([honest]).collect();
+    networks.pay_on_legacy(0, &payments).await;
+    networks.bridges[0].start();
+    let pool = networks.pool_with(0, &payments.iter().map(Payment::id).collect::<Vec<_>>()).await;
+    assert_eq!(pool.iter().filter(|transaction| transaction.parents().len() == 1).count(), 1000);
+}
+
+#[tokio::test]
+async fn what_a_node_accepts_while_it_is_not_ready_crosses_and_the_rest_follows_once_it_is() {
+    let (mut networks, mut payments) = (Networks::start(LINKED).await, Payments::default());
+    networks.nodes[1].kill();
+    networks.nodes[0].start();
+    networks.bridges[0].start();
+    let [leaving, coming] = [b"1", b"2"].map(|terms| Payment::new(now_ms(), &[], terms).unwrap());
+    networks.pay_on_legacy(0, std::slice::from_ref(&coming)).await;
+    networks.submit(0, &[Transaction::new(leaving.time_ms(), &[], leaving.bytes()).unwrap()]).await;
+    networks.legacy_pool_with(0, std::slice::from_ref(&leaving)).await;
+
+    networks.nodes[1].start();
+    networks.bridges[1].start();
+    payments.0.extend([leaving, coming]);
+    payments.assert_each_crossed_once(&mut networks).await;
+}

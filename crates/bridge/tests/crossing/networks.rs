@@ -27,7 +27,7 @@ pub struct Networks {
     pub clients: [Client; 2],
     /// A loopback address to itself, so that its ports are still free when a process comes back.
     ip: Ipv4Addr,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Networks {
@@ -57,7 +57,7 @@ impl Networks {
                 .map(|n| process(bridge, format!("stand-in --listen {ip}:1752{n} --peer {ip}:1752{}", 1 - n))),
             clients: [0, 1].map(|n| Client::new(&format!("{ip}:1751{n}")).unwrap()),
             ip,
-            _folder: folder,
+            folder,
         };
         networks.nodes.iter_mut().chain(&mut networks.legacy_nodes).for_each(Process::start);
         for client in &networks.clients {
@@ -68,6 +68,25 @@ impl Networks {
 
     pub fn start_bridges(&mut self) {
         self.bridges.iter_mut().for_each(Process::start);
+    }
+
+    /// Gives a lone node a new pool, with transactions that are stamped too far ahead for a client. A peer could bring them.
+    pub async fn plant(&mut self, side: usize, transactions: &[Transaction]) {
+        self.nodes[side].kill();
+        std::fs::remove_dir_all(self.folder.path().join(side.to_string())).unwrap();
+        let mut lenient =
+            self.node_program(&format!("node --data-dir {side} --api {}:1751{side} --max-clock-error 3h", self.ip));
+        lenient.start();
+        self.submit(side, transactions).await;
+        lenient.kill();
+        assert!(self.node_program(&format!("adopt --data-dir {side}")).command.status().unwrap().success());
+        self.nodes[side].start();
+    }
+
+    fn node_program(&self, arguments: &str) -> Process {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_bridge-node"));
+        command.args(arguments.split_whitespace()).current_dir(&self.folder).env_clear();
+        Process { command, child: None }
     }
 
     /// Pays as a wallet that has not moved, and waits until its own legacy node has the payments.

@@ -1,0 +1,12 @@
+# L12: one parent stamped far ahead stopped every bridge
+
+- **State:** fixed.
+- **How it showed:** Behind 1,000 children of such a parent, an honest payment did not cross, and was dropped once it was
+  half a `ttl` old.
+- **Cause:** A child is stamped no earlier than its parent, so the node answered `clock`, and the bridge put it back at the
+  front of its queue.
+- **Fix:** An envelope that is stamped further ahead than a client may does not count as carrying its payment. The payment is
+  wrapped anew if it can still cross, and its children name that. Otherwise they cross without it, as for any parent that
+  cannot. So an attacker who is first to wrap an honest payment holds up nothing either.
+- **Test:** `the_children_of_a_parent_that_is_stamped_far_ahead_cross_and_hold_nothing_up`.
+- **Cost:** Such a parent becomes two transactions, which a ledger counts once.
