@@ -47,7 +47,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Checks what a wallet has sent.
+    /// Checks the terms and the payer's signature.
     pub fn check(transaction: Transaction) -> Result<Self, Refusal> {
         check_terms(transaction.payload(), 1)?;
         let signed = Signed::split(transaction.bytes(), Role::Payer);
@@ -55,7 +55,7 @@ impl Draft {
         Ok(Self { payer: signed.key, transaction })
     }
 
-    /// What a wallet sends.
+    /// Its bytes so far.
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }

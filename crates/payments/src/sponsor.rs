@@ -3,8 +3,8 @@
 //! - **The limit is on stamps**: so many for each payer in each minute of the clock. So it bounds what a payer has in
 //!   any pool, and anyone who reads a pool can check that a sponsor keeps it.
 //! - **Stamps must be near the present**, or a payer could use up all the minutes of the past and the future at once.
-//! - **A repeat is free**, and gets the same transaction. Anyone can cut a draft out of a transaction that they overhear,
-//!   and could otherwise use up its payer's limit.
+//! - **A repeat is free**, and gets the same transaction. Anyone who overhears a request
+//!   could otherwise use up its payer's limit.
 //!
 //! The counts are in memory, so a restart grants each payer the limit once more, for the five minutes around it.
 
@@ -12,8 +12,8 @@ use ed25519_zebra::SigningKey;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use tidewire::{Transaction, TransactionId};
 
-use crate::Draft;
-use crate::keys::PublicKey;
+use crate::Request;
+use crate::keys::{self, PublicKey};
 
 const MINUTE_MS: u64 = 60_000;
 /// As the nodes' default `--max-clock-error`.
@@ -31,6 +31,8 @@ pub struct Sponsor {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Denial {
+    #[error("the request is for another sponsor")]
+    OtherSponsor,
     #[error("this sponsor does not know the payer")]
     UnknownPayer,
     #[error("the stamp is more than two minutes from the sponsor's clock")]
@@ -45,8 +47,16 @@ impl Sponsor {
         Self { key, per_minute, endorsed: payers.into_iter().map(|payer| (payer, BTreeMap::new())).collect() }
     }
 
+    /// The key that requests must name.
+    pub fn key(&self) -> PublicKey {
+        keys::public(&self.key)
+    }
+
     /// Makes a draft into a transaction that nodes take, and counts it.
-    pub fn endorse(&mut self, now_ms: u64, draft: &Draft) -> Result<Transaction, Denial> {
+    pub fn endorse(&mut self, now_ms: u64, Request { draft, sponsor }: &Request) -> Result<Transaction, Denial> {
+        if *sponsor != self.key() {
+            return Err(Denial::OtherSponsor);
+        }
         let minutes = self.endorsed.get_mut(draft.payer()).ok_or(Denial::UnknownPayer)?;
         let id = *draft.transaction().id();
         if id.created_ms.abs_diff(now_ms) > CLOCK_ERROR_MS_MAX {
@@ -67,7 +77,7 @@ impl Sponsor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Payment, keys};
+    use crate::Payment;
 
     const NOON_MS: u64 = 12 * 60 * MINUTE_MS;
     const ALICE: u8 = 1;
@@ -77,8 +87,24 @@ mod tests {
         Sponsor::new([9; 32].into(), [ALICE, BOB].map(|payer| keys::public(&[payer; 32].into())), per_minute)
     }
 
-    fn draft(payer: u8, created_ms: u64, serial: u64) -> Draft {
-        Payment { payee: [0; 32], amount: 1, serial, memo: b"" }.sign(created_ms, &[], &[payer; 32].into()).unwrap()
+    fn draft(payer: u8, created_ms: u64, serial: u64) -> Request {
+        let (payment, payer) = (Payment { payee: [0; 32], amount: 1, serial, memo: b"" }, [payer; 32].into());
+        let draft = payment.sign(created_ms, &[], &payer).unwrap();
+        Request::check(&Request::sign(&draft, &keys::public(&[9; 32].into()), &payer)).unwrap()
+    }
+
+    #[test]
+    fn what_is_overheard_gets_no_endorsement_from_the_payers_other_sponsor() {
+        let (mut other, request) = (Sponsor { key: [8; 32].into(), ..sponsor(1) }, draft(ALICE, NOON_MS, 0));
+        assert_eq!(other.endorse(NOON_MS, &request), Err(Denial::OtherSponsor));
+
+        let endorsed = sponsor(1).endorse(NOON_MS, &request).unwrap();
+        assert!((0..=endorsed.size()).all(|size| Request::check(&endorsed.bytes()[..size]).is_err()));
+        assert!(Request::check(&Request::sign(&request.draft, &other.key(), &[BOB; 32].into())).is_err());
+
+        let mut readdressed = Request::sign(&request.draft, &request.sponsor, &[ALICE; 32].into());
+        readdressed[request.draft.transaction().size()..][..32].copy_from_slice(&other.key());
+        assert!(Request::check(&readdressed).is_err());
     }
 
     #[test]

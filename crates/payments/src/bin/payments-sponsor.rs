@@ -1,10 +1,12 @@
-//! A [`Sponsor`] behind HTTP: `POST /v1/endorsements` takes a draft's bytes, and answers with the transaction's.
+//! A [`Sponsor`] behind HTTP: `POST /v1/endorsements` takes a [`Request`]'s bytes, and answers with the transaction's.
+//! `GET /v1/key` answers with the key that a request must name.
 
 use anyhow::{Context, Result};
+use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
-use axum::{Router, routing::post};
+use axum::routing::{get, post};
 use clap::Parser;
 use parking_lot::Mutex;
 use std::net::SocketAddr;
@@ -12,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 use tidewire::Transaction;
-use tidewire_payments::{Denial, Draft, Sponsor, keys};
+use tidewire_payments::{Denial, Request, Sponsor, keys};
 use tokio::net::TcpListener;
 
 /// Endorses payments for the example network, up to a limit for each payer. It prints its address once it listens.
@@ -38,7 +40,8 @@ async fn main() -> Result<()> {
     let read_payers = || keys::parse_list(&std::fs::read_to_string(&payers)?);
     let payers = read_payers().with_context(|| format!("cannot read payers from {}", payers.display()))?;
     let sponsor = Arc::new(Mutex::new(Sponsor::new(keys::read_secret(&key)?, payers, per_minute)));
-    let routes = Router::new().route("/v1/endorsements", post(endorse)).with_state(sponsor);
+    let key = sponsor.lock().key();
+    let routes = Router::new().route("/v1/endorsements", post(endorse)).route("/v1/key", get(key)).with_state(sponsor);
 
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen at {listen}"))?;
     println!("{}", listener.local_addr()?);
@@ -46,16 +49,15 @@ async fn main() -> Result<()> {
 }
 
 async fn endorse(State(sponsor): State<Arc<Mutex<Sponsor>>>, bytes: Bytes) -> Result<Bytes, (StatusCode, String)> {
-    let check = || anyhow::Ok(Draft::check(Transaction::parse(bytes)?)?);
-    let draft = check().map_err(|flaw| (StatusCode::BAD_REQUEST, flaw.to_string()))?;
+    let request = Request::check(&bytes).map_err(|flaw| (StatusCode::BAD_REQUEST, flaw.to_string()))?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let endorsed = sponsor.lock().endorse(now_ms, &draft).map_err(|denial| (status(denial), denial.to_string()))?;
+    let endorsed = sponsor.lock().endorse(now_ms, &request).map_err(|denial| (status(denial), denial.to_string()))?;
     Ok(endorsed.bytes().clone())
 }
 
 fn status(denial: Denial) -> StatusCode {
     match denial {
-        Denial::UnknownPayer => StatusCode::FORBIDDEN,
+        Denial::OtherSponsor | Denial::UnknownPayer => StatusCode::FORBIDDEN,
         Denial::Clock => StatusCode::UNPROCESSABLE_ENTITY,
         Denial::Limit(_) => StatusCode::TOO_MANY_REQUESTS,
     }

@@ -2,16 +2,17 @@
 
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, Bytes, to_bytes};
-use axum::http::Request;
+use axum::http::{self, Method};
 use clap::{Args, Parser};
 use data_encoding::HEXLOWER as HEX;
+use ed25519_zebra::SigningKey;
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 use tidewire::{Transaction, TransactionId};
 use tidewire_payments::keys::{self, PublicKey};
-use tidewire_payments::{Draft, Payment};
+use tidewire_payments::{Draft, Payment, Request};
 
 const SPONSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -73,18 +74,25 @@ async fn main() -> Result<()> {
 async fn pay(PayFlags { key, to, amount, serial, memo, parent, sponsor }: PayFlags) -> Result<Bytes> {
     let payment = Payment { payee: to, amount, serial: serial.unwrap_or_else(rand::random), memo: memo.as_bytes() };
     let created_ms = parent.iter().map(|parent| parent.created_ms).fold(now_ms(), u64::max);
-    let draft = payment.sign(created_ms, &parent, &keys::read_secret(&key)?)?;
-    let answer = tokio::time::timeout(SPONSOR_TIMEOUT, request_endorsement(&sponsor, &draft)).await;
+    let payer = keys::read_secret(&key)?;
+    let draft = payment.sign(created_ms, &parent, &payer)?;
+    let answer = tokio::time::timeout(SPONSOR_TIMEOUT, request_endorsement(&sponsor, &draft, &payer)).await;
     answer.unwrap_or_else(|late| Err(late.into())).with_context(|| format!("no endorsement from {sponsor}"))
 }
 
-async fn request_endorsement(sponsor: &str, draft: &Draft) -> Result<Bytes> {
-    let draft = draft.transaction().bytes();
-    let request = Request::post(format!("http://{sponsor}/v1/endorsements")).body(Body::from(draft.clone()))?;
+async fn request_endorsement(sponsor: &str, draft: &Draft, payer: &SigningKey) -> Result<Bytes> {
+    let key = ask(Method::GET, format!("http://{sponsor}/v1/key"), Vec::new()).await?;
+    let request = Request::sign(draft, key[..].try_into().context("it answered with what is not a key")?, payer);
+    let endorsed = ask(Method::POST, format!("http://{sponsor}/v1/endorsements"), request).await?;
+    ensure!(endorsed.starts_with(draft.transaction().bytes()), "it answered with another payment");
+    Ok(endorsed)
+}
+
+async fn ask(method: Method, url: String, body: Vec<u8>) -> Result<Bytes> {
+    let request = http::Request::builder().method(method).uri(url).body(Body::from(body))?;
     let (head, body) = Client::builder(TokioExecutor::new()).build_http().request(request).await?.into_parts();
     let body = to_bytes(Body::new(body), Transaction::SIZE_MAX).await?;
     ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body));
-    ensure!(body.starts_with(draft), "it answered with another payment");
     Ok(body)
 }
 
