@@ -30,9 +30,18 @@ def get(url):
     try:
         return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=15).read()
     except urllib.error.HTTPError as refusal:
-        if refusal.code < 500:
+        # A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node.
+        if refusal.code < 500 and refusal.code != 404:
             sys.exit(f"{url.partition('?')[0]}: {refusal.read().decode().strip()}")
         raise
+
+
+def is_ready(node):
+    try:
+        get(f"{node}/readyz")
+        return True
+    except (OSError, http.client.HTTPException):
+        return False
 
 
 def next_page(node):
@@ -47,8 +56,9 @@ def next_page(node):
     if cursor and not page["admissions"] and not page["more"]:
         if flags.no_follow and page["partial"]:
             raise OSError("it has not caught up")
-        if not flags.no_follow and len(NODES) > 1:
-            get(f"{node}/readyz")  # A node that is cut off looks the same as a quiet network.
+        # A node that is cut off looks the same as a quiet network. It is still better than none.
+        if not flags.no_follow and len(NODES) > 1 and not is_ready(node) and any(map(is_ready, NODES[1:])):
+            raise OSError("it is not ready, and another is")
     return page
 
 

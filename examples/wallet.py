@@ -16,7 +16,7 @@ def ask(method, path, body=None):
     try:
         node.request(method, path, body, {**HEADERS, "Content-Type": "application/octet-stream"})
         return json.load(node.getresponse())
-    except (OSError, http.client.HTTPException) as error:
+    except (OSError, http.client.HTTPException, ValueError) as error:
         return {"code": "no_answer", "detail": str(error)}
     finally:
         node.close()
@@ -32,13 +32,17 @@ def submit(parents, payload):
     status = ask("GET", "/v1/status")
     if "code" in status:
         sys.exit(f"nothing was sent: {status['detail']}")
-    transaction = wrap(status["time_ms"], parents, payload)
+    transaction, may_spread = wrap(status["time_ms"], parents, payload), False
     for rest in [1, 2, 4, 8, 8, 8]:
         answer = ask("POST", "/v1/transactions", transaction)
         if answer["code"] == "accepted":
             return answer["id"]
         if answer["code"] in ("invalid", "unauthorized"):
+            # That says nothing of an earlier try, whose envelope may have been another.
+            if may_spread:
+                break
             sys.exit(answer["detail"])
+        may_spread = True
         # Only a stamp that has grown too old is replaced. In every other case the same bytes go again.
         if answer["code"] == "clock" and answer["time_ms"] > int.from_bytes(transaction[1:9], "big"):
             transaction = wrap(answer["time_ms"], parents, payload)

@@ -25,7 +25,7 @@ pub struct AdmissionsQuery {
     pub from: Start,
     /// Go on with new admissions as they come.
     pub follow: bool,
-    /// Be served even by a node that has not caught up since it started. Otherwise it refuses a listing without `follow`,
+    /// Be served even by a node that has not caught up. Otherwise it refuses a listing without `follow`,
     /// and another node's portable cursor.
     pub partial: bool,
     /// Include the transactions' bytes.

@@ -1,6 +1,7 @@
 //! The client against canned replies, wrong ones above all, which no real node would give.
 
-use tidewire_client::{AdmissionsQuery, Answer, Client, Error, Readiness};
+use std::time::Duration;
+use tidewire_client::{AdmissionsQuery, Answer, Client, Error, Network, Readiness};
 use tidewire_transaction::Transaction;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -45,7 +46,8 @@ async fn a_batch_gets_one_answer_for_each_member_or_an_error() {
 #[tokio::test]
 async fn refusals_are_explained_and_wrong_bytes_are_not_passed_on() {
     let id = *transaction().id();
-    assert_eq!(client(404, &["{}"]).await.transaction(&id).await.unwrap(), None);
+    let not_held = format!(r#"{{"code":"not_found","id":"{id}","detail":""}}"#);
+    assert_eq!(client(404, &[&not_held]).await.transaction(&id).await.unwrap(), None);
     assert!(matches!(
         client(200, &["\x01\0\0\0\0\0\0\0\x01\0other"]).await.transaction(&id).await,
         Err(Error::Malformed(_))
@@ -71,4 +73,23 @@ async fn admissions_survive_being_split_but_not_being_cut_short() {
     };
     assert_eq!(seen, vec![(*transaction().id(), Some("hi".into())); 2]);
     assert!(matches!(end, Err(Error::Malformed(_))));
+}
+
+#[tokio::test]
+async fn only_a_nodes_404_about_the_transaction_means_that_it_is_not_held() {
+    let id = *transaction().id();
+    let of_the_first_release = r#"{"code":"not_found","detail":"this node does not hold it, or not any more"}"#;
+    assert_eq!(client(404, &[of_the_first_release]).await.transaction(&id).await.unwrap(), None);
+
+    let of_another = format!(r#"{{"code":"not_found","id":"{}","detail":""}}"#, "0".repeat(80));
+    for (status, body) in [
+        (404, "<h1>No route</h1>"),
+        (404, "{}"),
+        (404, r#"{"code":"not_found","detail":"there is nothing at /v1/v1/transactions"}"#),
+        (404, &of_another),
+        (503, r#"{"code":"not_ready","detail":"this node has not caught up"}"#),
+    ] {
+        let network = Network::new([client(status, &[body]).await]).with_patience(Duration::ZERO);
+        assert!(network.transaction(&id).await.is_err_and(|why| !why.is_final()), "{body}");
+    }
 }

@@ -7,10 +7,12 @@ use compact_str::CompactString;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fmt;
+use std::pin::Pin;
 use std::str::FromStr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Network;
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
@@ -22,6 +24,9 @@ const GRACE: Duration = Duration::from_secs(5);
 const QUIET: Duration = Duration::from_secs(2);
 /// For one key, quiet is the rule, and thousands of payees must not all ask every 2 s.
 const QUIET_FOR_KEY: Duration = Duration::from_secs(15);
+/// A node sends a heartbeat every 10 s, so a stream that brings nothing for this long is dead. Asking cannot show that,
+/// since behind a load balancer another node would answer.
+const SILENCE_MAX: Duration = Duration::from_secs(25);
 /// IDs remembered in order to drop repeats: 70 s at 7,000 a second, in about 40 MB.
 const REMEMBERED_MAX: usize = 500_000;
 
@@ -69,15 +74,26 @@ pub struct Position {
 /// When it changes nodes, it is given again the ranges of stamps in which the two differ: usually the newest and the oldest
 /// few seconds, from before its start too. It drops repeats of the 500,000 latest-stamped that it has delivered itself,
 /// but a ledger must be ready to see any transaction twice.
-#[derive(Debug)]
 pub struct Follower {
+    /// It outlives a cancelled call, and so do its timeouts, its rests and its way round the nodes. The lock is never
+    /// taken, and only makes this `Sync`.
+    reading: Mutex<Reading>,
+    position: Arc<Mutex<Option<Position>>>,
+}
+
+/// A [`Reader`] at work on one call of [`Follower::next`].
+type Reading = Pin<Box<dyn Future<Output = (Reader, Result<Option<Vec<Arrival>>, Unavailable>)> + Send>>;
+
+struct Reader {
     network: Network,
     query: AdmissionsQuery,
     /// The number of the node that it follows.
     node: usize,
     stream: Option<Admissions>,
+    /// When the stream was opened, or last brought a line.
+    heard_at: Instant,
     /// All up to here has been delivered.
-    cursor: Option<CompactString>,
+    position: Arc<Mutex<Option<Position>>>,
     delivered: Delivered,
 }
 
@@ -86,22 +102,52 @@ impl Network {
     pub fn follow(&self, options: FollowOptions) -> Follower {
         let FollowOptions { after, from, stop_at_end, partial, bodies, sample, key } = options;
         let gave_it = |after: &Position| self.shared.nodes.iter().position(|node| node.client.address() == after.node);
-        let (node, cursor) = (after.as_ref().and_then(gave_it).unwrap_or(0), after.map(|after| after.cursor));
+        let node = after.as_ref().and_then(gave_it).unwrap_or(0);
         let (follow, heartbeats, portable) = (!stop_at_end, true, true);
         let query = AdmissionsQuery { after: None, from, follow, partial, bodies, sample, key, heartbeats, portable };
-        Follower { network: self.clone(), query, node, stream: None, cursor, delivered: Delivered::default() }
+        let (network, position, delivered) = (self.clone(), Arc::new(Mutex::new(after)), Delivered::default());
+        let heard_at = Instant::now();
+        let reader = Reader { network, query, node, stream: None, heard_at, position: position.clone(), delivered };
+        Follower { reading: Mutex::new(reader.into_reading()), position }
     }
 }
 
 impl Follower {
     /// Waits for transactions, and returns those that have come: at least one. `None` is the end, if one was asked for.
     ///
-    /// It fails when no node has been available for the network's patience. Neither that nor cancelling it loses
-    /// anything, and it may be called again.
+    /// It fails when no node has been available for the network's patience. That loses nothing, and it may be called
+    /// again. If it is cancelled, the next call goes on from where it was.
     pub async fn next(&mut self) -> Result<Option<Vec<Arrival>>, Unavailable> {
+        let reading = self.reading.get_mut().expect("it is never locked");
+        let (reader, outcome) = reading.as_mut().await;
+        *reading = reader.into_reading();
+        outcome
+    }
+
+    /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
+    pub fn position(&self) -> Option<Position> {
+        self.position.lock().expect("no holder panics").clone()
+    }
+}
+
+impl fmt::Debug for Follower {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Follower").field("position", &self.position()).finish_non_exhaustive()
+    }
+}
+
+impl Reader {
+    fn into_reading(mut self) -> Reading {
+        Box::pin(async move {
+            let outcome = self.next().await;
+            (self, outcome)
+        })
+    }
+
+    async fn next(&mut self) -> Result<Option<Vec<Arrival>>, Unavailable> {
         let network = self.network.clone();
         loop {
-            let grace = if self.cursor.is_some() { GRACE.min(network.patience) } else { Duration::ZERO };
+            let grace = if self.cursor().is_some() { GRACE.min(network.patience) } else { Duration::ZERO };
             let arrivals = match self.read_any(&network, self.node, 1, grace).await {
                 Ok(arrivals) => arrivals,
                 Err(_) => self.read_any(&network, self.node + 1, usize::MAX, network.patience).await?,
@@ -112,10 +158,8 @@ impl Follower {
         }
     }
 
-    /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
-    pub fn position(&self) -> Option<Position> {
-        let node = self.network.shared.nodes[self.node].client.address().into();
-        self.cursor.clone().map(|cursor| Position { cursor, node })
+    fn cursor(&self) -> Option<String> {
+        self.position.lock().expect("no holder panics").as_ref().map(|position| position.cursor.to_string())
     }
 
     /// Goes round up to `count` nodes from `first` on, until one can be read.
@@ -142,14 +186,22 @@ impl Follower {
     /// What comes from one node within a moment, which may be nothing.
     async fn read(&mut self, number: usize) -> Result<Option<Vec<Arrival>>, Setback> {
         if self.stream.is_none() {
-            let query = AdmissionsQuery { after: self.cursor.as_deref().map(String::from), ..self.query.clone() };
+            let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
             let client = &self.network.shared.nodes[number].client;
             (self.stream, self.node) = (Some(within(ANSWER_TIMEOUT, client.admissions(&query)).await?), number);
+            self.heard_at = Instant::now();
         }
         let quiet = if self.query.key.is_some() { QUIET_FOR_KEY } else { QUIET };
-        match timeout(quiet, self.read_past_heartbeats()).await {
-            Ok(arrivals) => arrivals.map_err(Setback::Failed),
-            Err(_) => self.explain_quiet().await.map(|()| Some(Vec::new())),
+        loop {
+            match timeout(quiet, self.read_past_heartbeats()).await {
+                Ok(arrivals) => return arrivals.map_err(Setback::Failed),
+                Err(_) if self.heard_at.elapsed() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
+                Err(_) => self.explain_quiet().await?,
+            }
+            // A stream that has not even begun is no sign of life, or a proxy that holds streams back would never be left.
+            if self.stream.as_ref().and_then(Admissions::cursor).is_some() {
+                return Ok(Some(Vec::new()));
+            }
         }
     }
 
@@ -158,6 +210,7 @@ impl Follower {
         while let Some(stream) = &mut self.stream
             && let Some(admissions) = stream.next().await?
         {
+            self.heard_at = Instant::now();
             let is_heartbeat = admissions.is_empty();
             let arrivals = self.deliver(admissions)?;
             if !is_heartbeat {
@@ -192,7 +245,9 @@ impl Follower {
             Ok(Arrival { id, admitted_at_ms, transaction, position: Position { cursor, node: node.clone() } })
         };
         let mut arrivals = admissions.into_iter().map(arrive).collect::<Result<Vec<_>, _>>()?;
-        self.cursor = self.stream.as_ref().and_then(Admissions::cursor).map(CompactString::from);
+        if let Some(cursor) = self.stream.as_ref().and_then(Admissions::cursor) {
+            *self.position.lock().expect("no holder panics") = Some(Position { cursor: cursor.into(), node });
+        }
         arrivals.retain(|arrival| self.delivered.insert(arrival.id));
         Ok(arrivals)
     }

@@ -91,3 +91,14 @@ async fn a_client_does_not_pay_again_on_the_word_of_a_clock_that_is_ahead() {
     let outcome = network.with_patience(Duration::from_secs(2)).submit(&[], b"payment").await;
     assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.len() == 1), "{outcome:?}");
 }
+
+/// The machine's clock stands for one that is three hours behind. To the node and the client this is exactly a right clock
+/// and three hours of downtime, after which the payment must be gone: see `journal/bug-L10-one-wrong-clock.md`.
+#[tokio::test]
+#[should_panic(expected = "the payment has vanished")]
+async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had() {
+    let mut node = Node::start("");
+    let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    node.restart_with_clock_error(3 * HOUR_MS);
+    assert!(matches!(node.client().transaction(&id).await, Ok(Some(_))), "the payment has vanished");
+}

@@ -1,0 +1,157 @@
+//! A [`Network`] against nodes that follow a script, so that each answer comes at just the wrong moment.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, SystemTime};
+use tidewire_client::{Client, FollowOptions, Follower, Network, SubmitError, Transaction};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{advance, pause, resume, timeout};
+
+/// Only ends a test that would otherwise hang.
+const DEADLINE: Duration = Duration::from_secs(60);
+const NOT_READY: &str = r#"{"code":"not_ready","detail":"this node has not caught up"}"#;
+
+/// A node that answers each request's first line and body as the script says, and closes no connection.
+async fn node(script: impl Fn(&str, Vec<u8>) -> Vec<u8> + Send + Sync + 'static) -> Client {
+    let (listener, script) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(script));
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (mut stream, script) = (BufReader::new(stream), script.clone());
+            tokio::spawn(async move {
+                while let Some((request, body)) = read_request(&mut stream).await
+                    && stream.write_all(&script(&request, body)).await.is_ok()
+                {}
+            });
+        }
+    });
+    client
+}
+
+async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<(String, Vec<u8>)> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        stream.read_line(&mut head).await.ok().filter(|&size| size > 0)?;
+    }
+    let size = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; size.unwrap_or(0)];
+    stream.read_exact(&mut body).await.ok()?;
+    Some((head.lines().next()?.into(), body))
+}
+
+fn reply(status: u16, body: impl AsRef<[u8]>) -> Vec<u8> {
+    let head = format!("HTTP/1.1 {status} Scripted\r\ncontent-length: {}\r\n\r\n", body.as_ref().len());
+    [head.as_bytes(), body.as_ref()].concat()
+}
+
+/// A stream that brings these transactions, and then nothing.
+fn stream(transactions: &[Transaction]) -> Vec<u8> {
+    let line = |it: &Transaction| format!("{{\"cursor\":\"c\",\"id\":\"{}\",\"admitted_at_ms\":5}}\n", it.id());
+    format!("HTTP/1.1 200 Scripted\r\n\r\n{}", transactions.iter().map(line).collect::<String>()).into()
+}
+
+fn payment(number: u8) -> Transaction {
+    Transaction::new(1, &[], &[number]).unwrap()
+}
+
+fn not_held() -> Vec<u8> {
+    reply(404, format!(r#"{{"code":"not_found","id":"{}","detail":""}}"#, payment(0).id()))
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Calls `next` for a moment at a time, and lets a second pass in between.
+async fn next_in_haste(follower: &mut Follower) -> Vec<tidewire_client::TransactionId> {
+    for _ in 0..300 {
+        if let Ok(Ok(arrivals)) = timeout(Duration::from_millis(50), follower.next()).await {
+            return arrivals.unwrap().iter().map(|arrival| arrival.id).collect();
+        }
+        pause();
+        advance(Duration::from_secs(1)).await;
+        resume();
+    }
+    panic!("nothing came in five minutes");
+}
+
+#[tokio::test]
+async fn a_wait_ends_with_a_look_at_every_node() {
+    let is_held = Arc::new(AtomicBool::new(false));
+    let admit = is_held.clone();
+    let first = node(move |_, _| if is_held.load(SeqCst) { reply(200, payment(0).bytes()) } else { not_held() }).await;
+    // The first node admits it while the second, which is frozen, uses up the rest of the wait.
+    let frozen = node(move |_, _| {
+        admit.store(true, SeqCst);
+        Vec::new()
+    });
+    let network = Network::new([first, frozen.await]);
+    assert_eq!(network.wait_for(payment(0).id(), Duration::from_secs(1)).await.unwrap(), Some(payment(0)));
+}
+
+#[tokio::test]
+async fn a_404_does_not_stand_once_the_node_has_said_not_ready() {
+    let count = AtomicUsize::new(0);
+    let node = node(move |_, _| match count.fetch_add(1, SeqCst) {
+        0 => {
+            std::thread::sleep(Duration::from_secs(1));
+            not_held()
+        }
+        1 => reply(503, NOT_READY),
+        _ => reply(200, payment(0).bytes()),
+    });
+    let network = Network::new([node.await]);
+    assert_eq!(network.wait_for(payment(0).id(), Duration::from_secs(1)).await.unwrap(), Some(payment(0)));
+}
+
+/// It finds the first envelope too old and any other invalid, until the first has reached it, if it does.
+async fn node_that_refuses_a_new_envelope(is_first_on_its_way: bool) -> Client {
+    let (first, has_refused) = (std::sync::OnceLock::new(), AtomicBool::new(false));
+    node(move |request, body| {
+        if request.contains("/v1/status") {
+            let rest = r#""transactions":0,"peers":{"outbound":0,"inbound":0}"#;
+            return reply(200, format!(r#"{{"time_ms":{},{rest}}}"#, now_ms() + first.get().map_or(0, |_| 1000)));
+        }
+        let id = *Transaction::parse(body.into()).unwrap().id();
+        if id != *first.get_or_init(|| id) {
+            has_refused.store(true, SeqCst);
+            reply(400, r#"{"code":"invalid","detail":"a parent is too old"}"#)
+        } else if is_first_on_its_way && has_refused.load(SeqCst) {
+            reply(200, format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":9}}"#))
+        } else {
+            reply(422, format!(r#"{{"code":"clock","time_ms":{}}}"#, now_ms() + 1000))
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_payment_is_not_invalid_because_its_second_envelope_is() {
+    let outcome = Network::new([node_that_refuses_a_new_envelope(false).await]).submit(&[], b"payment").await;
+    let Err(SubmitError::Unconfirmed { sent, why }) = outcome else { panic!("{outcome:?}") };
+    assert!(sent.len() == 1 && !why.is_final(), "{sent:?}, {why}");
+
+    let receipt = Network::new([node_that_refuses_a_new_envelope(true).await]).submit(&[], b"payment").await;
+    assert_eq!(receipt.unwrap().superseded, []);
+}
+
+#[tokio::test]
+async fn a_follower_opens_a_new_stream_if_one_falls_silent_at_an_address_that_is_ready() {
+    let count = AtomicUsize::new(0);
+    let balancer = node(move |request, _| match request.contains("/readyz") {
+        true => reply(200, ""),
+        false => stream(&[payment(count.fetch_add(1, SeqCst) as u8)]),
+    });
+    let mut follower = Network::new([balancer.await]).follow(FollowOptions::default());
+    let first = timeout(DEADLINE, follower.next()).await.unwrap().unwrap().unwrap();
+    assert_ne!(next_in_haste(&mut follower).await, [first[0].id]);
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_proxy_that_holds_every_stream_back() {
+    let proxy = node(|request, _| if request.contains("/readyz") { reply(200, "") } else { stream(&[]) }).await;
+    let sound = node(|_, _| stream(&[payment(0)])).await;
+    let mut follower = Network::new([proxy, sound]).follow(FollowOptions::default());
+    assert_eq!(next_in_haste(&mut follower).await, [*payment(0).id()]);
+}
