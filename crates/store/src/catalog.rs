@@ -241,6 +241,10 @@ impl Catalog {
         self.has_damaged_segment() || self.salvage.is_under_way
     }
 
+    pub fn may_have_more(&self) -> bool {
+        self.is_mending() || self.quarantined_bytes > 0
+    }
+
     pub fn set_quarantined_bytes(&mut self, bytes: u64) {
         self.stats.disk_bytes += bytes;
         self.stats.disk_bytes -= std::mem::replace(&mut self.quarantined_bytes, bytes);
@@ -353,6 +357,11 @@ impl Catalog {
 
     pub fn kept_from(&self) -> Slice {
         self.kept_from
+    }
+
+    /// Whether it keeps nothing, hidden or not.
+    pub fn is_empty(&self) -> bool {
+        self.slices.range(self.kept_from..).next().is_none()
     }
 
     /// The newest slice that has something to hide.

@@ -1,8 +1,9 @@
 //! Handing over the pool before a clean stop.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Echo, Parts};
+use tidewire_protocol::wire::{Echo, Features, HandoverStep, Parts};
 use tidewire_protocol::{Config, HandoverProgress, Message, Room};
+use tidewire_transaction::Transaction;
 
 use crate::interceptors::never_announce;
 use crate::network::Network;
@@ -95,4 +96,152 @@ fn a_handover_ends_in_time_under_load_even_from_clients_with_wrong_clocks() {
         assert!(progress.is_complete(), "{progress:?} with errors of up to {error_ms} ms");
         assert!(LISTENERS.into_iter().all(|peer| network.holds_all(peer, &accepted)));
     }
+}
+
+/// Two listeners that dial each other, and both hold a payment.
+fn pair(configure: impl Fn(usize, &mut Config)) -> Network {
+    let mut network = Network::mesh(2, configure);
+    network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(3));
+    network
+}
+
+#[test]
+fn of_two_nodes_that_stop_at_about_the_same_time_one_at_most_counts_on_the_other() {
+    for later_ms in (0..600).step_by(20) {
+        let mut network = pair(|_, _| {});
+        network.hand_over(ALICE);
+        network.run_for(milliseconds(later_ms));
+        assert_eq!(stop(&mut network, BOB, Network::run_for).confirmed, 0, "{later_ms} ms later");
+        assert!(later_ms > 0 || network.hand_over(ALICE).confirmed == 0);
+    }
+}
+
+#[test]
+fn peers_that_are_stopping_too_are_neither_counted_nor_waited_for() {
+    let mut network = Network::mesh(4, |_, _| {});
+    network.load(&[ALICE, BOB], 100, seconds(1));
+    network.hand_over(BOB);
+    for leaver in [ALICE, BOB] {
+        assert_eq!(stop(&mut network, leaver, Network::run_for), HandoverProgress { confirmed: 2, unconfirmed: 0 });
+    }
+}
+
+/// A gateway has two outbound peers, of which one is slow, and a node behind it that has just come back with a payment
+/// that only it holds. Both are told to stop, the gateway so much later. Returns whether both are told that all is
+/// handed on, and no other node holds it.
+fn is_lost_with_no_warning(later_ms: u64) -> bool {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |_, _| {});
+    let (gateway, inner) = (CAROL, network.join(Config { discovers: false, ..Config::default() }, &[]));
+    let payment = network.transaction();
+    network.accept(inner, &payment);
+    network.starve(BOB, milliseconds(300));
+    network.run_for(seconds(30));
+    network.introduce(inner, gateway);
+    let mut has_left = [false; 2];
+    for at_ms in (0..4000).step_by(50) {
+        for (at, node) in [inner, gateway].into_iter().enumerate().filter(|&(at, _)| at == 0 || at_ms >= later_ms) {
+            if !has_left[at] && network.hand_over(node).is_complete() {
+                has_left[at] = true;
+                network.pause(node);
+            }
+        }
+        network.run_for(milliseconds(50));
+    }
+    has_left == [true; 2] && !network.holds(ALICE, &payment) && !network.holds(BOB, &payment)
+}
+
+#[test]
+fn a_node_that_is_stopping_hands_on_what_it_has_just_been_handed() {
+    let lost: Vec<_> = (0..2000).step_by(50).filter(|&later_ms| is_lost_with_no_warning(later_ms)).collect();
+    assert_eq!(lost, [0; 0]);
+}
+
+#[test]
+fn a_peer_confirms_only_once_it_has_synced() {
+    let mut network = pair(|_, _| {});
+    network.pool(BOB).can_sync = false;
+    assert_eq!(stop(&mut network, ALICE, Network::run_for).confirmed, 0);
+    network.pool(BOB).can_sync = true;
+    assert!(stop(&mut network, ALICE, Network::run_for).is_complete());
+}
+
+#[test]
+fn a_peer_that_loses_something_after_the_comparison_does_not_confirm() {
+    let mut network = pair(|_, _| {});
+    network.pool(BOB).can_sync = false;
+    stop(&mut network, ALICE, Network::run_for);
+    let payment = network.pool(BOB).admitted()[0].clone();
+    network.damage(BOB, &payment);
+    network.pool(BOB).can_sync = true;
+    assert_eq!(stop(&mut network, ALICE, Network::run_for).confirmed, 0);
+}
+
+#[test]
+fn a_promise_from_before_the_last_submission_does_not_count() {
+    let mut network = pair(|_, _| {});
+    network.intercept(BOB, |_, message| match message {
+        Message::Handover(HandoverStep::Kept(_)) => Some(Message::Handover(HandoverStep::Kept(0))),
+        other => Some(other),
+    });
+    network.hand_over(ALICE);
+    network.load(&[ALICE], 1, seconds(1));
+    assert_eq!(stop(&mut network, ALICE, Network::run_for).confirmed, 0);
+}
+
+#[test]
+fn a_peer_of_an_older_release_is_handed_everything_but_neither_end_counts_on_the_other() {
+    let mut network = Network::mesh(2, |node, config| config.features = [Features::ALL, Features::PUSH][node]);
+    network.cut_off([ALICE]);
+    let accepted = network.load(&[ALICE], 10, seconds(3));
+    network.heal();
+    network.restart(ALICE);
+    network.intercept(ALICE, |_, message| {
+        assert!(!matches!(message, Message::Handover(_)));
+        assert!(!matches!(&message, Message::Echo(echo) if echo.zones.iter().any(|it| *it != Parts::Refused)));
+        Some(message)
+    });
+    assert_eq!(stop(&mut network, ALICE, Network::run_for), HandoverProgress { confirmed: 0, unconfirmed: 1 });
+    network.assert_everywhere(&accepted);
+}
+
+const HOURS_3: i64 = 3 * 3_600_000;
+
+/// A node accepts payments by one clock while it is cut off, and is started again by another.
+fn returned_with_payments(accepted_by: i64, stopped_by: i64) -> (Network, usize, Vec<Transaction>) {
+    let mut network = Network::new(&[&[]], |_, _| {});
+    let leaver = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    network.cut_off([leaver]);
+    network.set_clock_error(leaver, accepted_by);
+    network.restart(leaver);
+    let stamp = |network: &mut Network| network.stamped(network.now_ms().saturating_add_signed(accepted_by), &[]);
+    let accepted = network.load_with(&[leaver], 20, seconds(5), stamp);
+    network.run_for(seconds(5));
+    network.heal();
+    network.set_clock_error(leaver, stopped_by);
+    network.restart(leaver);
+    (network, leaver, accepted)
+}
+
+#[test]
+fn a_handover_by_a_wrong_clock_covers_every_stamp() {
+    for error_ms in [-HOURS_3, -HOURS_3 / 3, HOURS_3] {
+        let (mut network, leaver, accepted) = returned_with_payments(0, error_ms);
+        assert!(stop(&mut network, leaver, Network::run_for).is_complete(), "with an error of {error_ms} ms");
+        assert!(network.holds_all(ALICE, &accepted), "with an error of {error_ms} ms");
+    }
+}
+
+#[test]
+fn what_is_stamped_too_far_ahead_for_any_peer_keeps_a_handover_open() {
+    let (mut network, leaver, _) = returned_with_payments(HOURS_3, 0);
+    network.run_for(seconds(20));
+    assert_eq!(stop(&mut network, leaver, Network::run_for).confirmed, 0);
+}
+
+#[test]
+fn a_pool_that_cannot_be_read_does_not_pass_for_an_empty_one() {
+    let (mut network, leaver, _) = returned_with_payments(0, 0);
+    network.pool(leaver).can_summarise = false;
+    assert_eq!(stop(&mut network, leaver, Network::run_for).confirmed, 0);
 }

@@ -1,0 +1,64 @@
+//! The other end of a [handover](super::handover): promising a peer that is stopping to keep what this node holds.
+//!
+//! The promise is given only once all of that is synced, and never by a node that has begun to stop. So whoever has
+//! given it will cover the same transactions in its own handover, with a peer that promises later still. However many
+//! nodes stop together, their promises cannot go round in a circle: the last finds nobody, and warns.
+//!
+//! Anyone may ask, so all who ask share one sync, and at most one begins in each tick.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::wire::HandoverStep;
+use crate::{Instant, LinkId, Message, Pool};
+
+/// Longer than a handover lasts. A peer that asks sooner after damage may have compared what has been lost since.
+const DOUBT_AFTER_DAMAGE: Duration = Duration::from_secs(5);
+
+/// Who has asked, and for which round of its handover.
+type Askers = BTreeMap<LinkId, u64>;
+
+#[derive(Default)]
+pub(super) struct Keeper {
+    /// They asked before the sync that is under way began.
+    syncing: Option<Askers>,
+    waiting: Askers,
+    doubts_until: Instant,
+}
+
+impl Keeper {
+    pub fn asked(&mut self, now: Instant, link: LinkId, round: u64) {
+        if now >= self.doubts_until {
+            self.waiting.insert(link, round);
+        }
+    }
+
+    pub fn damaged(&mut self, now: Instant) {
+        self.doubts_until = now + DOUBT_AFTER_DAMAGE;
+        self.askers().for_each(Askers::clear);
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.askers().for_each(|askers| _ = askers.remove(&link));
+    }
+
+    /// Gives the answers that are due.
+    pub fn tick(&mut self, context: &mut Context, pool: &mut impl Pool, is_stopping: bool) {
+        if is_stopping {
+            for (link, _) in self.askers().flat_map(std::mem::take) {
+                context.send(link, Message::Handover(HandoverStep::Leaving));
+            }
+        }
+        if self.syncing.is_none() && !self.waiting.is_empty() {
+            self.syncing = Some(std::mem::take(&mut self.waiting));
+        }
+        for (link, round) in self.syncing.take_if(|_| pool.poll_sync()).unwrap_or_default() {
+            context.send(link, Message::Handover(HandoverStep::Kept(round)));
+        }
+    }
+
+    fn askers(&mut self) -> impl Iterator<Item = &mut Askers> {
+        self.syncing.iter_mut().chain([&mut self.waiting])
+    }
+}
