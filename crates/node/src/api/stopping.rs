@@ -1,13 +1,15 @@
 //! A clean stop. The node may never come back, so what it has accepted must not stay on its disk alone.
 //!
-//! 1. Submissions are refused, and `/readyz` fails. Reading and relaying go on.
+//! 1. Submissions are refused, children stop waiting for their parents, and `/readyz` fails. Reading and relaying go on.
 //! 2. The API waits until those under way have their answers, and every outbound peer says that it holds the whole pool.
-//! 3. The API ends. That tells the driver to close its links, and to wait until the peers have read them to the end.
+//! 3. The *last call*: whoever still waits is told `busy`, and each connection is closed once its answer is written.
+//!    Meanwhile the driver closes its links, and waits until the peers have read them to the end.
 
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Api;
+use super::answer::Problem;
+use super::{Api, stopping};
 use crate::driver::Request;
 
 /// How long all three steps may take.
@@ -15,11 +17,14 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second step leaves at least a second for the third.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// If no connection has ended in so many polls after the last call, those that are left have stalled.
+const IDLE_POLLS_MAX: usize = 10;
 
 impl Api {
-    /// The first two steps.
+    /// All three steps, but for the driver's part in the last.
     pub async fn wind_down(&self) {
-        self.milestones.note_stopping(Instant::now() + STOP_TIMEOUT);
+        let stops_by = Instant::now() + STOP_TIMEOUT;
+        self.milestones.note_stopping(stops_by);
         let handed_over = async {
             while !self.is_handed_over().await {
                 sleep(POLL_INTERVAL).await;
@@ -27,6 +32,35 @@ impl Api {
         };
         // The driver says what is left.
         let _ = timeout(HAND_OVER_TIMEOUT, handed_over).await;
+        self.is_closing.send_replace(true);
+        let _ = timeout_at(stops_by, async { tokio::join!(self.tell(Request::Leave), self.drain()) }).await;
+    }
+
+    /// Waits for the third step.
+    pub(super) async fn last_call(&self) {
+        let _ = self.is_closing.subscribe().wait_for(|&is_closing| is_closing).await;
+    }
+
+    /// For a part of a submission that can be given up.
+    pub(super) async fn before_last_call<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = self.last_call() => Err(stopping()),
+        }
+    }
+
+    async fn drain(&self) {
+        let (mut fewest, mut idle_polls) = (usize::MAX, 0);
+        while fewest > 0 && idle_polls < IDLE_POLLS_MAX {
+            sleep(POLL_INTERVAL).await;
+            let open = self.limiter.connections();
+            idle_polls = if open < fewest { 0 } else { idle_polls + 1 };
+            fewest = fewest.min(open);
+        }
     }
 
     async fn is_handed_over(&self) -> bool {

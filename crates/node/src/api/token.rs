@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use sha2::{Digest, Sha256};
 use std::fmt;
 use std::str::FromStr;
-use std::sync::{Arc, Mutex};
+use tokio::sync::watch;
 
 use super::answer::{Code, Problem};
 use crate::Config;
@@ -48,6 +48,20 @@ pub(crate) struct Tokens {
     pub admin: Option<ApiToken>,
 }
 
+impl Tokens {
+    fn include(self, shown: ApiToken) -> bool {
+        [self.api, self.admin].contains(&Some(shown))
+    }
+
+    /// Whether anyone could have sent this, even to a node that asks for a token.
+    pub(super) fn is_stranger<B>(self, request: &Request<B>) -> bool {
+        match self.api {
+            Some(_) => !matches!(bearer(request.headers()), Some(Ok(shown)) if self.include(shown)),
+            None => is_open(request.uri().path()),
+        }
+    }
+}
+
 impl From<&Config> for Tokens {
     fn from(config: &Config) -> Self {
         Self { api: config.api_token, admin: config.admin_token }
@@ -56,19 +70,25 @@ impl From<&Config> for Tokens {
 
 /// Those in force, which a reload may replace.
 #[derive(Clone)]
-pub(crate) struct SharedTokens(Arc<Mutex<Tokens>>);
+pub(crate) struct SharedTokens(watch::Sender<Tokens>);
 
 impl SharedTokens {
     pub fn new(tokens: Tokens) -> Self {
-        Self(Arc::new(Mutex::new(tokens)))
+        Self(watch::Sender::new(tokens))
     }
 
     pub fn replace(&self, tokens: Tokens) {
-        *self.0.lock().expect("panics abort") = tokens;
+        self.0.send_replace(tokens);
     }
 
     pub fn get(&self) -> Tokens {
-        *self.0.lock().expect("panics abort")
+        *self.0.borrow()
+    }
+
+    /// Waits until this one is in force no longer, and gives the answer for those who showed it.
+    pub(super) async fn revocation(&self, shown: ApiToken) -> Response {
+        let _ = self.0.subscribe().wait_for(|tokens| !tokens.include(shown)).await;
+        refuse("the token has been replaced")
     }
 }
 
@@ -79,13 +99,16 @@ pub(super) fn is_open(path: &str) -> bool {
 
 /// Turns a stranger away before any of the body is read.
 pub(super) async fn require(State(tokens): State<SharedTokens>, request: Request, next: Next) -> Response {
-    let Tokens { api, admin } = tokens.get();
     let detail = match bearer(request.headers()) {
         _ if is_open(request.uri().path()) => return next.run(request).await,
-        Some(Ok(shown)) if [api, admin].contains(&Some(shown)) => return next.run(request).await,
+        Some(Ok(shown)) if tokens.get().include(shown) => return next.run(request).await,
         Some(_) => "the token is wrong",
         None => "this node needs a token, sent as `Authorization: Bearer TOKEN`",
     };
+    refuse(detail)
+}
+
+fn refuse(detail: &str) -> Response {
     let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
     (headers, Problem::new(Code::Unauthorized, StatusCode::UNAUTHORIZED, detail)).into_response()
 }

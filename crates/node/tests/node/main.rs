@@ -4,6 +4,7 @@ mod absence;
 mod admin;
 mod ancestry;
 mod confirming;
+mod connections;
 mod discovery;
 mod disk;
 mod extremes;

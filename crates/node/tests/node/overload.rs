@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use crate::harness::{Tap, TestNode, answer, eventually, framed, payment};
@@ -62,4 +63,21 @@ fn idle_connections_do_not_lock_out_a_client() {
     let node = TestNode::start(|_| {});
     let _idle: Vec<_> = (0..CROWD).map(|_| TcpStream::connect(node.node.api_address()).unwrap()).collect();
     eventually("it is accepted", || node.submit(&payment(100)) == "accepted");
+}
+
+#[test]
+fn uploads_that_do_not_fit_together_are_all_answered_and_some_get_in() {
+    const PIECE: usize = 100_000;
+    let node = TestNode::start(|_| {});
+    let batch: Vec<u8> = (0..60).flat_map(|_| framed(&payment(65_000))).collect();
+    let mut clients: Vec<_> = (0..12).map(|_| node.begin("POST", "/v1/batches", batch.len())).collect();
+    // Memory runs out halfway, when they have taken longer than a client may stall.
+    for piece in batch.chunks(PIECE) {
+        clients.iter_mut().for_each(|client| client.write_all(piece).expect("it was hung up on"));
+        std::thread::sleep(Duration::from_millis(75));
+    }
+    let answers: Vec<_> = clients.into_iter().map(|client| answer(client).expect("it was hung up on")).collect();
+    let is_judged =
+        |(status, body): &(u16, Vec<u8>)| *status == 200 || !String::from_utf8_lossy(body).contains("too many");
+    assert!(answers.iter().all(|(status, _)| [200, 503].contains(status)) && answers.iter().any(is_judged));
 }

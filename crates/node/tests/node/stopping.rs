@@ -1,5 +1,6 @@
 //! A node that is told to stop may never come back, so it first hands on what only it holds.
 
+use std::io::Write;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
@@ -7,7 +8,7 @@ use std::time::Instant;
 use tidewire_node::{Config, SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Tap, TestNode, eventually, forward, payment, request};
+use crate::harness::{Tap, TestNode, answer, eventually, forward, framed, payment, request};
 
 #[test]
 fn all_that_was_accepted_up_to_a_stop_reaches_a_peer() {
@@ -104,4 +105,25 @@ fn a_stop_waits_for_a_peer_to_read_what_it_was_sent_but_not_for_ever() {
     let (_stall, began) = (tap.stall(), Instant::now());
     leaver.node.stop().unwrap();
     assert!((5..30).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}
+
+#[test]
+fn a_stop_answers_everyone_who_has_asked() {
+    let (node, taken) = (TestNode::start(|config| config.listen = None), payment(100));
+    let child = Transaction::new(SystemClock.unix_ms(), &[*old_payment().id()], b"early").unwrap();
+    let batch = [framed(&taken), framed(&child)].concat();
+    let mut uploader = node.begin("POST", "/v1/transactions", 100);
+    uploader.write_all(&[0; 50]).unwrap();
+    let waiter = node.begin("GET", &format!("/v1/transactions/{}?wait=5m", child.id()), 0);
+    eventually("it waits", || node.metric("tidewire_api_waiters") == 1);
+    let mut submitter = node.begin("POST", "/v1/batches", batch.len());
+    submitter.write_all(&batch).unwrap();
+    node.wait_for(&taken);
+    node.node.stop().unwrap();
+
+    let (status, body) = answer(submitter).expect("the batch has no answer");
+    let results = &serde_json::from_slice::<serde_json::Value>(&body).unwrap()["results"];
+    // On a busy machine the sync may be overdue, and the child's own wait over.
+    assert!(status == 200 && results[0]["code"].is_string() && results[1]["code"] != "accepted", "{results}");
+    assert_eq!([uploader, waiter].map(|client| answer(client).map(|(status, _)| status)), [Some(503); 2]);
 }

@@ -1,16 +1,21 @@
 //! Shares connections and memory among HTTP clients, so that slow, idle and half-finished ones starve nobody.
 //!
 //! There are no quotas for each client: behind a proxy they all look alike. Anyone may use what is free, and when
-//! nothing is, whoever has been making the node wait is hung up on.
+//! nothing is, whoever has been making the node wait gives way.
 //!
-//! - A new connection always gets in, at the expense of the one that has been quiet longest.
+//! - A new connection always gets in, at the expense of the one that has been quiet longest. While many have
+//!   shown no right to be served, it is one of those, and what strangers ask for does not count as activity.
 //! - A client that waits for the node's answer is not quiet, and has a [`Reservation`]. Hanging up on it would waste the
 //!   work and bring it back as a newcomer, so that a storm of retries would never end. Only so many can have one: beyond
 //!   that, submitters hear `busy` and readers take their chances.
 //! - A client that waits for the network, for a payment or a peer's receipt, may do so for minutes. It has a reservation
 //!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
-//!   after a short grace. If that frees too little, submitters hear `busy` and streams slow down.
+//!   after a short grace. If that frees too little, streams slow down, and [uploads](upload) hear `busy`.
+
+#[cfg(test)]
+mod tests;
+mod upload;
 
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -24,7 +29,9 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Files that waiters must leave for other clients, links and the pool's segments.
 const OTHER_FILES_MAX: u64 = 4096;
-/// How long a client may take over a body before others can have its memory.
+/// Files that clients must leave for links and the pool's segments, if there are enough.
+const NODES_FILES_MIN: u64 = 512;
+/// How long a client may stall over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
 
 /// What memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
@@ -43,23 +50,10 @@ impl Purpose {
             Self::Reading | Self::Waiting => 8 << 20,
         }
     }
-
-    const fn reservations_max(self) -> usize {
-        match self {
-            Self::Submitting => 1536,
-            Self::Reading => 256,
-            Self::Waiting => WAITERS_MAX,
-        }
-    }
 }
 
-const _: () = assert!(
-    Purpose::Submitting.reservations_max() + Purpose::Reading.reservations_max() < CONNECTIONS_MAX,
-    "a newcomer must find a seat that it can take"
-);
-
 /// Everyone who is connected.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Limiter(Arc<Mutex<Ledger>>);
 
 #[derive(Default)]
@@ -72,14 +66,27 @@ struct Ledger {
     lent: [usize; 3],
     /// By purpose.
     reserved: [usize; 3],
-    /// How many of the seats for waiters there are no file descriptors for.
-    waiters_shortfall: usize,
+    /// Seats, but for those of waiters.
+    connections_max: usize,
+    waiters_max: usize,
 }
 
 struct Seat {
     last_active: u64,
+    standing: Standing,
     reserved_for: Option<Purpose>,
     hang_up: Arc<Notify>,
+}
+
+/// What a connection has shown of its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Newcomer,
+    /// It has asked only for what anyone may.
+    Stranger,
+    Known,
+    /// It has closed its side, and may be gone.
+    HalfClosed,
 }
 
 struct Debt {
@@ -88,6 +95,8 @@ struct Debt {
     bytes: usize,
     /// `None` while it is the node that the memory waits for.
     callable_at: Option<Instant>,
+    /// If it is for a request's body that is still coming.
+    arrival: Option<upload::Arrival>,
 }
 
 /// One connection, as the handlers of its requests see it.
@@ -110,12 +119,20 @@ pub(crate) struct Reservation {
     purpose: Purpose,
 }
 
+impl Default for Limiter {
+    fn default() -> Self {
+        Self::with_files_max(u64::MAX)
+    }
+}
+
 impl Limiter {
     /// For a process that may have so many files open.
     pub fn with_files_max(files_max: u64) -> Self {
         let waiters_max = files_max.saturating_sub(OTHER_FILES_MAX).max(files_max / 8).min(WAITERS_MAX as u64);
+        let connections_max = (files_max - waiters_max).saturating_sub(NODES_FILES_MIN).max(files_max / 4);
         Self(Arc::new(Mutex::new(Ledger {
-            waiters_shortfall: WAITERS_MAX - waiters_max as usize,
+            connections_max: connections_max.min(CONNECTIONS_MAX as u64) as usize,
+            waiters_max: waiters_max as usize,
             ..Ledger::default()
         })))
     }
@@ -124,13 +141,12 @@ impl Limiter {
     pub(crate) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
-        if ledger.seats.len() - ledger.reserved[Purpose::Waiting as usize] >= CONNECTIONS_MAX {
-            let unreserved = ledger.seats.iter().filter(|(_, seat)| seat.reserved_for.is_none());
-            let quietest = unreserved.min_by_key(|(_, seat)| seat.last_active).map(|(&seat, _)| seat);
-            quietest.into_iter().for_each(|seat| ledger.hang_up(seat));
+        if ledger.seats.len() - ledger.reserved[Purpose::Waiting as usize] >= ledger.connections_max {
+            ledger.next_to_lose_its_seat().into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
-        ledger.seats.insert(seat, Seat { last_active: seat, reserved_for: None, hang_up: hang_up.clone() });
+        let standing = Standing::Newcomer;
+        ledger.seats.insert(seat, Seat { last_active: seat, standing, reserved_for: None, hang_up: hang_up.clone() });
         let limiter = self.clone();
         async move {
             tokio::select! {
@@ -143,6 +159,10 @@ impl Limiter {
 
     pub fn is_submitter_waiting(&self) -> bool {
         self.lock().reserved[Purpose::Submitting as usize] > 0
+    }
+
+    pub fn connections(&self) -> usize {
+        self.lock().seats.len()
     }
 
     /// How many clients wait for the network.
@@ -161,6 +181,24 @@ impl Ledger {
         self.sequence
     }
 
+    /// An eighth of the seats is never reserved, so a newcomer finds one that it can take.
+    fn reservations_max(&self, purpose: Purpose) -> usize {
+        match purpose {
+            Purpose::Submitting => self.connections_max / 4 * 3,
+            Purpose::Reading => self.connections_max / 8,
+            Purpose::Waiting => self.waiters_max,
+        }
+    }
+
+    /// Those who are not known keep a share, or each newcomer would oust the last before that had been heard.
+    fn next_to_lose_its_seat(&self) -> Option<u64> {
+        let unreserved = self.seats.iter().filter(|(_, seat)| seat.reserved_for.is_none());
+        let unknown = unreserved.clone().filter(|(_, seat)| seat.standing != Standing::Known);
+        let spares_known = unknown.count() > self.connections_max / 4;
+        let rank = |seat: &Seat| (spares_known && seat.standing == Standing::Known, seat.last_active);
+        unreserved.min_by_key(|(_, seat)| rank(seat)).map(|(&number, _)| number)
+    }
+
     fn reserve(&mut self, seat: u64, purpose: Option<Purpose>) {
         let Some(seat) = self.seats.get_mut(&seat) else { return };
         std::mem::replace(&mut seat.reserved_for, purpose).inspect(|old| self.reserved[*old as usize] -= 1);
@@ -175,13 +213,23 @@ impl Ledger {
     }
 
     fn make_room(&mut self, purpose: Purpose, now: Instant) -> bool {
-        let is_overdue = |debt: &Debt| debt.purpose == purpose && debt.callable_at.is_some_and(|at| at <= now);
+        let is_overdue =
+            |debt: &Debt| debt.purpose == purpose && debt.bytes > 0 && debt.callable_at.is_some_and(|at| at <= now);
         while self.lent[purpose as usize] > purpose.memory_max() {
-            let Some((_, debt)) = self.loans.extract_if(.., |_, debt| is_overdue(debt)).next() else { return false };
-            self.lent[purpose as usize] -= debt.bytes;
-            self.hang_up(debt.seat);
+            let Some((&number, _)) = self.loans.iter().find(|(_, debt)| is_overdue(debt)) else { return false };
+            self.call_in(number);
         }
         true
+    }
+
+    /// An upload can still be told `busy`. An answer that has begun can only be broken off.
+    fn call_in(&mut self, number: u64) {
+        let Some(debt) = self.loans.remove(&number) else { return };
+        self.lent[debt.purpose as usize] -= debt.bytes;
+        match debt.arrival {
+            Some(arrival) => arrival.recall.notify_one(),
+            None => self.hang_up(debt.seat),
+        }
     }
 }
 
@@ -191,11 +239,35 @@ impl Client {
         self.limiter.lock().make_room(purpose, Instant::now())
     }
 
-    /// Makes this the last connection to lose its seat.
+    /// A request's head has come.
+    pub fn note_request(&self, is_from_stranger: bool) {
+        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| match seat.standing {
+            Standing::Known | Standing::HalfClosed => {}
+            _ => seat.standing = if is_from_stranger { Standing::Stranger } else { Standing::Known },
+        });
+        self.note_activity();
+    }
+
+    /// It may go on waiting for the network, but only in a seat that nobody else needs.
+    pub fn note_half_closed(&self) {
+        if self.is_waiter() {
+            self.limiter.lock().reserve(self.seat, None);
+        }
+        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| seat.standing = Standing::HalfClosed);
+    }
+
+    /// Whether it has one of the seats for waiters.
+    pub fn is_waiter(&self) -> bool {
+        self.limiter.lock().seats.get(&self.seat).is_some_and(|seat| seat.reserved_for == Some(Purpose::Waiting))
+    }
+
+    /// Makes this the last connection to lose its seat, unless it is a stranger's.
     pub fn note_activity(&self) {
         let mut ledger = self.limiter.lock();
         let number = ledger.next_number();
-        ledger.seats.entry(self.seat).and_modify(|seat| seat.last_active = number);
+        if let Some(seat) = ledger.seats.get_mut(&self.seat).filter(|seat| seat.standing != Standing::Stranger) {
+            seat.last_active = number;
+        }
     }
 
     /// The client has done its part, and waits for an answer. `None` if too many others do.
@@ -203,19 +275,21 @@ impl Client {
     /// It takes the place of a reservation for another purpose.
     pub fn reserve_seat(&self, purpose: Purpose) -> Option<Reservation> {
         let mut ledger = self.limiter.lock();
-        let shortfall = if purpose == Purpose::Waiting { ledger.waiters_shortfall } else { 0 };
-        let is_free = ledger.reserved[purpose as usize] + shortfall < purpose.reservations_max();
-        (is_free && ledger.seats.contains_key(&self.seat)).then(|| {
+        let standing = ledger.seats.get(&self.seat)?.standing;
+        if purpose != Purpose::Waiting || standing != Standing::HalfClosed {
+            if ledger.reserved[purpose as usize] >= ledger.reservations_max(purpose) {
+                return None;
+            }
             ledger.reserve(self.seat, Some(purpose));
-            Reservation { client: self.clone(), purpose }
-        })
+        }
+        Some(Reservation { client: self.clone(), purpose })
     }
 
     /// Accounts for memory that is held until the client has sent, or read, something more.
     pub fn lend(&self, purpose: Purpose, bytes: usize) -> Loan {
         let mut ledger = self.limiter.lock();
         let (number, callable_at) = (ledger.next_number(), Some(Instant::now() + GRACE));
-        ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at });
+        ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at, arrival: None });
         ledger.lent[purpose as usize] += bytes;
         Loan { limiter: self.limiter.clone(), number, size: bytes }
     }
@@ -242,13 +316,9 @@ impl Loan {
         self.size
     }
 
-    pub fn grow(&mut self, bytes: usize) {
-        self.size += bytes;
-        let ledger = &mut *self.limiter.lock();
-        if let Some(debt) = ledger.loans.get_mut(&self.number) {
-            ledger.lent[debt.purpose as usize] += bytes;
-            debt.bytes += bytes;
-        }
+    /// How many submissions its lender lets be under way.
+    pub fn submissions_max(&self) -> usize {
+        self.limiter.lock().reservations_max(Purpose::Submitting)
     }
 
     /// The client has done its part. However long the node takes from here, the loan will not be called in.
@@ -275,84 +345,5 @@ struct Unsent {
 impl AsRef<[u8]> for Unsent {
     fn as_ref(&self) -> &[u8] {
         &self.body
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Purpose::{Reading, Submitting, Waiting};
-    use super::*;
-    use futures_util::FutureExt;
-
-    /// A client that stays until it is hung up on, and a way to ask whether it has been.
-    fn connect(limiter: &Limiter) -> (Client, impl FnOnce() -> bool + use<>) {
-        let connection = limiter.seat(|_| std::future::pending::<()>());
-        (Client { limiter: limiter.clone(), seat: limiter.lock().sequence }, || connection.now_or_never().is_some())
-    }
-
-    fn hung_up_on(connections: Vec<(Client, impl FnOnce() -> bool)>) -> Vec<usize> {
-        (0..).zip(connections).filter_map(|(at, (_, is_gone))| is_gone().then_some(at)).collect()
-    }
-
-    #[test]
-    fn a_newcomer_takes_the_seat_of_the_quietest() {
-        let limiter = Limiter::default();
-        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
-        connections[0].0.note_activity();
-        connections.push(connect(&limiter));
-        assert_eq!(hung_up_on(connections), [1]);
-    }
-
-    #[test]
-    fn a_client_that_waits_for_the_node_keeps_its_seat_and_is_then_the_last_to_lose_it() {
-        let limiter = Limiter::default();
-        let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
-        let _waits = connections[0].0.reserve_seat(Submitting);
-        drop(connections[1].0.reserve_seat(Reading));
-        connections.push(connect(&limiter));
-        assert_eq!(hung_up_on(connections), [2]);
-    }
-
-    #[test]
-    fn reservations_run_out_for_each_purpose_apart_and_come_back() {
-        let limiter = Limiter::default();
-        let clients: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter).0).collect();
-        let (last, others) = clients.split_last().unwrap();
-        let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
-        assert_eq!(readers.len(), Reading.reservations_max());
-        assert!(!limiter.is_submitter_waiting());
-        let submitter = last.reserve_seat(Submitting).unwrap();
-        assert!(limiter.is_submitter_waiting());
-        drop((readers, submitter));
-        assert_eq!(limiter.lock().reserved, [0; 3]);
-        assert!(limiter.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
-    }
-
-    #[test]
-    fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
-        let limiter = Limiter::with_files_max(OTHER_FILES_MAX + 3000);
-        let (mut connections, mut waiting) = (Vec::new(), Vec::new());
-        for _ in 0..3000 + CONNECTIONS_MAX {
-            connections.push(connect(&limiter));
-            let client = &connections[connections.len() - 1].0;
-            let _until_the_answer_begins = client.reserve_seat(Reading);
-            waiting.extend(client.reserve_seat(Waiting));
-        }
-        assert_eq!(limiter.lock().reserved, [0, 0, 3000]);
-        connections.push(connect(&limiter));
-        assert_eq!(hung_up_on(connections), [3000]);
-    }
-
-    #[test]
-    fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_node() {
-        let (limiter, start) = (Limiter::default(), Instant::now());
-        let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&limiter), connect(&limiter)];
-        let loans = (waiting.lend(Submitting, Submitting.memory_max()).secure(), stalled.lend(Submitting, 1));
-        assert!(!limiter.lock().make_room(Submitting, start));
-        assert!(limiter.lock().make_room(Reading, start));
-        assert!(limiter.lock().make_room(Submitting, Instant::now() + GRACE));
-        assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
-        drop(loans);
-        assert_eq!(limiter.lock().lent, [0; 3]);
     }
 }

@@ -1,0 +1,192 @@
+//! One client's connection, from its first byte to its end.
+//!
+//! - Requests take turns with those of other connections, however many a client sends at once.
+//! - A client that has closed its side may be gone, or may be waiting for its answer. Nothing tells the two apart until
+//!   something is written. So it is still served, but has no claim to a seat, and [not for long](super::patience).
+//! - An answer that only the close delimits, as a stream over HTTP/1.0, ends in a reset unless it is whole.
+
+use axum::Router;
+use axum::body::HttpBody;
+use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use socket2::{SockRef, TcpKeepalive};
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+use super::Api;
+use super::patience::HalfClosed;
+use crate::limiter::{Client, Purpose};
+
+/// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Limits a request's head, and each read of its body.
+const BUFFER_SIZE: usize = 16 << 10;
+/// How long the unread rest of a refused request is swallowed.
+const LINGER: Duration = Duration::from_secs(2);
+/// After the last call, how long a request or its rest may take to come.
+const LAST_CALL_GRACE: Duration = Duration::from_millis(50);
+/// How often to look for a close that comes behind unread bytes.
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A waiter that sends so much behind its request may fill the kernel's buffer, and then no close could arrive.
+const UNREAD_MAX: usize = 4 << 10;
+
+struct Connection<'a> {
+    api: &'a Api,
+    stream: &'a TcpStream,
+    from: SocketAddr,
+    client: Client,
+    routes: TowerToHyperService<Router>,
+    is_half_closed: watch::Sender<bool>,
+    has_asked: AtomicBool,
+    /// Whether the client would take an orderly close for the end of its answer.
+    ends_by_close: AtomicBool,
+}
+
+pub(super) async fn converse(api: Arc<Api>, mut stream: TcpStream, from: SocketAddr, client: Client, routes: Router) {
+    // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
+    let (is_half_closed, has_asked, ends_by_close) = Default::default();
+    let routes = TowerToHyperService::new(routes);
+    let connection =
+        Connection { api: &api, stream: &stream, from, client, routes, is_half_closed, has_asked, ends_by_close };
+    let is_whole = tokio::select! {
+        biased;
+        // Whatever went wrong is the client's business, and hyper has told it if it could.
+        outcome = connection.serve() => outcome.is_ok(),
+        () = connection.watch_until_reset() => return,
+    };
+    if connection.ends_by_close.into_inner() && !(is_whole && SockRef::from(&stream).set_linger(None).is_ok()) {
+        return;
+    }
+    // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
+    let _ = stream.shutdown().await;
+    let mut sink = tokio::io::sink();
+    tokio::select! {
+        _ = tokio::io::copy(&mut stream, &mut sink) => {}
+        () = sleep(LINGER) => {}
+        () = after_last_call(&api) => {}
+    }
+}
+
+async fn after_last_call(api: &Api) {
+    api.last_call().await;
+    sleep(LAST_CALL_GRACE).await;
+}
+
+impl Connection<'_> {
+    async fn serve(&self) -> hyper::Result<()> {
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
+        let service = service_fn(|request| self.answer(request));
+        let mut serving = pin!(http.serve_connection(TokioIo::new(Borrowed(self.stream)), service));
+        tokio::select! {
+            biased;
+            outcome = &mut serving => return outcome,
+            () = after_last_call(self.api) => serving.as_mut().graceful_shutdown(),
+        }
+        serving.await
+    }
+
+    async fn answer(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
+        let is_stranger = self.api.tokens.get().is_stranger(&request);
+        self.client.note_request(is_stranger);
+        // A submission makes its own reservation, once its body has come.
+        let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
+        if self.has_asked.swap(true, Relaxed) {
+            let _turn = if is_stranger { Some(self.api.strangers_turn.lock().await) } else { None };
+            yield_now().await;
+        }
+        request.extensions_mut().insert(self.client.clone());
+        request.extensions_mut().insert(self.from);
+        request.extensions_mut().insert(HalfClosed(self.is_half_closed.subscribe()));
+        let version = request.version();
+        let mut response = self.routes.call(request).await?;
+        if version == Version::HTTP_10 && response.body().size_hint().exact().is_none() {
+            // Left to the kernel from now on, so that it holds even if the process is killed.
+            let _ = SockRef::from(self.stream).set_linger(Some(Duration::ZERO));
+            self.ends_by_close.store(true, Relaxed);
+        }
+        if *self.api.is_closing.borrow() {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
+    }
+
+    /// Hyper reads nothing while an answer is under way, so it is the socket that is asked what the client has done.
+    async fn watch_until_reset(&self) {
+        while let Ok(ready) = self.stream.ready(Interest::READABLE).await
+            && !ready.is_read_closed()
+            && !self.could_leave_unseen()
+        {
+            sleep(CLOSE_CHECK_INTERVAL).await;
+        }
+        self.client.note_half_closed();
+        self.is_half_closed.send_replace(true);
+        let _ = self.stream.ready(Interest::ERROR).await;
+    }
+
+    /// If nothing is unread, this also makes the socket wait for more before it says again that it is readable.
+    fn could_leave_unseen(&self) -> bool {
+        let peek = || SockRef::from(self.stream).peek(&mut [MaybeUninit::uninit(); UNREAD_MAX]);
+        self.stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX) && self.client.is_waiter()
+    }
+}
+
+/// A socket that can be watched while hyper uses it. How it ends is left to its owner.
+struct Borrowed<'a>(&'a TcpStream);
+
+impl AsyncRead for Borrowed<'_> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.0.poll_read_ready(context))?;
+            match self.0.try_read_buf(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome.map(drop)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Borrowed<'_> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.0.poll_write_ready(context))?;
+            match self.0.try_write_vectored(parts) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome),
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}

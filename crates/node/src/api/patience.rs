@@ -1,0 +1,87 @@
+//! What ends a read early: the node stops, the client may have gone, or its token is good no longer.
+//!
+//! A read can go on for minutes or for ever, and can be given up at any point. If its answer has not begun, the client is
+//! told why. Otherwise the answer is broken off. Submissions are not for this: they end by themselves, and one that has
+//! been taken cannot be refused.
+
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Extension};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use futures_util::stream::try_unfold;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::admissions::HEARTBEAT_INTERVAL;
+use super::answer::Problem;
+use super::{Api, ApiToken, Shared, stopping, token};
+
+/// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
+const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
+
+const _: () =
+    assert!(HEARTBEAT_INTERVAL.as_secs() < HALF_CLOSED_TIMEOUT.as_secs(), "heartbeats must keep a stream open");
+
+/// Whether a request's client has closed its side of the connection.
+#[derive(Clone)]
+pub(super) struct HalfClosed(pub watch::Receiver<bool>);
+
+struct Patience {
+    api: Arc<Api>,
+    half_closed: HalfClosed,
+    /// The one that it was let in by, if it needed any.
+    token: Option<ApiToken>,
+}
+
+pub(super) async fn limit(
+    State(api): Shared,
+    Extension(half_closed): Extension<HalfClosed>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if !request.method().is_safe() {
+        return next.run(request).await;
+    }
+    let needs_token = api.tokens.get().api.is_some() && !token::is_open(request.uri().path());
+    let token = needs_token.then(|| token::bearer(request.headers())?.ok()).flatten();
+    let mut patience = Patience { api, half_closed, token };
+    let response = tokio::select! {
+        biased;
+        response = next.run(request) => response,
+        refusal = patience.run_out() => return refusal,
+    };
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    response.map(|body| Body::from_stream(try_unfold((body.into_data_stream(), patience), next_chunk)))
+}
+
+type Streaming = (BodyDataStream, Patience);
+
+async fn next_chunk((mut chunks, mut patience): Streaming) -> Result<Option<(Bytes, Streaming)>, BoxError> {
+    let chunk = tokio::select! {
+        biased;
+        _ = patience.run_out() => return Err("the answer is broken off".into()),
+        chunk = chunks.try_next() => chunk?,
+    };
+    Ok(chunk.map(|chunk| (chunk, (chunks, patience))))
+}
+
+impl Patience {
+    async fn run_out(&mut self) -> Response {
+        let may_be_gone = async {
+            let _ = self.half_closed.0.wait_for(|&is_closed| is_closed).await;
+            sleep(HALF_CLOSED_TIMEOUT).await;
+        };
+        tokio::select! {
+            () = self.api.last_call() => stopping().into_response(),
+            () = may_be_gone => Problem::busy("the client has closed its side, and may be gone").into_response(),
+            Some(refusal) = async { Some(self.api.tokens.revocation(self.token?).await) } => refusal,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+use super::Purpose::{Reading, Submitting, Waiting};
+use super::*;
+use futures_util::FutureExt;
+
+/// A client that stays until it is hung up on, and a way to ask whether it has been.
+fn connect(limiter: &Limiter) -> (Client, impl FnOnce() -> bool + use<>) {
+    let connection = limiter.seat(|_| std::future::pending::<()>());
+    (Client { limiter: limiter.clone(), seat: limiter.lock().sequence }, || connection.now_or_never().is_some())
+}
+
+fn hung_up_on(connections: Vec<(Client, impl FnOnce() -> bool)>) -> Vec<usize> {
+    (0..).zip(connections).filter_map(|(at, (_, is_gone))| is_gone().then_some(at)).collect()
+}
+
+#[test]
+fn a_newcomer_takes_the_seat_of_the_quietest() {
+    let limiter = Limiter::default();
+    let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
+    connections[0].0.note_activity();
+    connections.push(connect(&limiter));
+    assert_eq!(hung_up_on(connections), [1]);
+}
+
+#[test]
+fn a_client_that_waits_for_the_node_keeps_its_seat_and_is_then_the_last_to_lose_it() {
+    let limiter = Limiter::default();
+    let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
+    let _waits = connections[0].0.reserve_seat(Submitting);
+    drop(connections[1].0.reserve_seat(Reading));
+    connections.push(connect(&limiter));
+    assert_eq!(hung_up_on(connections), [2]);
+}
+
+#[test]
+fn reservations_run_out_for_each_purpose_apart_and_come_back() {
+    let limiter = Limiter::default();
+    let clients: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter).0).collect();
+    let (last, others) = clients.split_last().unwrap();
+    let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
+    assert_eq!(readers.len(), CONNECTIONS_MAX / 8);
+    assert!(!limiter.is_submitter_waiting());
+    let submitter = last.reserve_seat(Submitting).unwrap();
+    assert!(limiter.is_submitter_waiting());
+    drop((readers, submitter));
+    assert_eq!(limiter.lock().reserved, [0; 3]);
+    assert!(limiter.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
+}
+
+#[test]
+fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
+    let limiter = Limiter::with_files_max(OTHER_FILES_MAX + 3000);
+    let (mut connections, mut waiting) = (Vec::new(), Vec::new());
+    for _ in 0..3000 + CONNECTIONS_MAX {
+        connections.push(connect(&limiter));
+        let client = &connections[connections.len() - 1].0;
+        let _until_the_answer_begins = client.reserve_seat(Reading);
+        waiting.extend(client.reserve_seat(Waiting));
+    }
+    assert_eq!(limiter.lock().reserved, [0, 0, 3000]);
+    connections.push(connect(&limiter));
+    assert_eq!(hung_up_on(connections), [3000]);
+}
+
+#[test]
+fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_node() {
+    let (limiter, start) = (Limiter::default(), Instant::now());
+    let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&limiter), connect(&limiter)];
+    let loans = (waiting.lend(Submitting, Submitting.memory_max()).secure(), stalled.lend(Submitting, 1));
+    assert!(!limiter.lock().make_room(Submitting, start));
+    assert!(limiter.lock().make_room(Reading, start));
+    assert!(limiter.lock().make_room(Submitting, Instant::now() + GRACE));
+    assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
+    drop(loans);
+    assert_eq!(limiter.lock().lent, [0; 3]);
+}
+
+#[test]
+fn connections_leave_files_for_links_and_the_pool() {
+    for files_max in [256, 1024, 4096] {
+        let limiter = Limiter::with_files_max(files_max);
+        let connections: Vec<_> = (0..files_max).map(|_| connect(&limiter)).collect();
+        let purposes = [Waiting, Submitting, Reading].into_iter().cycle();
+        let clients = connections.iter().map(|(client, _)| client);
+        let _reservations: Vec<_> = clients.zip(purposes).map(|(client, it)| client.reserve_seat(it)).collect();
+        let _newcomers: Vec<_> = (0..files_max).map(|_| connect(&limiter)).collect();
+        assert!(limiter.connections() as u64 <= files_max * 5 / 8, "{} of {files_max}", limiter.connections());
+    }
+}
+
+#[test]
+fn strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer() {
+    let limiter = Limiter::default();
+    let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
+    connections[0].0.note_request(false);
+    connections[1..CONNECTIONS_MAX - 1].iter().for_each(|(stranger, _)| stranger.note_request(true));
+    connections.extend([connect(&limiter), connect(&limiter)]);
+    assert_eq!(hung_up_on(connections), [1, 2]);
+}
+
+#[test]
+fn the_upload_furthest_from_its_end_gives_way_and_keeps_its_connection() {
+    const MIB: usize = 1 << 20;
+    let (limiter, start) = (Limiter::default(), Instant::now());
+    let (client, is_gone) = connect(&limiter);
+    let uploads: Vec<_> = (0..9).map(|at| client.begin_upload(4 * MIB - at)).collect();
+    assert!(uploads.iter().all(|upload| upload.grow_at(3 * MIB, start)));
+    let recalled = || (0..9).filter(|&at| uploads[at].recall().now_or_never().is_some()).collect::<Vec<_>>();
+    assert!(!client.begin_upload(4 * MIB).grow_at(1, start) && recalled().is_empty());
+    assert!(client.begin_upload(400).grow_at(400, start));
+    assert_eq!(recalled(), [0]);
+    assert!(!is_gone());
+}
+
+#[test]
+fn an_upload_that_trickles_gives_way_before_one_that_keeps_up() {
+    let limiter = Limiter::default();
+    let (client, half) = (connect(&limiter).0, Submitting.memory_max() / 2);
+    let (steady, trickle) = (client.begin_upload(2 * half), client.begin_upload(half + 100));
+    let start = Instant::now();
+    assert!(steady.grow_at(half / 2, start) && trickle.grow_at(half, start));
+    for second in 1..=5 {
+        let now = start + second * GRACE;
+        assert!(trickle.grow_at(1, now) && steady.grow_at(100_000, now));
+    }
+    assert!(steady.grow_at(half / 2, start + 5 * GRACE) && steady.grow_at(1, start + 11 * GRACE / 2));
+    assert!(trickle.finish().is_none() && steady.finish().is_some());
+}

@@ -1,0 +1,83 @@
+//! Memory for the body of a submission, while it comes.
+//!
+//! When there is too little, uploads that have stalled give theirs up first, and then the one with the most still to
+//! come. So whichever is nearest its end gets there, however many others begin, and no large upload keeps out a small one.
+//! One that gives way keeps its connection, and is told `busy`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
+
+use super::{Client, Debt, GRACE, Ledger, Loan, Purpose};
+
+/// An upload that is slower than this uses up its grace, so a trickle is as good as a stall.
+const BYTES_PER_SECOND_MIN: u32 = 64_000;
+
+/// A body that is coming.
+pub(crate) struct Upload {
+    loan: Loan,
+    recall: Arc<Notify>,
+}
+
+/// The ledger's side of an [`Upload`].
+pub(super) struct Arrival {
+    bytes_to_come: usize,
+    pub recall: Arc<Notify>,
+}
+
+impl Client {
+    /// For a body of at most this size. A length that is only promised costs nothing.
+    pub fn begin_upload(&self, promised: usize) -> Upload {
+        let (loan, recall) = (self.lend(Purpose::Submitting, 0), Arc::new(Notify::new()));
+        let arrival = Arrival { bytes_to_come: promised, recall: recall.clone() };
+        self.limiter.lock().loans.entry(loan.number).and_modify(|debt| debt.arrival = Some(arrival));
+        Upload { loan, recall }
+    }
+}
+
+impl Upload {
+    /// Borrows for more bytes. If it cannot, it has lost all that it had.
+    pub fn grow(&self, bytes: usize) -> bool {
+        self.grow_at(bytes, Instant::now())
+    }
+
+    pub(super) fn grow_at(&self, bytes: usize, now: Instant) -> bool {
+        let ledger = &mut *self.loan.limiter.lock();
+        let Some(debt) = ledger.loans.get_mut(&self.loan.number) else { return false };
+        let earned = Duration::from_secs(bytes as u64) / BYTES_PER_SECOND_MIN;
+        debt.callable_at = debt.callable_at.map(|at| (at.max(now) + earned).min(now + GRACE));
+        debt.arrival.iter_mut().for_each(|it| it.bytes_to_come = it.bytes_to_come.saturating_sub(bytes));
+        while !ledger.make_room(Purpose::Submitting, now) && ledger.loans.contains_key(&self.loan.number) {
+            ledger.call_in(ledger.furthest_from_its_end(self.loan.number));
+        }
+        let Some(debt) = ledger.loans.get_mut(&self.loan.number) else { return false };
+        debt.bytes += bytes;
+        ledger.lent[Purpose::Submitting as usize] += bytes;
+        true
+    }
+
+    /// Waits until it has had to give way. What has come must then be dropped.
+    pub async fn recall(&self) {
+        self.recall.notified().await;
+    }
+
+    /// The whole body has come, and unless it has had to give way, its memory is its own.
+    pub fn finish(self) -> Option<Loan> {
+        let mut loan = self.loan.secure();
+        let size = loan.limiter.lock().loans.get_mut(&loan.number).map(|debt| {
+            debt.arrival = None;
+            debt.bytes
+        });
+        loan.size = size?;
+        Some(loan)
+    }
+}
+
+impl Ledger {
+    /// Among the uploads that have memory, and the one that asks for some. Of equals, it is the latest.
+    fn furthest_from_its_end(&self, asking: u64) -> u64 {
+        let rivals = self.loans.iter().filter(|&(&number, debt)| debt.bytes > 0 || number == asking);
+        let rank = |(&number, debt): (&u64, &Debt)| Some((debt.arrival.as_ref()?.bytes_to_come, number));
+        rivals.filter_map(rank).max().map_or(asking, |(_, number)| number)
+    }
+}

@@ -1,0 +1,176 @@
+//! What clients do with their connections, and how the node ends them.
+
+use std::borrow::Cow;
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
+use tidewire_node::{Config, Directory, Node, Refusal, SystemClock, Validator, WallClock};
+use tidewire_transaction::Transaction;
+
+use crate::harness::{TestNode, answer, eventually, payment};
+
+const TOKEN: &str = "correct-horse-battery-staple";
+
+/// A payload begins with its payee's number.
+#[derive(Debug)]
+struct Payees;
+
+impl Validator for Payees {
+    fn name(&self) -> &str {
+        "payees"
+    }
+
+    fn check(&self, _: &Transaction) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn key_size(&self) -> Option<usize> {
+        Some(1)
+    }
+
+    fn key<'a>(&self, transaction: &'a Transaction) -> Option<Cow<'a, [u8]>> {
+        transaction.payload().get(..1).map(Cow::Borrowed)
+    }
+}
+
+fn send(node: &Node, request: &str) -> TcpStream {
+    let mut client = TcpStream::connect(node.api_address()).unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    client.write_all(request.as_bytes()).unwrap();
+    client
+}
+
+const FOLLOW_A_KEY: &str = "GET /v1/admissions?key=07&from=now HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+fn seats_are_freed(trailer: &str) {
+    let node = TestNode::start(|config| config.validator = Some(Arc::new(Payees)));
+    for _ in 0..100 {
+        assert!(send(&node.node, &format!("{FOLLOW_A_KEY}{trailer}")).read(&mut [0; 1024]).unwrap() > 0);
+    }
+    eventually("their seats are free", || node.metric("tidewire_api_waiters") == 0);
+}
+
+#[test]
+fn clients_that_have_gone_leave_their_seats() {
+    seats_are_freed("");
+}
+
+#[test]
+fn so_do_those_that_sent_a_blank_line_too_many() {
+    seats_are_freed("\r\n");
+}
+
+#[test]
+fn so_does_one_that_sent_so_much_that_its_close_cannot_arrive() {
+    let node = TestNode::start(|config| config.validator = Some(Arc::new(Payees)));
+    let mut client = send(&node.node, FOLLOW_A_KEY);
+    assert!(client.read(&mut [0; 1024]).unwrap() > 0);
+    client.set_write_timeout(Some(Duration::from_millis(200))).unwrap();
+    while client.write(&[b'\n'; 65_536]).is_ok() {}
+    drop(client);
+    eventually("its seat is free", || node.metric("tidewire_api_waiters") == 0);
+}
+
+#[test]
+fn a_client_that_has_closed_its_side_is_answered() {
+    let (node, awaited) = (TestNode::start(|_| {}), payment(100));
+    let half_closed = |method, path: &str, body: &[u8]| {
+        let mut client = node.begin(method, path, body.len());
+        client.write_all(body).and_then(|()| client.shutdown(Shutdown::Write)).unwrap();
+        client
+    };
+    let waiter = half_closed("GET", &format!("/v1/transactions/{}?wait=1m", awaited.id()), b"");
+    let submit = || answer(half_closed("POST", "/v1/transactions", awaited.bytes())).expect("it was hung up on");
+    eventually("it is accepted", || submit().0 == 200);
+    assert_eq!(answer(waiter), Some((200, awaited.bytes().to_vec())));
+}
+
+#[test]
+fn the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone() {
+    let node = TestNode::start(|_| {});
+    let paths = [format!("/v1/transactions/{}?wait=5m", payment(1).id()), "/v1/admissions".into()];
+    let [waiter, mut follower] = paths.map(|path| node.begin("GET", &path, 0));
+    [&waiter, &follower].iter().for_each(|client| client.shutdown(Shutdown::Write).unwrap());
+    assert_eq!(answer(waiter).unwrap().0, 503);
+    assert_eq!(follower.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn over_http_1_0_a_listing_that_is_broken_off_ends_in_a_reset() {
+    let node = TestNode::start(|config| config.listen = None);
+    // More than the kernel's buffers take.
+    (0..200).for_each(|_| node.accept(&payment(65_000)));
+    let path = "/v1/admissions?follow=false&partial=true&bodies=true";
+    assert_eq!(node.request("GET", path, b"").1.lines().count(), 200);
+    let mut client = node.begin("GET", path, 0);
+    client.read_exact(&mut [0; 1000]).unwrap();
+    node.node.stop().unwrap();
+    assert_eq!(client.read_to_end(&mut Vec::new()).map_err(|error| error.kind()), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn what_a_token_has_opened_ends_when_it_is_replaced() {
+    let admin_token = "the-operators-own-secret";
+    let node = TestNode::start(|it| (it.api_token, it.admin_token) = (TOKEN.parse().ok(), admin_token.parse().ok()));
+    let (secret, get) = (payment(100), |path: &str, token| {
+        send(&node.node, &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n"))
+    });
+    let waiter = get(&format!("/v1/transactions/{}?wait=5m", secret.id()), TOKEN);
+    let [mut follower, mut operator] = [TOKEN, admin_token].map(|token| get("/v1/admissions", token));
+    [&mut follower, &mut operator].into_iter().for_each(|client| client.read_exact(&mut [0]).unwrap());
+    node.node.reload(&Config { api_token: "a-token-that-has-not-leaked".parse().ok(), ..node.config.clone() }).unwrap();
+
+    let head = format!("Authorization: Bearer {admin_token}\r\nContent-Length: {}", secret.size());
+    eventually("it is accepted", || {
+        let mut client = send(&node.node, &format!("POST /v1/transactions HTTP/1.0\r\n{head}\r\n\r\n"));
+        client.write_all(secret.bytes()).unwrap();
+        answer(client).unwrap().0 == 200
+    });
+    let id = secret.id().to_string();
+    let is_shown = |client| BufReader::new(client).lines().map_while(Result::ok).any(|line| line.contains(&id));
+    assert!(is_shown(operator) && !is_shown(follower));
+    assert_eq!(answer(waiter).unwrap().0, 401);
+}
+
+/// Holds the API's thread up whenever that reads the time, from one meeting at the barrier to the next.
+struct Stalling(Barrier);
+
+impl WallClock for Stalling {
+    fn unix_ms(&self) -> u64 {
+        if std::thread::current().name() == Some("api") {
+            self.0.wait();
+            self.0.wait();
+        }
+        SystemClock.unix_ms()
+    }
+}
+
+#[test]
+fn strangers_that_pipeline_do_not_keep_a_client_waiting() {
+    const STRANGERS: usize = 100;
+    const PROBE: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    let (folder, clock) = (tempfile::tempdir().unwrap(), Arc::new(Stalling(Barrier::new(2))));
+    let config = Config { api_token: TOKEN.parse().ok(), ..Config::local(folder.path()) };
+    let disk = Box::new(Directory::lock(&folder.path().join("pool")).unwrap());
+    let node = Node::start_on(config, disk, clock.clone()).unwrap();
+    let mut strangers: Vec<_> = (0..STRANGERS).map(|_| send(&node, PROBE)).collect();
+    strangers.iter_mut().for_each(|client| assert!(client.read(&mut [0; 1024]).unwrap() > 0));
+    // A ban reads the time.
+    let ban = format!("PUT /v1/admin/bans?target=192.0.2.1 HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
+
+    let _first = send(&node, &ban);
+    clock.0.wait();
+    strangers.iter_mut().for_each(|client| client.write_all(PROBE.repeat(200).as_bytes()).unwrap());
+    let _second = send(&node, &ban);
+    clock.0.wait();
+    clock.0.wait();
+    let mut served = Vec::new();
+    for client in &mut strangers {
+        client.set_nonblocking(true).unwrap();
+        let _ = client.read_to_end(&mut served);
+    }
+    clock.0.wait();
+    let served = String::from_utf8(served).unwrap().matches("ok\n").count();
+    assert!(served < STRANGERS / 2, "{served} requests of strangers were served first");
+}
