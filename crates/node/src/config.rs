@@ -1,12 +1,14 @@
 //! What an operator chooses.
 
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidewire_protocol::{Address, PeerAddress};
 
-use crate::{ApiToken, Origin, RelayConfig, Source, Validator};
+use crate::peering::Peering;
+use crate::{ApiToken, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity, network_file};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -68,6 +70,21 @@ impl Config {
             validator: None,
             validator_threads: None,
         }
+    }
+
+    /// Finds what would keep a node from starting with these settings, as far as that takes no port and no look into its
+    /// folder. It changes nothing.
+    pub fn check(&self) -> Result<(), StartError> {
+        let unusable = |error| Err(StartError::Pool(self.data_dir.clone(), error));
+        if self.max_pool_size < tidewire_store::Config::SIZE_MIN {
+            return unusable(OpenError::TooSmall(self.max_pool_size));
+        }
+        if self.data_dir.ancestors().any(Path::is_file) {
+            return unusable(io::Error::from(io::ErrorKind::NotADirectory).into());
+        }
+        network_file::greeting_name(self)?;
+        Peering::check(self)?;
+        self.key_file.as_deref().map_or(Ok(()), |path| identity::check(path, &self.data_dir))
     }
 
     /// What peers are told of a node that has opened this port.

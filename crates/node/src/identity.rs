@@ -7,7 +7,7 @@ use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use std::io;
-use std::path::Path;
+use std::path::{self, Path};
 use tidewire_protocol::NodeKey;
 
 use crate::{StartError, small_file};
@@ -38,11 +38,28 @@ pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
     Identity::load(Some(key_file)).map(|identity| identity.key)
 }
 
+/// Whether the file has a key, or could be made by a node that has made its data folder.
+pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> {
+    let check = || {
+        let (folder, data_dir) = (path::absolute(key_file)?.with_file_name(""), path::absolute(data_dir)?);
+        match small_file::read(key_file)? {
+            Some(text) => parse(&text).map(drop),
+            None if data_dir.starts_with(&folder) => Ok(()),
+            None => folder.metadata().map(drop),
+        }
+    };
+    check().map_err(|error| StartError::Key(key_file.into(), error))
+}
+
 fn read_or_make(path: &Path) -> io::Result<[u8; 32]> {
     let Some(text) = small_file::read(path)? else {
         let secret: [u8; 32] = rand::random();
         return small_file::create_secret(path, &(HEX.encode(&secret) + "\n")).map(|()| secret);
     };
+    parse(&text)
+}
+
+fn parse(text: &str) -> io::Result<[u8; 32]> {
     let secret = HEX.decode(text.trim().as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
     secret.ok_or_else(|| io::Error::other("a secret key is 64 hex digits"))
 }

@@ -58,6 +58,11 @@ impl Peering {
         Ok(peering)
     }
 
+    /// Whether a node could start with the pins of these settings.
+    pub fn check(config: &Config) -> Result<(), TooMany> {
+        Self { lists: Mutex::default(), ban_file: Mutex::default() }.configure(config)
+    }
+
     /// Takes the seeds and pins of the settings, in place of their earlier ones. On an error nothing has changed.
     pub fn configure(&self, config: &Config) -> Result<(), TooMany> {
         let mut lists = self.change();

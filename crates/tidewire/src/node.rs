@@ -215,6 +215,7 @@ impl Flags {
     pub fn into_config(self) -> Result<Config> {
         let Self { links, network, tuning, .. } = self;
         ensure!(links.advertise.is_none() || links.listen.is_some(), "`advertise` is of no use without `listen`");
+        ensure!(links.dial_from.is_none() || links.proxy.is_none(), "`dial-from` cannot be used with `proxy`");
         let mut seeds = links.seed;
         if let Some(path) = &links.seeds_file {
             seeds.extend(read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?);

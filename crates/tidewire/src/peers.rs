@@ -72,7 +72,7 @@ pub fn run(Flags { action, mut view, admin_token_file }: Flags) -> Result<ExitCo
             Ok(text) if view.json => _ = print(text)?,
             Ok(text) => _ = print(format!("{address} {text}\n"))?,
             Err(error) => {
-                eprintln!("error: {address}: {error:#}");
+                crate::tell(format_args!("error: {address}: {error:#}"));
                 exit_status = ExitCode::FAILURE;
             }
         }

@@ -36,7 +36,9 @@ fn apply(node: &Node, set_level: &logs::Verbosity) -> Result<Listing> {
     let words = ["tidewire".into(), "node".into()].into_iter().chain(std::env::args_os().skip(2));
     let (CommandLine::Node(flags), listing) = settings::parse_from(words.collect())?;
     let level = flags.logs.level();
-    node.reload(&flags.into_config()?)?;
+    let config = flags.into_config()?;
+    config.check()?;
+    node.reload(&config)?;
     set_level(level);
     Ok(listing)
 }

@@ -56,7 +56,7 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
         let status = match shown {
             Ok((text, status)) => print(format!("{gap}{text}")).map(|_| status)?,
             Err(error) => {
-                eprintln!("{gap}error: {address}: {error:#}");
+                crate::tell(format_args!("{gap}error: {address}: {error:#}"));
                 UNREACHABLE
             }
         };

@@ -92,3 +92,33 @@ fn an_extreme_value_of_any_setting_is_taken_or_refused() {
         assert!(config(&format!("{count} = '18446744073709551615'"), &[], &[]).is_err(), "{count}");
     }
 }
+
+#[test]
+fn settings_that_a_node_would_refuse_do_not_pass() {
+    let pins: Vec<_> = (1..=65).map(|port| format!("a:{port}")).collect();
+    for (file, complaint) in [
+        ("max-pool-size = 32", "too small"),
+        ("key-file = 'node.toml'", "a secret key is 64 hex digits"),
+        ("key-file = 'nowhere/key'", "cannot use the key file"),
+        ("data-dir = 'node.toml'", "not a directory"),
+        ("proxy = '127.0.0.1:1'\ndial-from = '127.0.0.1'", "`dial-from` cannot be used with `proxy`"),
+        (&format!("peer = {pins:?}"), "at most 64 peers"),
+    ] {
+        let error = config(file, &[], &[]).expect_err(file);
+        assert!(error.contains(complaint), "{error}");
+    }
+    for file in ["key-file = 'key'", "data-dir = 'new'\nkey-file = 'new/key'", "max-pool-size = '16MiB'"] {
+        config(file, &[], &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_closed_standard_error_changes_no_exit_status() {
+    let get = format!("get {} --api 127.0.0.1:1 --patience 0s", "0".repeat(80));
+    for (words, status) in [(&*get, 3), ("status --api 127.0.0.1:1", 1), ("config --config nowhere", 1)] {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+        let output = command.args(words.split(' ')).env_clear().stderr(closed).output().unwrap();
+        assert_eq!(output.status.code(), Some(status), "{words}");
+    }
+}
