@@ -10,6 +10,7 @@ use crate::{Instant, SliceRange};
 
 /// As long as a heal may take.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A comparison describes as much of a backlog as is being pulled in this time.
 const REACH_SECONDS: f64 = 2.0;
 
@@ -18,6 +19,7 @@ pub(super) struct Progress {
     slices: Rate,
     /// When each bucket last gained. There are 14,000 in all the stamps that can be alive.
     buckets: BTreeMap<u64, Instant>,
+    pruned_at: Instant,
 }
 
 impl Progress {
@@ -38,6 +40,9 @@ impl Progress {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.buckets.retain(|_, at| now - *at < REMEMBERED_FOR);
+        if now - self.pruned_at >= PRUNING_INTERVAL {
+            self.pruned_at = now;
+            self.buckets.retain(|_, at| now - *at < REMEMBERED_FOR);
+        }
     }
 }
