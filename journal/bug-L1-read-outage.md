@@ -6,3 +6,4 @@
 - **Fix:** The proof drops its file from the cache first, and each segment has its own 5 s. Since some file systems ignore that advice, and an outage can take only some files, the original is also kept in [quarantine](../docs/store.md#quarantine), and salvaged once it can be read.
 - **Test:** `store: quarantine.rs`, and the outages in `faults.rs`.
 - **Cost:** A file with a sector that stays bad takes its room in the pool for up to three lifetimes, and a failed read every 5 s. A start that meets one appends all of that segment anew, so followers get repeats. Between giving a sector up and salvaging it, a node with nobody to ask says 404 of its records, as after any damage.
+- **Failed attempts:** A plain rename into quarantine could leave the file with no name after a simulated loss of power. It is now linked first.

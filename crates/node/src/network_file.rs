@@ -19,6 +19,8 @@ const NAME: &str = "network";
 /// Earlier releases recorded only the rule, if there was one, in a file of this name.
 const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
+const TTL: &str = "ttl";
+const MAX_CLOCK_ERROR: &str = "max-clock-error";
 
 /// What [`adopt`](crate::adopt) did.
 #[derive(Debug)]
@@ -56,13 +58,19 @@ pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
 pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<Adoption, StartError> {
     let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
     let found = store.reader().stats().transactions;
-    store.hide_before(Slice::containing(config.relay.lifetime.oldest_alive_ms(now_ms)));
+    let floor = Slice::containing(config.relay.lifetime.oldest_alive_ms(now_ms));
+    let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
+    store.hide_before(floor);
     let (mut log, mut step) = (store.reader().admissions(None, NonZeroU64::MIN).in_any_order(), Vec::new());
     let mut progress = Progress::More;
     while progress != Progress::CaughtUp {
         progress = log.read(&mut step);
         for transaction in step.drain(..).map(|admission| admission.transaction) {
-            check(config, &transaction).map_err(|reason| StartError::Unfit(*transaction.id(), reason))?;
+            let unfit = |reason| StartError::Unfit(*transaction.id(), reason);
+            check(config, &transaction).map_err(unfit)?;
+            if is_lifetime_new {
+                check_parents(store, &transaction, floor).map_err(unfit)?;
+            }
         }
     }
     record(config).map_err(|error| StartError::Record(path(config), error))?;
@@ -75,6 +83,15 @@ fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
 }
 
+/// A parent that was deleted as expired may count as alive again. Peers would wait for it, and never admit its child.
+fn check_parents(store: &Store, child: &Transaction, floor: Slice) -> Result<(), String> {
+    child.parents().filter(|parent| parent.slice() >= floor).try_for_each(|parent| match store.contains(&parent) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(format!("its parent {parent} is gone, and would not count as expired")),
+        Err(error) => Err(error.to_string()),
+    })
+}
+
 fn path(config: &Config) -> PathBuf {
     config.data_dir.join(NAME)
 }
@@ -83,8 +100,8 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
     let time = |time_ms| humantime::format_duration(Duration::from_millis(time_ms)).to_string();
     [
         ("network", config.relay.network.to_string()),
-        ("ttl", time(config.relay.lifetime.ttl_ms)),
-        ("max-clock-error", time(config.relay.lifetime.max_clock_error_ms)),
+        (TTL, time(config.relay.lifetime.ttl_ms)),
+        (MAX_CLOCK_ERROR, time(config.relay.lifetime.max_clock_error_ms)),
         ("rule", config.validator.as_ref().map_or(NO_RULE, |validator| validator.name()).into()),
     ]
 }

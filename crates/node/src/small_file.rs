@@ -13,22 +13,47 @@ pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
 /// A loss of power leaves the old file or the new, and once this has returned, the new.
 pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
     let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
+    fill_or_remove(File::create(&draft)?, &draft, text)?;
     fs::rename(draft, path)?;
     sync_folder_of(path)
 }
 
+/// Puts a text of a few bytes in the place of one as long. That needs no room, and a sector is written whole or not at all.
+pub(crate) fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    if file.metadata()?.len() != text.len() as u64 {
+        return Err(io::Error::other("the file is of another length"));
+    }
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
 /// Makes a file that only its owner can read. It never overwrites one.
 pub(crate) fn create_secret(path: &Path, text: &str) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
+    fill_or_remove(File::options().write(true).create_new(true).mode(0o600).open(path)?, path, text)?;
     sync_folder_of(path)
+}
+
+/// A full disk can make a file and then refuse its text. An empty key file would stop every later start.
+fn fill_or_remove(mut file: File, path: &Path, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(path)))
 }
 
 /// A new name is part of the folder, which has to be synced in its own right.
 fn sync_folder_of(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_filled_does_not_stay() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        fs::write(&path, "").unwrap();
+        let refuses_writes = File::open(&path).unwrap();
+        assert!(fill_or_remove(refuses_writes, &path, "secret").is_err() && !path.exists());
+    }
 }

@@ -52,7 +52,25 @@ impl TimeFile {
 }
 
 fn save(path: &Path, time_ms: u64) {
-    if let Err(error) = small_file::replace(path, &format!("{time_ms}\n")) {
+    let text = format!("{time_ms}\n");
+    // A full disk needs it most, since only a time that is on record lets the next run delete anything.
+    if let Err(error) =
+        small_file::replace(path, &text).or_else(|error| small_file::overwrite(path, &text).or(Err(error)))
+    {
         warn!(path = %path.display(), "cannot record the time: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_is_saved_even_if_no_file_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        save(&folder.path().join("time"), 1_800_000_000_000);
+        std::fs::create_dir(folder.path().join("time.new")).unwrap();
+        save(&folder.path().join("time"), 1_800_000_060_000);
+        assert_eq!(TimeFile::load(folder.path(), &Lifetime::default()).time_ms, Some(1_800_000_060_000));
     }
 }

@@ -199,7 +199,7 @@ impl Compactor {
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
-                Job::Seal => self.seal(&segment),
+                Job::Seal => self.seal(&folder, &segment),
                 Job::Rewrite => self.rewrite(&folder, &segment, bad_sectors.may_give_up_in(&segment)),
             };
             outcome.map_err(|error| Stall { segment: segment.number(), error: self.shared.note_failure(error) })?;
@@ -231,10 +231,11 @@ impl Compactor {
         Ok(())
     }
 
-    fn seal(&self, segment: &Segment) -> Result<(), DiskError> {
+    fn seal(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {
         let listings = segment.rows().listings();
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
+        folder.save_times(segment.number(), table.count(), segment.rows().times());
         self.shared.catalog().seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
         Ok(())
     }
@@ -264,20 +265,25 @@ impl Compactor {
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
             has_gap.then(|| folder.record_gap(segment.number())).transpose()?;
-            folder.set_count(segment.number(), Some(rows.count())).map_err(DiskError::stalled)?;
+            folder.add_count(segment.number(), rows.count()).map_err(DiskError::stalled)?;
+            // Else a crash could leave the new file with only the old count, which would look like a loss.
+            folder.sync().map_err(DiskError::failed)?;
             if !unreadable.is_empty() {
                 tracing::error!(segment = segment.number(), "sectors cannot be read; keeping their file in quarantine");
                 folder.quarantine(segment.number())?;
                 self.list_quarantine(folder).map_err(DiskError::stalled)?;
             }
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
-            Ok((table, listings))
+            Ok((table, listings, rows.times()))
         });
         // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let (table, listings) = written.inspect_err(|_| drop(folder.remove_draft()))?;
+        let (table, listings, times) = written.inspect_err(|_| drop(folder.remove_draft()))?;
         // Else the damaged original could come back after what it lost had been fetched and stored again.
         folder.sync().map_err(DiskError::failed)?;
 
+        // An entry that stays is outdone by the new one.
+        let _ = folder.set_count(segment.number(), Some(table.count()));
+        folder.save_times(segment.number(), table.count(), times);
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
         let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
         if lost > 0 {

@@ -11,6 +11,7 @@ use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
 use crate::manifest::{self, Manifest, Watermark};
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
+use crate::times::Times;
 use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
 
@@ -23,6 +24,8 @@ const DRAFT: &str = "draft";
 const SEGMENT_SUFFIX: &str = ".segment";
 /// An empty file that says that a segment has lost records.
 const GAP_SUFFIX: &str = ".gap";
+/// What the last of those becomes once it is closed.
+const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 
 /// Two random numbers that a pool keeps for life.
@@ -93,6 +96,23 @@ impl Folder {
         manifest::set_count(&*self.disk, segment, count)
     }
 
+    /// See [`manifest::add_count`].
+    pub fn add_count(&self, segment: u64, count: u32) -> io::Result<()> {
+        manifest::add_count(&*self.disk, segment, count)
+    }
+
+    /// Notes a sealed segment's times in its entry. They can be found again, so that need neither succeed nor be synced.
+    pub fn save_times(&self, segment: u64, count: u32, times: Times) {
+        let entry = manifest::open_entry(&*self.disk, segment, count);
+        let _ = entry.and_then(|file| file.write(0, &times.encode(self.checksum(segment))));
+    }
+
+    pub fn saved_times(&self, segment: u64, count: u32) -> Option<Times> {
+        let mut bytes = [0; Times::SIZE];
+        manifest::open_entry(&*self.disk, segment, count).and_then(|file| file.read(0, &mut bytes)).ok()?;
+        Times::decode(self.checksum(segment), &bytes)
+    }
+
     /// Changes the [roll](manifest), and syncs it.
     pub fn change_roll(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> Result<(), DiskError> {
         let mut roll = self.roll.lock().expect(POISONED);
@@ -113,16 +133,29 @@ impl Folder {
 
     /// One that stays only costs the next run a check.
     pub fn forget_gap(&self, segment: u64) {
-        let _ = self.disk.remove(&numbered(segment, GAP_SUFFIX));
+        let _ = self.disk.rename(&numbered(segment, GAP_SUFFIX), CLOSED_GAP);
     }
 
-    /// Records a new run, and returns the number of its first segment with the list of runs.
+    /// Whether an earlier run has forgotten a gap.
+    pub fn has_closed_gap(&self) -> io::Result<bool> {
+        Ok(self.disk.list()?.iter().any(|name| name == CLOSED_GAP))
+    }
+
+    /// Begins a new run, and returns the number of its first segment with the list of runs.
     pub fn begin_run(&self, newest_segment: Option<u64>) -> io::Result<(u64, Runs)> {
         let mut runs = Runs::list(&*self.disk, self.identity.tag)?;
         // A position that a follower has seen must not be used again, even if its segment never got a file.
         let first_segment = newest_segment.max(runs.last_start()).unwrap_or(0) + SEGMENTS_UNWRITTEN_MAX;
         runs.begin(&*self.disk, first_segment)?;
         Ok((first_segment, runs))
+    }
+
+    /// Makes the files that a run needs before it can write, and returns that of its first segment.
+    pub fn record_run(&self, runs: &Runs, first_segment: u64) -> Result<Arc<dyn File>, DiskError> {
+        runs.record(&*self.disk).map_err(DiskError::stalled)?;
+        let file = self.create_segment(first_segment).map_err(DiskError::stalled)?;
+        self.sync().map_err(DiskError::failed)?;
+        Ok(file)
     }
 
     pub fn open_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
@@ -145,7 +178,15 @@ impl Folder {
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
     pub fn quarantine(&self, number: u64) -> Result<(), DiskError> {
         let name = format!("{number:012}-{:08x}{QUARANTINE_SUFFIX}", rand::random::<u32>());
-        unless_gone(self.disk.rename(&segment_name(number), &name)).map_err(DiskError::stalled)?;
+        let old_name = segment_name(number);
+        // Not every file system promises that a loss of power during a rename leaves one name or the other.
+        let moved = if self.disk.link(&old_name, &name).is_ok() {
+            self.sync().map_err(DiskError::failed)?;
+            self.disk.remove(&old_name)
+        } else {
+            self.disk.rename(&old_name, &name)
+        };
+        unless_gone(moved).map_err(DiskError::stalled)?;
         self.sync().map_err(DiskError::failed)
     }
 

@@ -1,6 +1,6 @@
 //! What the folder ought to hold, so that a segment cannot be emptied or removed unnoticed.
 //!
-//! Each finished segment has an *entry*: an empty file whose name gives the segment's number and how many transactions
+//! Each finished segment has an *entry*: a file whose name gives the segment's number and how many transactions
 //! it holds. Unlike a list in one file, entries cannot be torn, and can be dropped on a full disk, which is when deleting
 //! matters most. The segment that is still being written is vouched for by the watermark instead.
 //!
@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
 use bytes::BufMut;
 
@@ -37,6 +38,8 @@ pub(crate) struct Manifest {
     /// Those that have a file, oldest first.
     pub present: Vec<u64>,
     counts: BTreeMap<u64, u32>,
+    /// The same but for a rewrite that a crash interrupted, which may not have replaced the file.
+    counts_max: BTreeMap<u64, u32>,
     /// This and the next are `None` if they are damaged.
     roll: Option<BTreeSet<u64>>,
     watermark: Option<Watermark>,
@@ -53,7 +56,8 @@ impl Manifest {
         // A crash can leave the entries from both before and after a rewrite. The lower count, which is newer, wins.
         entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.count));
         let counts = entries.iter().map(|entry| (entry.segment, entry.count)).collect();
-        Ok(Self { present, counts, roll, watermark })
+        let counts_max = entries.iter().rev().map(|entry| (entry.segment, entry.count)).collect();
+        Ok(Self { present, counts, counts_max, roll, watermark })
     }
 
     /// How many transactions a finished segment should hold.
@@ -83,6 +87,11 @@ impl Manifest {
             None => self.counts.is_empty() || self.counts.contains_key(&segment),
         };
         !is_entered && self.present.last() > Some(&segment)
+    }
+
+    /// Whether a segment's file has got back records that were struck out, as by being restored from a copy.
+    pub fn has_regained(&self, segment: u64, count: u32) -> bool {
+        self.counts_max.get(&segment).is_some_and(|&listed| count > listed)
     }
 
     /// The segments that should have a file and have none, each with what that has cost if that is known.
@@ -117,11 +126,20 @@ pub(crate) fn write_roll(file: &dyn File, checksum: Checksum, roll: &BTreeSet<u6
 
 /// Says how many transactions a finished segment holds, or with `None` that it may go. The folder is not synced.
 pub(crate) fn set_count(disk: &dyn Disk, segment: u64, count: Option<u32>) -> io::Result<()> {
-    if let Some(count) = count {
-        disk.create(&Entry { segment, count }.name())?;
-    }
+    count.map(|count| add_count(disk, segment, count)).transpose()?;
     let mut outdated = list(disk)?.into_iter().filter(|entry| entry.segment == segment && Some(entry.count) != count);
     outdated.try_for_each(|entry| disk.remove(&entry.name()))
+}
+
+/// Enters the count that a segment is about to have, beside the one that it has.
+pub(crate) fn add_count(disk: &dyn Disk, segment: u64, count: u32) -> io::Result<()> {
+    let name = Entry { segment, count }.name();
+    disk.open(&name).or_else(|_| disk.create(&name)).map(drop)
+}
+
+/// The file of a segment's entry, which [may say](crate::times) when it was written.
+pub(crate) fn open_entry(disk: &dyn Disk, segment: u64, count: u32) -> io::Result<Arc<dyn File>> {
+    disk.open(&Entry { segment, count }.name())
 }
 
 fn list(disk: &dyn Disk) -> io::Result<Vec<Entry>> {

@@ -1,7 +1,11 @@
-//! Which run of the process wrote which part of the log.
+//! The runs of the process that a folder has seen.
 //!
-//! A folder that is restored from a copy uses positions again that its followers have seen with other records. So a
-//! cursor carries the random *tag* of the run that wrote its record, and counts only where that run is known.
+//! A folder and its copy have a past in common, but either may hold more of it than the other, and they go on to use the
+//! same positions for other records. So a cursor carries the random *tag* of the run that gave it out, and counts only in
+//! a folder that descends from that run.
+//!
+//! Only the cursor of a record, in a folder that has never lost one, carries the tag of the run that wrote it instead. Its
+//! follower has had all that came before that record in any copy.
 
 use std::io;
 
@@ -12,7 +16,7 @@ use crate::record::Position;
 const RUNS_MAX: usize = 256;
 const SUFFIX: &str = ".run";
 
-/// Each run is an empty file, which even a full disk has room for, and whose name cannot be torn.
+/// Each run is an empty file, which most full disks have room for, and whose name cannot be torn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Run {
     first_segment: u64,
@@ -38,17 +42,32 @@ impl Runs {
         self.runs.last().map(|run| run.first_segment)
     }
 
-    /// Records a new run. The folder must be synced before any of its cursors is given out.
+    /// Adds a new run, and forgets the oldest.
     pub fn begin(&mut self, disk: &dyn Disk, first_segment: u64) -> io::Result<()> {
-        let run = Run { first_segment, tag: rand::random() };
-        disk.create(&run.name())?;
-        self.runs.push(run);
+        self.runs.push(Run { first_segment, tag: rand::random() });
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).try_for_each(|old| disk.remove(&old.name()))
     }
 
+    /// Gives the present run its file. Until that is synced, a later run would not know its cursors.
+    pub fn record(&self, disk: &dyn Disk) -> io::Result<()> {
+        self.runs.last().map_or(Ok(()), |run| disk.create(&run.name()).map(drop))
+    }
+
+    /// That of the present run.
+    pub fn tag(&self) -> u32 {
+        self.runs.last().map_or(self.pool_tag, |run| run.tag)
+    }
+
+    /// That of the run that wrote the record at a position.
     pub fn tag_at(&self, position: Position) -> u32 {
         let run = self.runs.iter().rfind(|run| run.first_segment <= position.segment());
         run.map_or(self.pool_tag, |run| run.tag)
+    }
+
+    /// Whether the run with this tag was one of the folder's, and this position had come by the end of it.
+    pub fn had_reached(&self, tag: u32, position: Position) -> bool {
+        let over = self.runs.iter().filter(|run| run.first_segment <= position.segment()).count();
+        (over == 0 && tag == self.pool_tag) || self.runs[over.saturating_sub(1)..].iter().any(|run| run.tag == tag)
     }
 }
 

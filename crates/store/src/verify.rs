@@ -98,7 +98,8 @@ impl Verification {
             _ => (lost_bytes > 0).then_some(Flaw::LostBytes(lost_bytes.into())),
         };
         let ending = size.checked_sub(sound_until).filter(|&rest| rest > 0).map(|rest| {
-            let is_torn = synced.is_some() || Table::is_unfinished(file, checksum, &rows, size);
+            let has_all_rows = manifest.count(checksum.segment()) == Some(rows.count());
+            let is_torn = synced.is_some() || Table::is_unfinished(file, checksum, &rows, size, has_all_rows);
             if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index }
         });
         self.transactions += u64::from(rows.count());

@@ -38,6 +38,21 @@ impl Writer {
         Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
     }
 
+    /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
+    pub fn begin(&self) -> Result<(), DiskError> {
+        if self.segment.has_file() {
+            return Ok(());
+        }
+        let gaps = self.shared.catalog().ancestry.gaps();
+        gaps.into_iter().try_for_each(|segment| self.folder.record_gap(segment))?;
+        let file = self.folder.record_run(&self.shared.runs, self.segment.number())?;
+        let mut catalog = self.shared.catalog();
+        self.segment.set_file(file);
+        catalog.set_writing(self.segment.number());
+        self.shared.compactor_bell.notify_one();
+        Ok(())
+    }
+
     pub fn run(mut self) {
         let mut rested_at = Instant::now();
         loop {
@@ -70,6 +85,7 @@ impl Writer {
             let tail = self.shared.tail();
             tail.failure().map_or(Ok((tail.last(), tail.active())), Err)?
         };
+        self.begin()?;
         // The next write would hide that the file has been cut short, by leaving a hole.
         if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
             self.shared.report_damage(&self.segment);

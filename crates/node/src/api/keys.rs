@@ -111,7 +111,10 @@ impl Filters {
     }
 
     fn add(&mut self, start: Cursor, mut filter: Filter) {
-        let is_continued = |earlier: &Filter| earlier.end == start && earlier.hashes.len() < FILTER_KEYS_MIN;
+        // Only its end says that a filter lacks what was hidden, and has to be passed over once that is back.
+        let is_continued = |earlier: &Filter| {
+            earlier.end == start && filter.end.remembers_hidden_of(start) && earlier.hashes.len() < FILTER_KEYS_MIN
+        };
         let earlier = self.by_start.range(..start.position()).next_back().filter(|(_, it)| is_continued(it));
         let start = earlier.map_or(start.position(), |(start, earlier)| {
             filter.hashes = [&earlier.hashes[..], &filter.hashes].concat();

@@ -75,6 +75,15 @@ impl Waiters {
         Waiter { waiters: self, topic, number, news, since }
     }
 
+    /// Tells all who wait for a key that the watcher has passed over something, which they must search for themselves.
+    fn dismiss_followers(&self, outdated: Cursor) {
+        let mut table = self.table();
+        let followers = table.by_topic.extract_if(|topic, _| matches!(topic, Topic::Key(_)));
+        for sender in followers.flat_map(|(_, listed)| listed.into_values()) {
+            let _ = sender.send(News { admissions: Arc::default(), read_to: outdated });
+        }
+    }
+
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().expect("panics abort")
     }
@@ -132,6 +141,7 @@ impl Api {
             let end = log.cursor();
             if end.position() < start.position() {
                 // The log has started anew, to show what a wrong clock had hidden. Each stream sees to that itself.
+                self.waiters.dismiss_followers(start);
                 log = log_after(start.without_hidden());
             } else {
                 self.keys.iter().for_each(|keys| keys.record(start, end, &found));

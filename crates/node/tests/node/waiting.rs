@@ -140,3 +140,72 @@ fn payees_that_resume_together_after_a_restart_share_one_reading_of_the_log() {
     // Each still reads the step that has its payment, which here is a fifteenth of the log.
     assert!(rule.keys_given.load(SeqCst) < payments.len() * PAYEES as usize / 4);
 }
+
+const DAY_MS: u64 = 24 * 3_600_000;
+
+fn restart_a_day_ahead(node: TestNode) -> TestNode {
+    let faults = node.faults.clone();
+    node.restart(|_| faults.clock_ahead_ms.store(DAY_MS, SeqCst))
+}
+
+/// A payee is paid while it is away. The node restarts with a wrong clock, the payee resumes, and the clock is put right.
+#[test]
+fn a_follower_of_a_key_is_given_what_a_wrong_clock_hid_as_any_other_is() {
+    for filter in ["limit=1000".into(), format!("key={}", key(7))] {
+        let ((node, _), hidden) = (start(), payment_to(7));
+        let first = node.json("GET", &format!("/v1/admissions/page?{filter}"), b"");
+        node.accept(&hidden);
+        let node = restart_a_day_ahead(node);
+
+        let next =
+            |page: &Value| format!("/v1/admissions/page?{filter}&wait=3s&after={}", page["next"].as_str().unwrap());
+        let waiting = node.begin("GET", &next(&first), 0);
+        std::thread::sleep(Duration::from_secs(1));
+        node.faults.clock_ahead_ms.store(0, SeqCst);
+        node.wait_for(&hidden);
+        let mut page: Value = serde_json::from_slice(&answer(waiting).unwrap().1).unwrap();
+
+        let (later, mut given) = (payment_to(7), Vec::new());
+        node.accept(&later);
+        loop {
+            given.extend(page["admissions"].as_array().unwrap().iter().map(|line| line["id"].clone()));
+            if given.last().is_some_and(|id| *id == later.id().to_string()) {
+                break;
+            }
+            page = node.json("GET", &next(&page), b"");
+        }
+        assert_eq!(given, [hidden.id().to_string(), later.id().to_string()], "{filter}");
+    }
+}
+
+/// Whether a whole listing of a key has a payment that a wrong clock had hidden.
+fn is_listed_again(is_searched_meanwhile: bool) -> bool {
+    let ((node, _), hidden) = (start(), payment_to(7));
+    node.accept(&hidden);
+    let node = restart_a_day_ahead(node);
+    let _other_payee = is_searched_meanwhile.then(|| node.begin("GET", &format!("/v1/admissions?key={}", key(9)), 0));
+    std::thread::sleep(Duration::from_millis(500));
+
+    node.faults.clock_ahead_ms.store(0, SeqCst);
+    // Traffic resumes at once, as it does from peers.
+    assert!((0..100_000).any(|_| node.submit(&payment_to(8)) == "accepted"));
+    node.wait_for(&hidden);
+    std::thread::sleep(Duration::from_millis(500));
+    let (path, mut listing) = (format!("/v1/admissions?key={}&follow=false", key(7)), (0, Vec::new()));
+    eventually("it lists", || {
+        listing = node.request("GET", &path, b"");
+        listing.0 == 200
+    });
+    let mut lines = serde_json::Deserializer::from_slice(&listing.1).into_iter::<Value>();
+    lines.any(|line| line.unwrap()["id"] == hidden.id().to_string())
+}
+
+#[test]
+fn what_a_wrong_clock_hid_is_listed_by_its_key_if_nobody_searched() {
+    assert_eq!([(); 10].map(|()| is_listed_again(false)), [true; 10]);
+}
+
+#[test]
+fn what_a_wrong_clock_hid_is_listed_by_its_key_if_another_payee_searched_meanwhile() {
+    assert_eq!([(); 10].map(|()| is_listed_again(true)), [true; 10]);
+}

@@ -151,3 +151,14 @@ fn a_parent_that_has_expired_is_not_waited_for() {
     network.run_for(seconds(2));
     assert_eq!(network.pool(BOB).admitted(), [&child]);
 }
+
+#[test]
+fn an_orphan_is_admitted_when_the_pool_gets_its_parent_back_by_itself() {
+    let mut network = Network::line(2);
+    let [parent, child] = announce_only_the_child(&mut network);
+    withhold(&mut network, parent.clone());
+    network.run_for(seconds(3));
+    network.salvage(BOB, &parent);
+    network.run_for(seconds(1));
+    network.assert_everywhere(&[parent, child]);
+}

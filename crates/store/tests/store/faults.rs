@@ -4,8 +4,12 @@
 //! may fail to answer but never answers wrongly, and stores nothing twice. It loses an acknowledged transaction only from
 //! a file that was injured, and never silently. Once the faults end it holds everything, and a follower has seen it all.
 //!
-//! `STORE_SEEDS=2000 cargo test -p tidewire-store faults` searches further. A failing thread is named after its seed,
+//! A second search adds [outages](outages), in which nothing is destroyed, and after which nothing may be missing.
+//!
+//! `STORE_SEEDS=2000 cargo test -p tidewire-store faults` searches further, from `STORE_FIRST_SEED` on. A failing thread is named after its seed,
 //! which fixes the faults but not the timing of the store's own threads.
+
+mod outages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
@@ -18,6 +22,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
+use outages::{OUTAGES, Outages};
 
 const SEEDS: u64 = 48;
 const STEPS: usize = 200;
@@ -66,6 +71,7 @@ struct World {
     may_open_slowly: bool,
     follower: Admissions,
     cursor: Option<Cursor>,
+    outages: Outages,
 }
 
 struct Known {
@@ -73,28 +79,41 @@ struct Known {
     segment: u64,
     is_acknowledged: bool,
     was_followed: bool,
+    /// Whether a copy was in a file that an outage has met, so that the store may move it to another segment.
+    may_move: bool,
 }
 
 #[test]
 fn faults_cost_time_but_never_a_right_answer_or_what_was_acknowledged() {
-    let seeds = std::env::var("STORE_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    search(&FAULTS);
+}
+
+#[test]
+fn nor_do_outages_of_any_length_and_files_that_vanish_and_return() {
+    search(&[&FAULTS[..], &OUTAGES].concat());
+}
+
+fn search(faults: &[Step]) {
+    let setting = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
+    let start = setting("STORE_FIRST_SEED", 0);
+    let end = start + setting("STORE_SEEDS", SEEDS);
     // Most of the time goes into waiting for the store's timers.
-    for first in (0..seeds).step_by(SEEDS as usize) {
+    for first in (start..end).step_by(SEEDS as usize) {
         std::thread::scope(|scope| {
-            for seed in first..seeds.min(first + SEEDS) {
+            for seed in first..end.min(first + SEEDS) {
                 std::thread::Builder::new()
                     .name(format!("seed {seed}"))
-                    .spawn_scoped(scope, move || run(seed))
+                    .spawn_scoped(scope, move || run(seed, faults))
                     .unwrap();
             }
         });
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, faults: &[Step]) {
     let mut world = World::new(seed);
     // Each seed leaves some faults out, so that no fault always covers the tracks of another.
-    let faults: Vec<_> = FAULTS.into_iter().filter(|_| world.random.random_bool(0.7)).collect();
+    let faults: Vec<_> = faults.iter().copied().filter(|_| world.random.random_bool(0.7)).collect();
     for _ in 0..STEPS {
         let steps = if world.random.random_bool(0.25) { &faults[..] } else { &WORK };
         steps.choose(&mut world.random).inspect(|step| step(&mut world));
@@ -127,6 +146,7 @@ impl World {
             reported_at_recovery: 0,
             may_open_slowly: true,
             cursor: None,
+            outages: Outages::default(),
         }
     }
 
@@ -167,7 +187,10 @@ impl World {
         assert!(!self.is_owed(&id), "{id:?} is denied");
         let segment = self.store.insert(&transaction, self.clock_ms()).position >> 26;
         let was_followed = self.known.get(&id).is_some_and(|known| known.was_followed);
-        self.known.insert(id, Known { transaction, segment, is_acknowledged: false, was_followed });
+        let may_move = self.known.get(&id).is_some_and(|known| self.outages.has_met(known));
+        // The copy that is out of reach has to stay until this one is synced.
+        let is_acknowledged = self.is_kept(&id);
+        self.known.insert(id, Known { transaction, segment, is_acknowledged, was_followed, may_move });
     }
 
     fn acknowledge(&mut self) {
@@ -260,7 +283,7 @@ impl World {
         let (number, place) = (name.strip_suffix(".segment")?.parse().ok()?, self.random.random::<f64>());
         let at = |bytes: &[u8]| (bytes.len() as f64 * place) as usize;
         let flip = |bytes: &mut Vec<u8>| _ = (at(bytes)..bytes.len()).next().map(|at| bytes[at] ^= 1);
-        self.injured.insert(number);
+        self.note_injury(number);
         match self.random.random_range(0..4) {
             0 => disk.remove(&name).ok().and(Some(number)),
             1 => disk.try_tamper(&name, Vec::clear).and(Some(number)),
@@ -283,6 +306,7 @@ impl World {
     fn end_faults(&mut self) {
         self.disk.set_faults(Faults::default());
         self.clock_error_ms = 0;
+        self.return_files();
     }
 }
 
@@ -292,7 +316,13 @@ impl World {
         id.slice() < floor_at(self.clock_ms())
     }
 
+    /// Whether it may never be denied.
     fn is_owed(&self, id: &TransactionId) -> bool {
+        self.is_kept(id) && !self.outages.has_met(&self.known[id])
+    }
+
+    /// Whether it may never be lost.
+    fn is_kept(&self, id: &TransactionId) -> bool {
         self.known.get(id).is_some_and(|known| known.is_acknowledged && !self.injured.contains(&known.segment))
     }
 
@@ -329,6 +359,7 @@ impl World {
             self.kill();
         }
         self.tick();
+        self.recover_from_outages();
         let masked = self.masked_by_memory();
         self.store.reader().read(&all_entries(&self.store));
         admitted(&self.store, None);
@@ -341,7 +372,8 @@ impl World {
         let has_lost =
             self.known.iter().any(|(id, known)| known.is_acknowledged && self.store.contains(id) != Ok(true));
         assert!(!has_lost || reported > self.reported_at_recovery, "a loss was not reported");
-        assert!(reported == 0 || !self.injured.is_empty(), "a fault that destroys nothing was taken for damage");
+        let may_report = !self.injured.is_empty() || self.outages.has_taken_a_file;
+        assert!(reported == 0 || may_report, "a fault that destroys nothing was taken for damage");
         self.reported_at_recovery = reported;
 
         self.offer_again();

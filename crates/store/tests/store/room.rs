@@ -176,3 +176,26 @@ fn history_that_came_all_at_once_still_expires_a_little_at_a_time() {
     assert_holds(&store, &alive_at(START_MS + 3_000, &held));
     assert!(disk.size() < size * 9 / 10 && disk.size_peak() < size * 12 / 10);
 }
+
+#[test]
+fn a_store_opens_serves_and_deletes_on_a_disk_where_no_file_can_be_made() {
+    let disk = SimulatedDisk::default();
+    let held = fill(&mut open(&disk, START_MS), START_MS, 1_000, 400);
+    disk.set_faults(Faults { has_no_inodes: true, ..Faults::default() });
+    open(&disk, START_MS).close().unwrap();
+    let mut store = open(&disk, START_MS);
+    assert_holds(&store, &held);
+    assert_eq!((store.room(), store.reader().stats().damage_found), (Room::Full(Shortage::DiskUnwritable), 0));
+    let (cursor, later_ms) = (store.reader().end(), START_MS + 2 * SPAN_MS);
+    store.expire_before(floor_at(later_ms));
+    eventually("the expired is deleted", || disk.segments().len() == 1);
+    assert_eq!(open(&SimulatedDisk::holding(disk.image()), later_ms).reader().stats().damage_found, 0);
+
+    disk.set_faults(Faults::default());
+    eventually("it takes more", || store.room() == Room::Plenty);
+    let later = fill(&mut store, later_ms, 10, 400);
+    store.close().unwrap();
+    let store = open(&disk, later_ms);
+    assert!(store.reader().owns(cursor) && store.reader().stats().damage_found == 0);
+    assert_holds(&store, &later);
+}

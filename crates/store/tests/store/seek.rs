@@ -1,7 +1,7 @@
 //! Starting at a time.
 
-use tidewire_store::{Config, Store};
-use tidewire_transaction::Lifetime;
+use tidewire_store::{Config, Disk, Store};
+use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::simulated::SimulatedDisk;
 use crate::support::{START_MS, admissions, sync, transaction};
@@ -44,10 +44,51 @@ fn a_stream_starts_with_the_first_admission_at_or_after_a_time() {
 }
 
 #[test]
-fn a_clock_that_was_set_back_hides_nothing_admitted_since_it_last_reached_the_time() {
-    let mut store = open(&SimulatedDisk::default());
-    admit_at(&mut store, (0..1500).chain(200..1700));
-    for time in (250..1700).step_by(97) {
-        assert!(times_from(&store, time).ends_with(&Vec::from_iter(time..1700)), "from {time}");
+fn a_clock_that_was_set_back_hides_nothing_admitted_since_it_first_reached_the_time() {
+    let (disk, times) = (SimulatedDisk::default(), Vec::from_iter((0..1500).chain(200..1700)));
+    let check = |store: &Store| {
+        for time in (250..1700).step_by(97) {
+            assert_eq!(
+                times_from(store, time),
+                times[times.iter().position(|&it| it >= time).unwrap()..],
+                "from {time}"
+            );
+        }
+    };
+    let mut store = open(&disk);
+    admit_at(&mut store, times.clone());
+    check(&store);
+    store.tidy().unwrap();
+    drop(store);
+    check(&open(&disk));
+    // As an earlier release leaves them.
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".count")).for_each(|name| disk.tamper(name, Vec::clear));
+    check(&open(&disk));
+}
+
+/// Fifty a second for a minute. From the 20th second to the 40th the clock is so far behind.
+#[test]
+fn nothing_is_skipped_if_the_clock_was_later_behind_for_a_while() {
+    for behind_ms in [0, 60_000] {
+        let (disk, config) = (SimulatedDisk::default(), Config { max_size: 4 << 20, lifetime: Lifetime::default() });
+        let open = || Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+        let mut store = open();
+        for true_ms in (START_MS..START_MS + 60_000).step_by(20) {
+            let clock_ms = true_ms - if (20_000..40_000).contains(&(true_ms - START_MS)) { behind_ms } else { 0 };
+            store.insert(&Transaction::new(true_ms, &[], &[7; 400]).unwrap(), clock_ms);
+        }
+        store.close().unwrap();
+        let store = open();
+        assert_eq!(admissions(&store, Some(store.reader().before_time(START_MS + 10_000).unwrap())).len(), 2_500);
     }
+}
+
+#[test]
+fn a_search_after_a_restart_reads_no_segment_through() {
+    let disk = SimulatedDisk::default();
+    admit_at(&mut open(&disk), 0..5000);
+    open(&disk).tidy().unwrap();
+    let (store, before) = (open(&disk), disk.reads());
+    store.reader().before_time(START_MS + 4900).unwrap();
+    assert!(disk.reads() - before <= disk.segments().len() + 8, "{}", disk.reads() - before);
 }

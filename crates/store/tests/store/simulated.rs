@@ -67,6 +67,8 @@ impl Image {
 pub struct Faults {
     /// The most bytes that all files together may take.
     pub capacity: Option<usize>,
+    /// No file can be made.
+    pub has_no_inodes: bool,
     /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
     pub syncs_until_failure: Option<usize>,
     /// Offsets that cannot be read in one file, until another takes its name.
@@ -158,12 +160,26 @@ impl SimulatedDisk {
     }
 
     pub fn inode(&self, name: &str) -> usize {
-        self.state().image.names[name]
+        self.try_inode(name).expect("there is such a file")
+    }
+
+    pub fn try_inode(&self, name: &str) -> Option<usize> {
+        self.state().image.names.get(name).copied()
     }
 
     pub fn bytes(&self, name: &str) -> Vec<u8> {
         let inode = self.inode(name);
         self.state().image.inodes[inode].cached.clone()
+    }
+
+    /// Renames a file behind the store's back, and durably, unless there is none or the new name is taken.
+    pub fn try_move(&self, from: &str, to: &str) -> Option<()> {
+        let Image { names, durable_names, .. } = &mut self.state().image;
+        let inode = (!names.contains_key(to)).then(|| names.remove(from))??;
+        durable_names.remove(from);
+        durable_names.insert(to.into(), inode);
+        names.insert(to.into(), inode);
+        Some(())
     }
 
     /// Changes a file behind the store's back.
@@ -230,7 +246,10 @@ impl Disk for SimulatedDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.change(|image, _| {
+        self.change(|image, faults| {
+            if faults.has_no_inodes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             image.names.insert(name.into(), image.inodes.len());
             image.inodes.push(Arc::default());
             Ok(self.handle(image.inodes.len() - 1))
@@ -240,6 +259,14 @@ impl Disk for SimulatedDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.change(|image, _| {
             let inode = image.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+            image.names.insert(to.into(), inode);
+            Ok(())
+        })
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change(|image, _| {
+            let inode = *image.names.get(from).ok_or(io::ErrorKind::NotFound)?;
             image.names.insert(to.into(), inode);
             Ok(())
         })

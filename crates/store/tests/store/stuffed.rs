@@ -3,6 +3,7 @@
 use tidewire_store::{Config, Store};
 use tidewire_transaction::{Slice, Summary, Transaction};
 
+use crate::forgery::Forger;
 use crate::simulated::SimulatedDisk;
 use crate::support::*;
 
@@ -86,4 +87,27 @@ fn what_damage_takes_from_a_stuffed_slice_leaves_its_summary() {
     // As many as before, but not the same.
     add(&mut store, &mut held, 1);
     assert_holds(&store, &held[1..]);
+}
+
+#[test]
+fn a_stored_digest_of_a_stuffed_slice_is_used_only_if_it_is_of_the_present_kind() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    add(&mut open(&disk, START_MS), &mut held, Summary::ORDERED_MAX as usize + 1);
+    open(&disk, START_MS).tidy().unwrap();
+    let (store, before) = (open(&disk, START_MS), disk.reads());
+    let summary = store.summary(SLICE).unwrap();
+    assert_eq!(disk.reads(), before);
+    drop(store);
+
+    // An early build wrote a plain count, and a digest of another kind.
+    for name in disk.segments() {
+        let forger = Forger::study(&disk, &name);
+        let Some(digest) = disk.bytes(&name).windows(32).position(|bytes| bytes == summary.digest) else { continue };
+        disk.tamper(&name, |bytes| {
+            bytes[digest - 4..digest].copy_from_slice(&(summary.count as u32).to_be_bytes());
+            bytes[digest] ^= 1;
+            forger.cover_up(bytes);
+        });
+    }
+    assert_eq!(open(&disk, START_MS).summary(SLICE), Ok(summary));
 }

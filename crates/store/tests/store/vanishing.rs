@@ -1,5 +1,7 @@
 //! Files that are emptied, cut short or removed, and files that come back.
 
+use std::num::NonZeroU64;
+
 use tidewire_store::{Disk, Flaw, Store};
 use tidewire_transaction::Transaction;
 
@@ -171,4 +173,48 @@ fn what_is_synced_to_a_file_that_has_lost_its_name_is_not_on_the_disk_until_it_i
     store.expire_before(floor_at(START_MS));
     store.tidy().unwrap();
     assert!(reader.soundness().is_some_and(|now| Some(now) != soundness) && reader.read_back(&ids) == [true]);
+}
+
+#[test]
+fn a_cursor_from_a_clone_skips_nothing_at_the_original() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 100, 200);
+    sync(&store).unwrap();
+    let clone = open(&SimulatedDisk::holding(disk.image()), START_MS);
+    let late = fill(&mut store, START_MS + 500, 100, 200);
+    drop(store);
+
+    let (original, mut stream) = (open(&disk, START_MS), clone.reader().admissions(None, NonZeroU64::MIN));
+    let last_line = drain(&mut stream).pop().unwrap();
+    for cursor in [last_line.cursor, stream.cursor(), clone.reader().end()] {
+        assert!(admitted(&original, Some(cursor)).ends_with(&late), "{cursor}");
+    }
+}
+
+#[test]
+fn a_cursor_that_passed_damage_in_a_clone_skips_nothing_at_the_original() {
+    let (disk, name, held) = closed_pool(true);
+    let copy = SimulatedDisk::holding(disk.image());
+    copy.tamper(&name, |bytes| bytes[50] ^= 1);
+    for _ in 0..2 {
+        let clone = open(&copy, START_MS);
+        let lines = admissions(&clone, None);
+        clone.tidy().unwrap();
+        assert!(admitted(&open(&disk, START_MS), Some(lines[98].cursor)).contains(&held[0]));
+    }
+}
+
+#[test]
+fn a_follower_is_given_what_comes_back_with_the_whole_of_a_file_that_was_cut_short() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.bytes(&name);
+    disk.tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE));
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS + 500, 1, 200);
+    store.tidy().unwrap();
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    drop(store);
+    disk.tamper(&name, |bytes| *bytes = whole);
+    assert!(admitted(&open(&disk, START_MS), Some(cursor)).ends_with(&held[60..]));
 }

@@ -81,3 +81,14 @@ fn records_after_a_gap_that_was_never_synced_are_part_of_the_torn_end() {
     disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
     assert_eq!(findings(&disk), (10, vec![Flaw::TornEnd(90 * RECORD_SIZE as u64)]));
 }
+
+#[test]
+fn an_index_that_a_full_disk_stopped_at_any_byte_is_no_damage() {
+    let (pristine, name, _) = closed_pool(true);
+    let size = pristine.bytes(&name).len();
+    for cut in (100 * RECORD_SIZE + 1..size).step_by(41).chain([size - 1]) {
+        let disk = SimulatedDisk::holding(pristine.image());
+        disk.tamper(&name, |bytes| bytes.truncate(cut));
+        assert_eq!(findings(&disk), (100, vec![Flaw::TornEnd((cut - 100 * RECORD_SIZE) as u64)]));
+    }
+}

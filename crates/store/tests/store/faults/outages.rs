@@ -1,0 +1,158 @@
+//! Faults that destroy nothing: reads that fail under the system's cache, and files that are away for a while.
+//!
+//! An outage lasts for any number of steps, and `tidy` acts as if it had lasted for ever. While the whole device fails, the
+//! store may deny nothing. While one file does, it may lack what is in that. Afterwards it holds all again, with no peer.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewire_store::Disk;
+
+use super::{Known, Step, World};
+use crate::simulated::SimulatedDisk;
+use crate::support::*;
+
+pub const OUTAGES: [Step; 6] = [
+    World::fail_the_device,
+    World::restart_while_the_device_fails,
+    World::fail_a_file,
+    World::restart_while_a_file_fails,
+    World::take_a_file_away,
+    World::take_a_file_away_while_stopped,
+];
+
+const AWAY: &str = ".away";
+
+#[derive(Default)]
+pub struct Outages {
+    /// The segments whose files have been away, or unreadable, since the last recovery.
+    away: BTreeSet<u64>,
+    unreadable: BTreeSet<u64>,
+    pub has_taken_a_file: bool,
+}
+
+impl Outages {
+    pub fn has_met(&self, known: &Known) -> bool {
+        known.may_move || self.away.contains(&known.segment) || self.unreadable.contains(&known.segment)
+    }
+}
+
+impl World {
+    fn fail_the_device(&mut self) {
+        self.disk.change_faults(|faults| faults.device_fails_reads = true);
+        self.disk.drop_caches();
+        self.meet_the_outage();
+    }
+
+    fn restart_while_the_device_fails(&mut self) {
+        let disk = SimulatedDisk::holding(self.disk.image());
+        if std::mem::take(&mut self.may_open_slowly) {
+            let cached =
+                disk.list().unwrap().into_iter().filter(|name| !name.ends_with(".segment") || self.random.random());
+            cached.for_each(|name| _ = disk.open(&name).unwrap().read(0, &mut []));
+            disk.change_faults(|faults| faults.device_fails_reads = true);
+        }
+        self.reopen(disk);
+    }
+
+    fn fail_a_file(&mut self) {
+        self.fail_a_file_on(&self.disk.clone());
+        self.meet_the_outage();
+    }
+
+    fn restart_while_a_file_fails(&mut self) {
+        let disk = SimulatedDisk::holding(self.disk.image());
+        if std::mem::take(&mut self.may_open_slowly) {
+            self.fail_a_file_on(&disk);
+        }
+        self.reopen(disk);
+    }
+
+    /// All of it, or a few sectors.
+    fn fail_a_file_on(&mut self, disk: &SimulatedDisk) -> Option<()> {
+        let (number, name) = self.choose_a_segment(disk)?;
+        let (inode, size) = (disk.try_inode(&name)?, disk.open(&name).ok()?.size().ok()? as usize);
+        let (is_whole, start) = (self.random.random(), self.random.random_range(0..=size) / 512 * 512);
+        self.outages.unreadable.insert(number);
+        disk.change_faults(|faults| match is_whole {
+            true => _ = faults.unreadable_files.insert(inode),
+            false => faults.unreadable = Some((inode, start..start + 4096)),
+        });
+        Some(())
+    }
+
+    fn take_a_file_away(&mut self) {
+        self.take_a_file_from(&self.disk.clone());
+    }
+
+    fn take_a_file_away_while_stopped(&mut self) {
+        let disk = SimulatedDisk::holding(self.disk.image());
+        self.take_a_file_from(&disk);
+        self.reopen(disk);
+    }
+
+    fn take_a_file_from(&mut self, disk: &SimulatedDisk) -> Option<()> {
+        let (number, name) = self.choose_a_segment(disk)?;
+        self.outages.away.insert(number);
+        disk.try_move(&name, &format!("{name}{AWAY}"))
+    }
+
+    fn choose_a_segment(&mut self, disk: &SimulatedDisk) -> Option<(u64, String)> {
+        let name = disk.segments().into_iter().choose(&mut self.random)?;
+        self.outages.has_taken_a_file = true;
+        Some((name.strip_suffix(".segment")?.parse().ok()?, name))
+    }
+
+    fn meet_the_outage(&mut self) {
+        self.store.reader().ids(0..u64::MAX).for_each(drop);
+        self.known.keys().for_each(|id| _ = self.store.reader().get(id));
+        if self.random.random() {
+            self.tidy();
+        }
+    }
+
+    /// Each to its place, unless a store that still had it open has written it again.
+    pub(super) fn return_files(&mut self) {
+        for away in self.disk.list().unwrap() {
+            away.strip_suffix(AWAY).and_then(|name| self.disk.try_move(&away, name));
+        }
+    }
+
+    /// What the store may have moved could be in any segment.
+    pub(super) fn note_injury(&mut self, segment: u64) {
+        self.injured.insert(segment);
+        for known in self.known.values_mut().filter(|known| self.outages.has_met(known)) {
+            (known.segment, known.may_move) = (segment, true);
+        }
+    }
+
+    /// The faults must have ended.
+    pub(super) fn recover_from_outages(&mut self) {
+        if !self.outages.has_taken_a_file {
+            return;
+        }
+        self.return_files();
+        eventually("all is salvaged", || {
+            self.tick();
+            self.store.tidy().unwrap();
+            !self.store.is_mending() && !self.disk.list().unwrap().iter().any(|name| name.ends_with(".quarantined"))
+        });
+        // A file that was written again while it could not be read is the one case in which its place is taken by less.
+        for away in self.disk.list().unwrap().into_iter().filter(|name| name.ends_with(AWAY)) {
+            let segment = away[..12].parse().unwrap();
+            if self.outages.unreadable.contains(&segment) {
+                self.note_injury(segment);
+            }
+            self.disk.remove(&away).unwrap();
+        }
+        let moved = self.known.iter().filter(|(_, known)| self.outages.has_met(known));
+        for id in moved.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let entry = self.store.entry(&id).unwrap();
+            assert!(entry.is_some() || !self.is_kept(&id), "{id:?} is lost to an outage");
+            let known = self.known.get_mut(&id).unwrap();
+            (known.segment, known.may_move) = (entry.map_or(known.segment, |entry| entry.position >> 26), false);
+        }
+        self.outages = Outages { has_taken_a_file: true, ..Outages::default() };
+    }
+}
