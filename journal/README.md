@@ -21,6 +21,10 @@ Figures in an entry are from the time of that decision, often single runs on a b
 9. [windows](windows.md): the one rule at its centre.
 10. [audit-of-promises](audit-of-promises.md): what an outsider found by recording real nodes under faults.
 
+## Bugs
+
+Each bug has a file of its own, named `bug-ID-words.md`.
+
 ## All entries
 
 | The protocol | |
