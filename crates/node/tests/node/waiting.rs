@@ -178,6 +178,11 @@ fn a_follower_of_a_key_is_given_what_a_wrong_clock_hid_as_any_other_is() {
     }
 }
 
+/// Side by side, since each trial spends most of its time stopping its node.
+fn ten_times(trial: fn() -> bool) -> [bool; 10] {
+    [(); 10].map(|()| std::thread::spawn(trial)).map(|thread| thread.join().unwrap())
+}
+
 /// Whether a whole listing of a key has a payment that a wrong clock had hidden.
 fn is_listed_again(is_searched_meanwhile: bool) -> bool {
     let ((node, _), hidden) = (start(), payment_to(7));
@@ -202,10 +207,10 @@ fn is_listed_again(is_searched_meanwhile: bool) -> bool {
 
 #[test]
 fn what_a_wrong_clock_hid_is_listed_by_its_key_if_nobody_searched() {
-    assert_eq!([(); 10].map(|()| is_listed_again(false)), [true; 10]);
+    assert_eq!(ten_times(|| is_listed_again(false)), [true; 10]);
 }
 
 #[test]
 fn what_a_wrong_clock_hid_is_listed_by_its_key_if_another_payee_searched_meanwhile() {
-    assert_eq!([(); 10].map(|()| is_listed_again(true)), [true; 10]);
+    assert_eq!(ten_times(|| is_listed_again(true)), [true; 10]);
 }
