@@ -67,6 +67,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         clock_error: flags.node_clock_error.into(),
         clock_jumps: flags.node_clock_jumps.map(Into::into),
         slow_disks: Vec::new(),
+        netgroups: None,
     };
     Ok(flags.experiment.run(|mut plan| {
         let baseline = flags.baseline.choose(&mut plan.scenario)?;

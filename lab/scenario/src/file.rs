@@ -154,6 +154,7 @@ impl Scenario {
             ("chains", load.chains),
             ("fan_in", load.fan_in),
             ("fan_out", load.fan_out),
+            ("wallets", load.wallets),
         ];
         let others = [
             ("submitters", load.submitters),

@@ -56,6 +56,8 @@ pub struct Machines {
     pub clock_jumps: Option<Duration>,
     /// When disks fall behind.
     pub slow_disks: Vec<SlowDisk>,
+    /// How many /16s they share, with at most 256 in each. Otherwise each has its own.
+    pub netgroups: Option<usize>,
 }
 
 /// A spell in which a node's disk has fallen so far behind that its pool turns transactions away.
@@ -77,6 +79,7 @@ impl Default for Machines {
             clock_error: Duration::ZERO,
             clock_jumps: None,
             slow_disks: Vec::new(),
+            netgroups: None,
         }
     }
 }

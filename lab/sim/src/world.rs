@@ -27,6 +27,7 @@ pub(crate) struct World {
     pub machines: Machines,
     pub checker: Arc<Checker>,
     pub catalog: Arc<Catalog>,
+    pub addresses: Addresses,
     pub listeners: Vec<Address>,
     partitions: Vec<Episode>,
     long_paths: Vec<Episode>,
@@ -38,11 +39,13 @@ impl World {
         let plan = Arc::new(plan);
         let episodes =
             |is_kind: fn(FaultKind) -> bool| plan.episodes.iter().filter(|it| is_kind(it.kind)).cloned().collect();
+        let addresses = Addresses { ranges: machines.netgroups.unwrap_or(RANGES) };
         Self {
             machines,
+            addresses,
             checker: Arc::new(Checker::new(plan.clone(), epoch_ms)),
             catalog: Arc::new(Catalog::of_load(plan.clone(), epoch_ms)),
-            listeners: plan.topology.listeners().map(address_of).collect(),
+            listeners: plan.topology.listeners().map(|node| addresses.of(node)).collect(),
             partitions: episodes(FaultKind::is_partition),
             long_paths: episodes(|kind| kind == FaultKind::LongPaths),
             plan,
@@ -93,22 +96,31 @@ pub(crate) fn scenario_time(now: Instant) -> Duration {
     now.since_start().saturating_sub(LEAD_IN)
 }
 
-/// A public address, so that the rules about ranges apply. Nodes share one only in networks larger than [`RANGES`].
-pub(crate) fn ip_of(node: usize) -> IpAddr {
-    let [high, low] = (FIRST_RANGE + (node % RANGES) as u16).to_be_bytes();
-    [high, low, (node / RANGES) as u8, 1].into()
+/// The nodes' addresses, which are public so that the rules about netgroups apply.
+#[derive(Clone, Copy)]
+pub(crate) struct Addresses {
+    /// Nodes share one only in a network that is larger than this.
+    ranges: usize,
 }
 
-pub(crate) fn address_of(node: usize) -> Address {
-    SocketAddr::new(ip_of(node), PORT).into()
-}
+impl Addresses {
+    pub fn ip_of(self, node: usize) -> IpAddr {
+        let [high, low] = (FIRST_RANGE + (node % self.ranges) as u16).to_be_bytes();
+        [high, low, (node / self.ranges) as u8, 1].into()
+    }
 
-/// The reverse of [`address_of`]. An address that was made up leads to nobody.
-pub(crate) fn node_at(address: &Address) -> Option<usize> {
-    let IpAddr::V4(ip) = address.socket()?.ip() else { return None };
-    let [high, low, round, _] = ip.octets();
-    let node = usize::from(round) * RANGES + usize::from(u16::from_be_bytes([high, low]).checked_sub(FIRST_RANGE)?);
-    (address_of(node) == *address).then_some(node)
+    pub fn of(self, node: usize) -> Address {
+        SocketAddr::new(self.ip_of(node), PORT).into()
+    }
+
+    /// The reverse of [`Self::of`]. An address that was made up leads to nobody.
+    pub fn node_at(self, address: &Address) -> Option<usize> {
+        let IpAddr::V4(ip) = address.socket()?.ip() else { return None };
+        let [high, low, round, _] = ip.octets();
+        let range = u16::from_be_bytes([high, low]).checked_sub(FIRST_RANGE)?;
+        let node = usize::from(round) * self.ranges + usize::from(range);
+        (self.of(node) == *address).then_some(node)
+    }
 }
 
 pub(crate) fn key_of(node: usize) -> NodeKey {

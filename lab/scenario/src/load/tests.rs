@@ -124,3 +124,14 @@ fn a_client_tries_elsewhere_until_its_patience_ends() {
         assert_near((attempts[attempts.len() - 1].0 - attempts[0].0).as_secs_f64(), 22.0, 3.0);
     }
 }
+
+#[test]
+fn wallets_spend_their_last_payment_for_the_whole_run() {
+    let sent = sent("duration = '100s'\nload = { rate = 100, families = 0, wallets = 1 }");
+    let mut unspent = BTreeSet::new();
+    for Submission { transaction, .. } in &sent {
+        assert!(transaction.parents().len() <= 1 && transaction.parents().all(|parent| unspent.remove(&parent)));
+        unspent.insert(*transaction.id());
+    }
+    assert_eq!(unspent.len(), 150);
+}

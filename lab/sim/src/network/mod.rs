@@ -21,7 +21,7 @@ use tidewire_scenario::{Conditions, Traffic, Way};
 
 use crate::agenda::Agenda;
 use crate::processor::Work;
-use crate::world::{World, ip_of, key_of, node_at};
+use crate::world::{World, key_of};
 use shaper::{Shaper, Turn};
 use socket::{Segment, Socket, Stage};
 use window::{Acknowledgement, PACKET, RETRY_MIN};
@@ -109,7 +109,9 @@ fn other_end(link: LinkId) -> LinkId {
 /// What the process does.
 impl<M> Stack<'_, M> {
     pub fn dial(&mut self, address: Address) {
-        let Some(peer) = node_at(&address).filter(|&peer| peer < self.world.plan.topology.machines()) else {
+        let Some(peer) =
+            self.world.addresses.node_at(&address).filter(|&peer| peer < self.world.plan.topology.machines())
+        else {
             return self.timers.add(self.now + DIAL_TIMEOUT, Timer::Nobody(address, self.life));
         };
         self.dials += 1;
@@ -198,7 +200,7 @@ impl<M> Stack<'_, M> {
                 let is_disguised = dialled.is_none() && topology.way(peer).is_some();
                 let key = key_of(if is_disguised { link.0 as usize } else { peer });
                 self.shake_hands(link, step + 1);
-                let ip = Some(ip_of(peer));
+                let ip = Some(self.world.addresses.ip_of(peer));
                 Some(News::Input(Input::Connected(Connection { link, dialled, key, ip, round_trip })))
             }
             Content::Handshake(step) => {

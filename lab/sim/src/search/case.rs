@@ -3,6 +3,7 @@
 //! Most settings are left alone in most cases, and sizes are drawn evenly over their logarithms. Then small cases,
 //! which are quick and easy to read, are common, and no one hardship hides the others.
 
+use bytesize::ByteSize;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +23,9 @@ const ADMISSIONS_PER_SECOND_MAX: f64 = 30_000.0;
 const BYTES_PER_SECOND_MAX: f64 = 3e6;
 /// How long delivery is measured once the heal is due to be over.
 const MEASURED: Duration = Duration::from_secs(5);
+/// Seeds from here on also draw wallets, large transactions, shared netgroups and full pools. Earlier ones stay as they
+/// are, since tests and records name them.
+const WIDER_FROM: u64 = 1_000_000;
 
 /// One run of the search.
 #[derive(Debug, Clone)]
@@ -41,6 +45,10 @@ impl Case {
         let mut network = dice.network();
         let mut node = dice.node(&network);
         let mut load = dice.load(&network);
+        let is_wider = seed >= WIDER_FROM;
+        if is_wider {
+            dice.widen(&mut load);
+        }
 
         let storm_lasts = dice.seconds(3.0..60.0);
         let mut storm_from = dice.seconds(0.1..10.0);
@@ -53,17 +61,24 @@ impl Case {
             storm_from += node.ttl.mul_f64(dice.0.random_range(0.5..1.3));
             // The checker allows clocks 2 s where a rule turns on the time.
             clock_error_max = 1.5;
+            if is_wider && dice.one_in(3) {
+                node.max_pool_size = Some(dice.pool_size(&node, &load));
+            }
         }
         let storm = storm_from..storm_from + storm_lasts;
         if dice.one_in(3) {
             dice.cap(&mut network, &load, storm.end);
         }
-        let machines = dice.machines(&network, &storm, clock_error_max);
+        let mut machines = dice.machines(&network, &storm, clock_error_max);
+        if is_wider {
+            machines.netgroups = dice.maybe(3, |it| it.0.random_range(3..=8));
+        }
         let episodes = dice.episodes(&network, &storm);
         let ends = episodes.iter().map(|it| it.until).chain(machines.slow_disks.iter().map(|it| it.until));
         let calm_from = ends.fold(storm.start, Duration::max);
 
-        let limits = Limits { busy: busy_max(&network, &load, &machines), ..limits(&network, &node, storm_lasts) };
+        let limits =
+            Limits { busy: busy_max(&network, &node, &load, &machines), ..limits(&network, &node, storm_lasts) };
         let (title, warm_up) = ("A case of the search for bugs".into(), calm_from + HEAL_MAX);
         let scenario =
             Scenario { title, warm_up, duration: MEASURED, network, node, load, limits, ..Scenario::default() };
@@ -91,10 +106,10 @@ fn limits(network: &Network, node: &NodeSettings, storm_lasts: Duration) -> Limi
     }
 }
 
-/// No fault is a reason to be busy. Only a slow disk, a cap, or a waiting room full of large transactions is.
-fn busy_max(network: &Network, load: &Load, machines: &Machines) -> f64 {
+/// No fault is a reason to be busy. Only a slow disk, a cap, a full pool, or a waiting room full of large transactions is.
+fn busy_max(network: &Network, node: &NodeSettings, load: &Load, machines: &Machines) -> f64 {
     let has_reason = !machines.slow_disks.is_empty() || network.dial_only_mbit.is_some() || load.mean_size > 1000;
-    if has_reason { 1.0 } else { Limits::default().busy }
+    if has_reason || node.max_pool_size.is_some() { 1.0 } else { Limits::default().busy }
 }
 
 struct Dice(ChaCha8Rng);
@@ -152,6 +167,25 @@ impl Dice {
         }
     }
 
+    /// Often gives most of the load to wallets, and sometimes makes its transactions as large as can be.
+    fn widen(&mut self, load: &mut Load) {
+        if !self.one_in(3) {
+            let others = load.families + load.children_first + load.chains + load.fan_in + load.fan_out;
+            load.wallets = (1.0 - others) * self.0.random_range(0.2..1.5_f64).min(1.0);
+        }
+        if self.one_in(6) {
+            load.mean_size = self.0.random_range(10_000..=30_000);
+            load.rate = load.rate.min(BYTES_PER_SECOND_MAX / load.mean_size as f64);
+        }
+    }
+
+    /// About what a steady load leaves in a pool, so that it turns clients away, and a heal fills it. The tenth that is
+    /// kept for peers must be worth something, so a light load may never fill it.
+    fn pool_size(&mut self, node: &NodeSettings, load: &Load) -> ByteSize {
+        let held = load.rate * load.mean_size as f64 * (node.ttl + node.max_clock_error).as_secs_f64();
+        ByteSize((held * self.0.random_range(0.7..1.3)) as u64).max(ByteSize::mib(4))
+    }
+
     /// Caps under which any node can fetch the whole `history` in a third of the time that a heal may take.
     fn cap(&mut self, network: &mut Network, load: &Load, history: Duration) {
         // A transaction with many parents is far larger than the mean.
@@ -176,6 +210,7 @@ impl Dice {
             sync_delay: self.seconds(0.001..0.5),
             clock_error: self.maybe(3, |it| it.seconds(0.05..clock_error_max)).unwrap_or_default(),
             clock_jumps: self.maybe(3, |it| it.seconds(5.0..60.0)),
+            netgroups: None,
         }
     }
 
