@@ -1,7 +1,8 @@
 //! What the store knows without reading: which segments there are, and how much of each slice lies in each.
 //!
 //! It lists all that the files hold, expired or not. What has expired is *hidden*, and comes back if the clock is put
-//! back. It is *dead*, and the compactor's to clear away, only once the owner is sure of the time.
+//! back. It is *dead*, and the compactor's to clear away, only once the owner gives it up. Questions about one slice
+//! cover all that is not dead, and it is for the caller to leave out what [is hidden](Catalog::is_hidden).
 //!
 //! It takes about 150 B for each slice, and 16 B for each further segment that a slice reaches into. A stuffed slice
 //! takes 2 kB more, which is at most half a byte for each of its transactions.
@@ -287,13 +288,13 @@ impl Catalog {
 
     /// The segments that hold part of a slice, oldest first, and how many transactions they hold of it.
     pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
-        let Some(contents) = self.visible(slice) else { return (Vec::new(), 0) };
+        let Some(contents) = self.kept(slice) else { return (Vec::new(), 0) };
         (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
     }
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.
     pub fn candidates(&self, id: &TransactionId) -> SmallVec<[Arc<Segment>; 4]> {
-        let Some(contents) = self.visible(id.slice()) else { return SmallVec::new() };
+        let Some(contents) = self.kept(id.slice()) else { return SmallVec::new() };
         let locator = self.locators.get(id.slice());
         let is_beyond_locator = |number: &u64| locator.is_none_or(|locator| *number >= locator.end);
         let newer = contents.shares.iter().rev().map(|(number, _)| *number).take_while(is_beyond_locator);
@@ -325,8 +326,17 @@ impl Catalog {
         self.locators.insert(slice, locator);
     }
 
+    /// The first that holds anything and is not hidden.
     pub fn first_slice_from(&self, slice: Slice) -> Option<Slice> {
-        self.slices.range(slice.max(self.floor)..).next().map(|(slice, _)| *slice)
+        self.first_kept_from(slice.max(self.floor))
+    }
+
+    pub fn first_kept_from(&self, slice: Slice) -> Option<Slice> {
+        self.slices.range(slice.max(self.kept_from)..).next().map(|(slice, _)| *slice)
+    }
+
+    pub fn is_hidden(&self, slice: Slice) -> bool {
+        slice < self.floor
     }
 
     /// The first slice from which on nothing is listed, hidden or not.
@@ -335,11 +345,11 @@ impl Catalog {
     }
 
     pub fn count(&self, slice: Slice) -> u64 {
-        self.visible(slice).map_or(0, Contents::count)
+        self.kept(slice).map_or(0, Contents::count)
     }
 
     pub fn summary(&self, slice: Slice) -> Option<Summary> {
-        let contents = self.visible(slice)?;
+        let contents = self.kept(slice)?;
         let summary = contents.summary.or_else(|| Some(contents.set_hash.as_ref()?.summary()));
         summary.filter(|summary| summary.count == contents.count())
     }
@@ -386,8 +396,8 @@ impl Catalog {
         self.segments.get_mut(&segment.number()).filter(|filed| filed.segment.shares_file_with(segment))
     }
 
-    fn visible(&self, slice: Slice) -> Option<&Contents> {
-        self.slices.get(&slice).filter(|_| slice >= self.floor)
+    fn kept(&self, slice: Slice) -> Option<&Contents> {
+        self.slices.get(&slice).filter(|_| slice >= self.kept_from)
     }
 
     fn keep_from(&mut self, slice: Slice) {

@@ -94,6 +94,11 @@ impl Config {
         (self.max_size / 32).min(SEGMENT_SIZE_MAX)
     }
 
+    /// Clients are turned away from nine tenths, and the compactor needs a moment to free what is given up.
+    pub(crate) fn has_room_to_spare(&self, size: u64) -> bool {
+        size < self.max_size / 5 * 4
+    }
+
     /// The room left by the size of the pool.
     pub(crate) fn room_on_disk(&self, size: u64) -> Room {
         // The compactor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,

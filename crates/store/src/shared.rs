@@ -72,7 +72,16 @@ impl Shared {
         self.tail.lock().expect(POISONED)
     }
 
+    pub fn is_hidden(&self, slice: Slice) -> bool {
+        self.catalog().is_hidden(slice)
+    }
+
     pub fn find(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
+        if self.is_hidden(id.slice()) { Ok(None) } else { self.find_kept(id) }
+    }
+
+    /// The same, even if it is hidden.
+    fn find_kept(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
         let (mut candidates, mut has_missed) = (self.catalog().candidates(id).into_iter(), false);
         while let Some(segment) = candidates.next() {
             if let Some(place) = self.ask(&segment, |segment| segment.find(id))? {
@@ -89,7 +98,12 @@ impl Shared {
 
     /// One transaction, if it is held and intact.
     pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
-        let Some((segment, place)) = self.find(id)? else { return Ok(None) };
+        if self.is_hidden(id.slice()) { Ok(None) } else { self.get_kept(id) }
+    }
+
+    /// The same, even if it is hidden.
+    pub fn get_kept(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
+        let Some((segment, place)) = self.find_kept(id)? else { return Ok(None) };
         if let Some(recent) = self.tail().get(segment.position(place), &mut Hint::default()) {
             return Ok(Some(recent.detached()));
         }
@@ -105,7 +119,7 @@ impl Shared {
         Ok(found)
     }
 
-    /// Appends everything in a slice, in no order.
+    /// Appends everything in a slice, hidden or not, in no order.
     pub fn entries(&self, slice: Slice, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         entries.reserve(count as usize);
@@ -119,6 +133,9 @@ impl Shared {
 
     /// The IDs in a slice, each once, in ascending order of hash.
     pub fn ids(&self, slice: Slice) -> Result<Vec<TransactionId>, ReadError> {
+        if self.is_hidden(slice) {
+            return Ok(Vec::new());
+        }
         let mut ids = Vec::with_capacity(self.catalog().count(slice) as usize);
         self.for_each_id(slice, |id| ids.push(id))?;
         Ok(ids)
@@ -138,6 +155,11 @@ impl Shared {
     }
 
     pub fn summary(&self, slice: Slice) -> Result<Summary, ReadError> {
+        if self.is_hidden(slice) { Ok(Summary::of_slice([])) } else { self.summary_of_kept(slice) }
+    }
+
+    /// The same, even if it is hidden.
+    pub fn summary_of_kept(&self, slice: Slice) -> Result<Summary, ReadError> {
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }

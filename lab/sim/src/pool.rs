@@ -21,6 +21,7 @@ pub(crate) struct LeanPool {
     counts: Vec<u32>,
     /// No shelf outside these has any.
     stocked: Range<usize>,
+    hidden_before: Slice,
     /// The last summary of each shelf that was incomplete. Between crashes, the same count means the same set.
     summaries: BTreeMap<usize, Summary>,
     /// For those of them that are too large to hash again, and are kept up to date as the real store's are.
@@ -47,6 +48,7 @@ impl LeanPool {
             positions,
             counts,
             stocked: 0..0,
+            hidden_before: Slice(0),
             summaries: BTreeMap::new(),
             set_hashes: BTreeMap::new(),
             annex: Annex::default(),
@@ -70,15 +72,16 @@ impl LeanPool {
         self.positions[number]
     }
 
-    /// A held transaction.
+    /// A held transaction, even if it is hidden.
     pub fn read(&self, id: &TransactionId) -> Option<&Transaction> {
         let Some(Place { number, .. }) = self.catalog.find(id) else { return self.annex.read(id) };
         self.positions[number].map(|_| &self.catalog.transactions[number])
     }
 
-    /// Everything held, in no particular order.
+    /// Everything held and not hidden, in no particular order.
     pub fn all(&self) -> impl Iterator<Item = Entry> {
-        self.stocked.clone().flat_map(|shelf| self.on_shelf(shelf)).chain(self.annex.from(Slice(0))).map(entry)
+        let shelves = self.catalog.first_shelf_from(self.hidden_before).max(self.stocked.start)..self.stocked.end;
+        shelves.flat_map(|shelf| self.on_shelf(shelf)).chain(self.annex.from(self.hidden_before)).map(entry)
     }
 
     /// The end of the log.
@@ -127,7 +130,7 @@ fn entry((transaction, position): (&Transaction, u32)) -> Entry {
 
 impl Pool for LeanPool {
     fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable> {
-        Ok(self.read(id).is_some())
+        Ok(id.slice() >= self.hidden_before && self.read(id).is_some())
     }
 
     fn insert(&mut self, transaction: &Transaction, _now_ms: u64) -> Entry {
@@ -194,21 +197,24 @@ impl Pool for LeanPool {
         Ok(summary)
     }
 
-    /// Forgets at once, to keep a simulated node small.
     fn hide_before(&mut self, slice: Slice) {
-        let later = &self.catalog.shelves[self.stocked.start..];
-        let earlier = self.catalog.shelves[..self.stocked.start].iter().rev();
-        let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count()
-            - earlier.take_while(|shelf| shelf.slice >= slice).count();
-        if start < self.stocked.start {
+        if slice < std::mem::replace(&mut self.hidden_before, slice) {
+            self.stocked.start = self.stocked.start.min(self.catalog.first_shelf_from(slice));
             self.summaries.clear();
         }
+    }
+
+    fn expire_before(&mut self, slice: Slice) {
+        let later = &self.catalog.shelves[self.stocked.start..];
+        let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count();
         self.remove(self.stocked.start..start, |_| true);
         self.size -= self.annex.remove_before(slice);
         self.stocked = start..self.stocked.end.max(start);
     }
 
-    fn expire_before(&mut self, _slice: Slice) {}
+    fn has_room_to_spare(&mut self) -> bool {
+        self.size < self.size_max / 5 * 4
+    }
 
     fn record_time(&mut self, unix_ms: u64) {
         self.recorded_time_ms = Some(unix_ms);
@@ -247,6 +253,9 @@ mod tests {
             let (oldest, transaction) = (Slice(step / 40), made.choose(&mut random).unwrap());
             lean.hide_before(oldest);
             simple.hide_before(oldest);
+            let kept_from = Slice(oldest.0.saturating_sub(5));
+            lean.expire_before(kept_from);
+            simple.expire_before(kept_from);
             assert_eq!(lean.contains(transaction.id()), simple.contains(transaction.id()));
             if transaction.id().slice() >= oldest && lean.contains(transaction.id()) == Ok(false) {
                 lean.insert(transaction, 0);
@@ -267,6 +276,7 @@ mod tests {
         let mut entries: Vec<_> = lean.all().collect();
         entries.sort_by_key(|entry| entry.position);
         assert!(entries.iter().map(|entry| &entry.id).eq(simple.admitted().into_iter().map(Transaction::id)));
+        lean.expire_before(lean.hidden_before);
         assert_eq!(lean.size, entries.iter().map(|entry| u64::from(entry.size)).sum());
     }
 }

@@ -73,3 +73,26 @@ fn a_cursor_given_out_by_a_wrong_clock_skips_nothing_that_it_hid() {
     drop(store);
     assert_eq!(admitted(&open(&disk, START_MS), cursor), held);
 }
+
+#[test]
+fn what_is_hidden_is_kept_for_peers_alone_until_it_is_dead() {
+    let mut store = open(&SimulatedDisk::default(), START_MS);
+    let held = fill(&mut store, START_MS, 1_000, 400);
+    let (entries, late) = (all_entries(&store), &held[999]);
+    let (slice, summary) = (late.id().slice(), store.summary(late.id().slice()).unwrap());
+    store.hide_before(floor_at(START_MS + 2 * SPAN_MS));
+    // This rewrites a segment, so its survivors are no longer where their entries say.
+    store.expire_before(held[900].id().slice());
+    store.tidy().unwrap();
+
+    assert_holds(&store, &[]);
+    assert_eq!((store.contains(late.id()), store.reader().get(late.id())), (Ok(false), Ok(None)));
+    assert_eq!((store.count(slice), store.summary(slice).unwrap().count), (0, 0));
+    assert_eq!((store.kept().count(slice), store.kept().summary(slice)), (summary.count, Ok(summary)));
+    assert_eq!(store.kept().first_slice_from(Slice(0)), Some(held[900].id().slice()));
+    let kept: Vec<_> = held.iter().filter(|it| it.id().slice() >= held[900].id().slice()).cloned().collect();
+    assert_eq!(store.reader().read(&entries), kept);
+
+    store.expire_before(slice.next());
+    assert_eq!((store.kept().count(slice), store.reader().read(&entries)), (0, Vec::new()));
+}

@@ -1,0 +1,67 @@
+//! How close to expiry the repair goes.
+//!
+//! As a rule it leaves out what has expired at a peer, or is about to at either end. But a node that starts empty must not
+//! admit a child before a parent that is alive by its own clock. If it waited for such a parent to expire, the next
+//! generation would have gone from its peers meanwhile, and so on for ever. So once it has pulled such a child, it *races*:
+//!
+//! 1. It pulls from its own oldest slice on. Peers keep what has expired for as long as clocks may differ, if they have room.
+//! 2. Some parents are gone even so, and have to be waited out. It keeps what it could not fetch again after that.
+
+use std::time::Duration;
+use tidewire_transaction::{Slice, Transaction};
+
+use crate::context::Context;
+use crate::holdings::Holdings;
+use crate::links::Peer;
+use crate::range::BUCKET;
+use crate::wire::Features;
+use crate::{LinkId, Pool, SliceRange};
+
+/// Once the parents at the edge of expiry have gone here too, it takes this long to get clear of that edge.
+const RACE_TIME: Duration = Duration::from_secs(5);
+
+/// How many of the oldest slices are left out with this peer.
+pub(super) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> u64 {
+    if context.now >= holdings.orphans.races_expiry_until {
+        return expired_at(context, peer) + BUCKET;
+    }
+    let grace_ms = if peer.features.has(Features::CHAINS) { context.config.lifetime.max_clock_error_ms } else { 0 };
+    let round_trip = peer.round_trip().least().as_millis() as u64 / Slice::MS + 1;
+    expired_at(context, peer).saturating_sub(grace_ms / Slice::MS) + round_trip.min(BUCKET)
+}
+
+/// Where the slices end that will have expired at a peer, or nearly, by the time that its oldest have expired here.
+pub(super) fn expiring_end(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
+    Slice(holdings.span().start.0 + 2 * expired_at(context, peer) + 4 * BUCKET)
+}
+
+/// Begins or prolongs a race, if these call for one. A stranger can stage that, but gains no room by it.
+pub(crate) fn note_pulled(
+    context: &Context,
+    holdings: &mut Holdings<impl Pool>,
+    (link, peer): (LinkId, &Peer),
+    bodies: &[Transaction],
+) {
+    let (start, expiring_end) = (holdings.span().start, expiring_end(context, holdings, peer));
+    let left_out = SliceRange { start, end: Slice(start.0 + expired_at(context, peer) + 2 * BUCKET) };
+    let lead = peer.clock_lead.min(Duration::from_millis(context.config.lifetime.max_clock_error_ms));
+    let orphans = &mut holdings.orphans;
+    for body in bodies {
+        let (slice, is_orphan) = (body.id().slice(), orphans.contains(body.id()));
+        let is_expiring = is_orphan && slice < expiring_end;
+        if is_expiring && peer.is_outbound() {
+            orphans.credit_for(link, body.id());
+        }
+        let may_need_left_out = is_orphan && body.parents().any(|parent| left_out.contains(parent.slice()));
+        let is_still_at_edge = context.now < orphans.races_expiry_until && left_out.contains(slice);
+        if is_expiring || may_need_left_out || is_still_at_edge {
+            orphans.races_expiry_until = orphans.races_expiry_until.max(context.now + lead + RACE_TIME);
+        }
+    }
+}
+
+/// How many of the node's oldest slices have expired by a peer's clock.
+fn expired_at(context: &Context, peer: &Peer) -> u64 {
+    let lifetime = context.config.lifetime;
+    (peer.clock_lead.as_millis() as u64).min((lifetime.ttl_ms / 2).max(lifetime.max_clock_error_ms)) / Slice::MS
+}

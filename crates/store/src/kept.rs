@@ -1,0 +1,38 @@
+//! What peers may be told of.
+
+use tidewire_transaction::{Entry, Slice, Summary};
+
+use crate::ReadError;
+use crate::shared::Shared;
+
+/// All that a store has not been told to delete, hidden or not. A peer whose clock is behind may still need it.
+#[derive(Clone, Copy)]
+pub struct Kept<'a> {
+    shared: &'a Shared,
+}
+
+impl<'a> Kept<'a> {
+    pub(crate) fn new(shared: &'a Shared) -> Self {
+        Self { shared }
+    }
+
+    /// As [`Store::for_each_entry`](crate::Store::for_each_entry).
+    pub fn for_each_entry(self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        self.shared.for_each_entry(slice, visit)
+    }
+
+    /// As [`Store::first_slice_from`](crate::Store::first_slice_from).
+    pub fn first_slice_from(self, slice: Slice) -> Option<Slice> {
+        self.shared.catalog().first_kept_from(slice)
+    }
+
+    /// As [`Store::count`](crate::Store::count).
+    pub fn count(self, slice: Slice) -> u64 {
+        self.shared.catalog().count(slice)
+    }
+
+    /// As [`Store::summary`](crate::Store::summary).
+    pub fn summary(self, slice: Slice) -> Result<Summary, ReadError> {
+        self.shared.summary_of_kept(slice)
+    }
+}
