@@ -10,4 +10,4 @@
 - **Test:** `clients_that_have_gone_leave_their_seats` and its two variants;
   `the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone`.
 - **Cost:** a client that has gone can keep an ordinary seat, and a read going, for 15 s. One that only closed its side
-  cannot wait longer than that.
+  cannot wait longer than that. 15,000 waiters take 285 MB, where they took 234.

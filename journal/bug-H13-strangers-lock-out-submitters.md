@@ -5,9 +5,11 @@
   under a limit of 1,024 files, and the pool could then open no segment.
 - **Cause:** a connection got many requests into each turn of the API's thread, and newcomers come in only between turns. The
   2,048 seats were not cut to fit the limit on files.
-- **Fix:** each further request on a connection waits for the next turn, and strangers share one place in it. Seats and
-  reservations scale with the limit on files. Strangers lose their seats first, in the order that they came, so that asking
-  often does not keep them one.
-- **Test:** `strangers_that_pipeline_do_not_keep_a_client_waiting`, `connections_leave_files_for_links_and_the_pool`,
+- **Fix:** each further request on a connection waits for the next turn, and strangers share one place in it. So does
+  swallowing what a refused client goes on sending, by which 1,800 strangers could do the same. Seats and reservations scale
+  with the limit on files. Strangers lose their seats first, in the order that they came, so that asking often does not keep
+  them one.
+- **Test:** `strangers_that_pipeline_do_not_keep_a_client_waiting`, `nor_do_those_that_go_on_sending_after_a_refusal`,
+  `connections_leave_files_for_links_and_the_pool`,
   `strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer`.
 - **Cost:** 384 connections under a limit of 1,024 files. A request on a kept connection takes one more turn.

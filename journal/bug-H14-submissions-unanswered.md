@@ -11,3 +11,5 @@
 - **Test:** `a_stop_answers_everyone_who_has_asked`, `a_client_that_has_closed_its_side_is_answered`.
 - **Cost:** a stop waits 50 ms more, 150 ms with idle connections, and half a second with one that has stalled, all within
   its 5 s.
+- **Failed attempts:** giving up once no connection had ended for half a second left 2,130 of 15,000 waiters unanswered,
+  since none ends before all have had a turn. Any answer now counts as progress.

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -76,12 +76,25 @@ pub(super) async fn converse(api: Arc<Api>, mut stream: TcpStream, from: SocketA
     }
     // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
     let _ = stream.shutdown().await;
-    let mut sink = tokio::io::sink();
     tokio::select! {
-        _ = tokio::io::copy(&mut stream, &mut sink) => {}
+        () = swallow(&api, &mut stream) => {}
         () = sleep(LINGER) => {}
         () = after_last_call(&api) => {}
     }
+}
+
+/// Reads and drops what comes. Anyone can be refused, and can then send without end, so it goes at a stranger's pace.
+async fn swallow(api: &Api, stream: &mut TcpStream) {
+    let mut buffer = Vec::with_capacity(BUFFER_SIZE);
+    while stream.read_buf(&mut buffer).await.is_ok_and(|size| size > 0) {
+        buffer.clear();
+        wait_as_a_stranger(api).await;
+    }
+}
+
+async fn wait_as_a_stranger(api: &Api) {
+    let _turn = api.strangers_turn.lock().await;
+    yield_now().await;
 }
 
 async fn after_last_call(api: &Api) {
@@ -109,8 +122,7 @@ impl Connection<'_> {
         // A submission makes its own reservation, once its body has come.
         let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
         if self.has_asked.swap(true, Relaxed) {
-            let _turn = if is_stranger { Some(self.api.strangers_turn.lock().await) } else { None };
-            yield_now().await;
+            if is_stranger { wait_as_a_stranger(self.api).await } else { yield_now().await }
         }
         request.extensions_mut().insert(self.client.clone());
         request.extensions_mut().insert(self.from);

@@ -17,7 +17,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second step leaves at least a second for the third.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// If no connection has ended in so many polls after the last call, those that are left have stalled.
+/// If nothing has happened in so many polls after the last call, the connections that are left have stalled.
 const IDLE_POLLS_MAX: usize = 10;
 
 impl Api {
@@ -54,12 +54,13 @@ impl Api {
     }
 
     async fn drain(&self) {
-        let (mut fewest, mut idle_polls) = (usize::MAX, 0);
-        while fewest > 0 && idle_polls < IDLE_POLLS_MAX {
+        // Those that the kernel has let in have yet to be seated.
+        sleep(POLL_INTERVAL).await;
+        let (mut activity, mut idle_polls) = (self.limiter.activity(), 0);
+        while self.limiter.connections() > 0 && idle_polls < IDLE_POLLS_MAX {
             sleep(POLL_INTERVAL).await;
-            let open = self.limiter.connections();
-            idle_polls = if open < fewest { 0 } else { idle_polls + 1 };
-            fewest = fewest.min(open);
+            let earlier = std::mem::replace(&mut activity, self.limiter.activity());
+            idle_polls = if activity == earlier { idle_polls + 1 } else { 0 };
         }
     }
 

@@ -161,6 +161,11 @@ impl Limiter {
         self.lock().reserved[Purpose::Submitting as usize] > 0
     }
 
+    /// Changes whenever a connection comes, asks, is answered or goes.
+    pub fn activity(&self) -> u64 {
+        self.lock().sequence
+    }
+
     pub fn connections(&self) -> usize {
         self.lock().seats.len()
     }
@@ -208,6 +213,7 @@ impl Ledger {
     fn hang_up(&mut self, seat: u64) {
         self.reserve(seat, None);
         if let Some(seat) = self.seats.remove(&seat) {
+            self.next_number();
             seat.hang_up.notify_one();
         }
     }

@@ -146,31 +146,58 @@ impl WallClock for Stalling {
     }
 }
 
-#[test]
-fn strangers_that_pipeline_do_not_keep_a_client_waiting() {
-    const STRANGERS: usize = 100;
-    const PROBE: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
+const STRANGERS: usize = 100;
+
+/// Strangers that have each been answered send more, just ahead of a client. `look` sees them as that is served.
+fn when_a_client_is_served<T>(opening: &str, more: &str, look: impl FnOnce(&mut [TcpStream]) -> T) -> T {
     let (folder, clock) = (tempfile::tempdir().unwrap(), Arc::new(Stalling(Barrier::new(2))));
     let config = Config { api_token: TOKEN.parse().ok(), ..Config::local(folder.path()) };
     let disk = Box::new(Directory::lock(&folder.path().join("pool")).unwrap());
     let node = Node::start_on(config, disk, clock.clone()).unwrap();
-    let mut strangers: Vec<_> = (0..STRANGERS).map(|_| send(&node, PROBE)).collect();
-    strangers.iter_mut().for_each(|client| assert!(client.read(&mut [0; 1024]).unwrap() > 0));
+    let mut strangers: Vec<_> = (0..STRANGERS).map(|_| send(&node, opening)).collect();
+    for client in &mut strangers {
+        assert!(client.read(&mut [0; 1024]).unwrap() > 0);
+        client.set_nonblocking(true).unwrap();
+    }
     // A ban reads the time.
     let ban = format!("PUT /v1/admin/bans?target=192.0.2.1 HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
 
     let _first = send(&node, &ban);
     clock.0.wait();
-    strangers.iter_mut().for_each(|client| client.write_all(PROBE.repeat(200).as_bytes()).unwrap());
+    strangers.iter_mut().for_each(|client| drop(client.write(more.as_bytes())));
     let _second = send(&node, &ban);
     clock.0.wait();
     clock.0.wait();
-    let mut served = Vec::new();
-    for client in &mut strangers {
-        client.set_nonblocking(true).unwrap();
-        let _ = client.read_to_end(&mut served);
-    }
+    let seen = look(&mut strangers);
     clock.0.wait();
-    let served = String::from_utf8(served).unwrap().matches("ok\n").count();
+    seen
+}
+
+#[test]
+fn strangers_that_pipeline_do_not_keep_a_client_waiting() {
+    const PROBE: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    let mut answers = Vec::new();
+    when_a_client_is_served(PROBE, &PROBE.repeat(200), |strangers| {
+        strangers.iter_mut().for_each(|client| drop(client.read_to_end(&mut answers)));
+    });
+    let served = String::from_utf8(answers).unwrap().matches("ok\n").count();
     assert!(served < STRANGERS / 2, "{served} requests of strangers were served first");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn nor_do_those_that_go_on_sending_after_a_refusal() {
+    let opening = "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\n";
+    let (api, sockets) = when_a_client_is_served(opening, &"x".repeat(40_000), |strangers| {
+        (strangers.iter().find_map(|client| client.peer_addr().ok()), std::fs::read_to_string("/proc/net/tcp"))
+    });
+    // On a very busy machine the node may have closed them all by now.
+    let local = format!("0100007F:{:04X}", api.map_or(0, |api| api.port()));
+    let is_drained = |line: &&str| {
+        let columns: Vec<_> = line.split_whitespace().collect();
+        let (address, queues, inode) = (columns[1], columns[4], columns[9]);
+        address == local && queues.ends_with(":00000000") && inode != "0"
+    };
+    let drained = sockets.unwrap().lines().filter(is_drained).count();
+    assert!(drained < STRANGERS / 2, "all that {drained} strangers sent was read first");
 }
