@@ -1,0 +1,81 @@
+//! The documents' procedures that end in removing a pool, run as they are written, on a node that asks for a token.
+
+use crate::node::Node;
+use crate::pipes::{shell, succeed};
+
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const INSTALLING: &str = include_str!("../../../../docs/installing.md");
+
+/// The one block of commands in a document that has these words, with the test's folder for the node's.
+fn procedure(document: &str, words: &str) -> String {
+    let blocks = document.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let [block] = blocks.filter(|block| block.contains(words)).collect::<Vec<_>>()[..] else {
+        panic!("not just one procedure has `{words}`");
+    };
+    block.replace("/var/lib/tidewire", "data")
+}
+
+fn removals() -> [String; 2] {
+    [procedure(RUNBOOK, "rm -r"), procedure(INSTALLING, "kubectl delete")]
+}
+
+/// Starts a node with this seed, and runs a script beside it. Returns the last line that it prints.
+fn beside_node(seed: &Node, script: &str) -> String {
+    let (api, seed) = (Node::absent("").api(), seed.address());
+    let set_up = format!(
+        "printf %064d 7 > token
+        printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'seed = [\"{seed}\"]' > node.toml
+        start_node"
+    );
+    let (status, output, errors) = shell("", &[include_str!("procedures.sh"), &set_up, script].join("\n"));
+    assert_eq!(status, 0, "{output}{errors}");
+    output.lines().last().unwrap_or_default().into()
+}
+
+const PAY: &str = "printf payment | tidewire submit > id || exit 8; touch data/pool/witness";
+const UNTIL_READY: &str = "until tidewire status > /dev/null; do sleep 0.1; done";
+const OUTCOME: &str = "[ -e data/pool/witness ] && echo kept || echo removed";
+
+#[test]
+fn a_pool_is_removed_once_a_peer_has_it() {
+    for removal in removals() {
+        let peer = Node::start("--listen {ip}:17400");
+        // A stop may run out of time on a busy machine. The documents then say to try again.
+        let again = format!("rm -f following gone; systemctl start tidewire; {UNTIL_READY}");
+        let script = format!("{PAY}\nwhile [ -e data/pool/witness ]; do {again}\n{removal}\ndone\n{OUTCOME}");
+        assert_eq!(beside_node(&peer, &script), "removed");
+        assert_eq!(succeed(&peer, "tidewire watch --no-follow --partial -f lines"), "payment\n");
+    }
+}
+
+#[test]
+fn a_pool_that_no_peer_has_is_kept() {
+    for removal in removals() {
+        assert_eq!(beside_node(&Node::absent(""), &[PAY, &removal, OUTCOME].join("\n")), "kept");
+    }
+}
+
+#[test]
+fn the_pool_of_a_node_that_is_killed_is_kept_whatever_an_earlier_stop_said() {
+    let all_clear = "end_node TERM; grep 'may be removed' log.1 || exit 8; start_node";
+    for removal in removals() {
+        for kill in ["end_node KILL", "stopped_by=KILL"] {
+            assert_eq!(beside_node(&Node::absent(""), &[all_clear, PAY, kill, &removal, OUTCOME].join("\n")), "kept");
+        }
+    }
+}
+
+#[test]
+fn a_pool_that_is_set_aside_can_be_listed_first_and_moved_back() {
+    let (list, set_aside) = (procedure(RUNBOOK, "held.json"), procedure(RUNBOOK, "mv --no-target-directory"));
+    let is_listed = "grep --file id held.json && [ ! -e data/pool/witness ] || exit 8";
+    let move_back = "end_node KILL; rm -r data/pool; mv data/pool.* data/pool; start_node; tidewire get < id";
+    let script = [PAY, &list, "end_node KILL", &set_aside, is_listed, move_back].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "payment");
+}
+
+#[test]
+fn the_look_for_damage_gets_past_the_token() {
+    let script = [PAY, "stopped_by=KILL", &procedure(RUNBOOK, "tidewire verify"), "echo $?"].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "0");
+}
