@@ -5,6 +5,7 @@ use tidewire_transaction::Lifetime;
 use tokio::task::JoinHandle;
 use tracing::warn;
 
+use crate::refutation_file::RefutationFile;
 use crate::small_file;
 
 /// An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind. So no trouble
@@ -14,6 +15,8 @@ pub(crate) struct TimeFile {
     /// How stale the file may be: well within what clocks may differ by anyway.
     lag_max_ms: u64,
     pub time_ms: Option<u64>,
+    /// A file of its own, since earlier releases read this one.
+    pub wrong_clock: RefutationFile,
     saved_ms: Option<u64>,
     saving: Option<JoinHandle<()>>,
 }
@@ -26,11 +29,20 @@ impl TimeFile {
             warn!(path = %path.display(), "cannot read when the node last ran: {error}");
             None
         });
-        Self { path, lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000), time_ms, saved_ms: time_ms, saving: None }
+        let wrong_clock = RefutationFile::load(data_dir);
+        Self {
+            path,
+            wrong_clock,
+            lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000),
+            time_ms,
+            saved_ms: time_ms,
+            saving: None,
+        }
     }
 
     /// Saves in the background, if the file is stale.
     pub fn save_if_due(&mut self) {
+        self.wrong_clock.save_if_due();
         let Some(time_ms) = self.time_ms else { return };
         let is_stale = self.saved_ms.is_none_or(|saved_ms| saved_ms.abs_diff(time_ms) > self.lag_max_ms);
         if is_stale && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
@@ -42,6 +54,7 @@ impl TimeFile {
 
     /// Saves for the last time.
     pub async fn close(&mut self) {
+        self.wrong_clock.close().await;
         if let Some(saving) = self.saving.take() {
             let _ = saving.await;
         }

@@ -125,6 +125,37 @@ fn the_checksum_shows_which_short_id_was_taken_for_another() {
 }
 
 #[test]
+fn several_false_matches_that_pass_for_one_earn_no_receipt() {
+    let all = transactions(slice_before(0), 4000);
+    let mut by_short_id = BTreeMap::<_, Vec<_>>::new();
+    all.into_iter().for_each(|it| by_short_id.entry(NARROW.short_id(it.id())).or_default().push(it));
+    let alike: Vec<_> = by_short_id.into_values().filter(|alike| alike.len() >= 2).collect();
+    let mut taken_for_one = 0;
+    for batch in alike.windows(40) {
+        // The node has the first of each kind, and so truly has all members but three.
+        let members: Vec<_> = (0..).zip(batch).map(|(at, alike)| alike[usize::from(at < 3)].clone()).collect();
+        let mut node = Node::new(NARROW);
+        batch.iter().for_each(|alike| _ = node.seen.add(alike[0].id(), Holder::default()));
+        node.hear(ALICE, &members, Some(Receipt(7)));
+        let asked = node.ask(ALICE).concat();
+        node.answer(ALICE, &asked).unwrap();
+        taken_for_one += usize::from(asked.len() == 1);
+        assert_eq!(node.requests.take_receipts(ALICE).is_empty(), asked.len() == 1);
+    }
+    assert!(taken_for_one > 0);
+}
+
+#[test]
+fn one_false_match_earns_the_receipt_once_it_is_solved() {
+    let (mut node, collisions) = (Node::new(NARROW), collisions(NARROW).take(2).collect::<Vec<_>>());
+    node.seen.add(collisions[0].id(), Holder::default());
+    node.hear(ALICE, &collisions[1..], Some(Receipt(7)));
+    node.ask(ALICE);
+    node.answer(ALICE, &collisions[1..]).unwrap();
+    assert_eq!(node.requests.take_receipts(ALICE), [Receipt(7)]);
+}
+
+#[test]
 fn collisions_do_not_get_a_peer_past_its_window() {
     let (mut node, collisions) = (Node::new(NARROW), collisions(NARROW).take(2).collect::<Vec<_>>());
     node.seen.add(collisions[0].id(), Holder::default());

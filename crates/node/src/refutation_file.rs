@@ -1,0 +1,86 @@
+//! That peers have refuted the wall clock, kept between runs. The file exists only for as long as they do.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+use tidewire_protocol::Refutation;
+use tokio::task::JoinHandle;
+use tracing::warn;
+
+use crate::small_file;
+
+/// How often the file is brought up to date while the clock stays wrong.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Without the file a node trusts its clock until it has a peer, so no trouble with it stops the node.
+pub(crate) struct RefutationFile {
+    path: PathBuf,
+    pub refutation: Option<Refutation>,
+    saved: Option<Refutation>,
+    due_at: Instant,
+    saving: Option<JoinHandle<()>>,
+}
+
+impl RefutationFile {
+    pub fn load(data_dir: &Path) -> Self {
+        let path = data_dir.join("wrong-clock");
+        let refutation = small_file::read(&path).ok().flatten().and_then(|text| parse(&text));
+        Self { path, refutation, saved: refutation, due_at: Instant::now(), saving: None }
+    }
+
+    /// Saves in the background, if the file is stale.
+    pub fn save_if_due(&mut self) {
+        let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
+        if self.saved != self.refutation && is_idle && Instant::now() >= self.due_at {
+            let (path, refutation) = (self.path.clone(), self.refutation);
+            (self.saved, self.due_at) = (refutation, Instant::now() + SAVE_INTERVAL);
+            self.saving = Some(tokio::task::spawn_blocking(move || save(&path, refutation)));
+        }
+    }
+
+    /// Saves for the last time.
+    pub async fn close(&mut self) {
+        if let Some(saving) = self.saving.take() {
+            let _ = saving.await;
+        }
+        if self.saved != self.refutation {
+            save(&self.path, self.refutation);
+        }
+    }
+}
+
+fn parse(text: &str) -> Option<Refutation> {
+    let [wall_ms, ahead_ms, lasts_ms] = text.split_whitespace().collect::<Vec<_>>()[..] else { return None };
+    Some(Refutation {
+        wall_ms: wall_ms.parse().ok()?,
+        ahead_ms: ahead_ms.parse().ok()?,
+        lasts_ms: lasts_ms.parse().ok()?,
+    })
+}
+
+fn save(path: &Path, refutation: Option<Refutation>) {
+    let outcome = match refutation {
+        Some(it) => small_file::replace(path, &format!("{} {} {}\n", it.wall_ms, it.ahead_ms, it.lasts_ms)),
+        None => fs::remove_file(path).or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) }),
+    };
+    if let Err(error) = outcome {
+        warn!(path = %path.display(), "cannot record what peers say of the clock: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refutation_is_kept_until_it_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        for refutation in [Some(Refutation { wall_ms: 5, ahead_ms: -6, lasts_ms: 7 }), None] {
+            let mut file = RefutationFile::load(folder.path());
+            file.refutation = refutation;
+            file.save_if_due();
+            file.close().await;
+            assert_eq!(RefutationFile::load(folder.path()).refutation, refutation);
+        }
+    }
+}
