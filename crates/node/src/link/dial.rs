@@ -1,11 +1,10 @@
 //! Outbound connections.
 
 use rand::seq::SliceRandom;
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use tidewire_protocol::{Address, DIAL_TIMEOUT};
 use tokio::net::TcpStream;
-use tokio_socks::tcp::Socks5Stream;
+use tokio::time::timeout;
 use tracing::debug;
 
 use super::handshake::Role;
@@ -16,7 +15,7 @@ impl Network {
     /// Dials a listener, and reports [`News::Connected`] or [`News::DialFailed`].
     pub async fn dial(self, address: Address) {
         let attempt = async {
-            let stream = tokio::time::timeout(DIAL_TIMEOUT, self.connect(&address)).await??;
+            let stream = self.connect(&address).await?;
             socket::tune(&stream)?;
             self.shake_hands(stream, Role::Dialler).await
         };
@@ -30,20 +29,21 @@ impl Network {
     }
 
     async fn connect(&self, address: &Address) -> Result<TcpStream, LinkError> {
-        Ok(match (self.proxy, &self.source) {
-            // Names go to the proxy unresolved, or the name server would learn whom a node behind Tor talks to.
-            (Some(proxy), _) => Socks5Stream::connect(proxy, address.to_string()).await?.into_inner(),
-            (None, Some(source)) => source.connect(&self.resolve(address).await?).await?,
-            (None, None) => TcpStream::connect(&self.resolve(address).await?[..]).await?,
+        if let Some(proxy) = &self.proxy {
+            return proxy.connect(address).await;
+        }
+        let found = self.resolve(address).await?;
+        Ok(match &self.source {
+            Some(source) => timeout(DIAL_TIMEOUT, source.connect(&found)).await??,
+            None => timeout(DIAL_TIMEOUT, TcpStream::connect(&found[..])).await??,
         })
     }
 
-    async fn resolve(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
+    async fn resolve(&self, address: &Address) -> Result<Vec<SocketAddr>, LinkError> {
         if let Some(literal) = address.socket() {
             return Ok(vec![literal]);
         }
-        let name = address.to_string();
-        let mut found: Vec<_> = self.lookups.run(move || name.to_socket_addrs()).await??.collect();
+        let mut found = self.lookups.find(address).await?;
         // One that does not answer uses up the whole attempt, so it must not always come first.
         found.shuffle(&mut rand::rng());
         let addresses = found.iter().map(|&socket| socket.into()).collect();

@@ -25,6 +25,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
+use std::time::Duration;
 use tidewire_node::DiskError;
 use tidewire_transaction::Transaction;
 
@@ -75,6 +76,29 @@ fn a_proxy_is_given_the_name_and_carries_the_link() {
     for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
         thread::spawn(move || std::io::copy(&mut from, &mut to));
     }
+
+    let transaction = payment(100);
+    listener.accept(&transaction);
+    dialler.wait_for(&transaction);
+}
+
+#[test]
+fn a_proxy_may_take_longer_than_a_dial_does() {
+    let (listener, proxy) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
+    let dialler = listener.start_dialler(Some(proxy.local_addr().unwrap()));
+    let to = listener.node.listen_address().unwrap();
+    let carry = move |mut near: TcpStream| {
+        near.read_exact(&mut [0; 3])?;
+        near.write_all(&[5, 0])?;
+        near.read_exact(&mut [0; 16])?;
+        thread::sleep(Duration::from_secs(4));
+        near.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
+        let mut far = TcpStream::connect(to)?;
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+        std::io::copy(&mut near, &mut far)
+    };
+    thread::spawn(move || proxy.incoming().flatten().for_each(|near| drop(thread::spawn(move || carry(near)))));
 
     let transaction = payment(100);
     listener.accept(&transaction);

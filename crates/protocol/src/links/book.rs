@@ -35,6 +35,8 @@ const HEARD_WHEN_BROAD: usize = 1024;
 /// The pause after a first failure, which doubles up to the cap.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// For an address that would have been forgotten, if the node had all its links.
+const PAUSE_WHEN_HOPELESS: Duration = Duration::from_secs(60);
 /// After a breach of the protocol: about a minute at the least.
 const PAUSE_IN_DISGRACE: Duration = Duration::from_secs(120);
 /// For so long an address that has failed waits behind those that have failed less.
@@ -77,6 +79,8 @@ pub(super) enum Finding {
     /// It gave no link, though it may another time.
     Unwelcoming,
     Silent,
+    /// It is silent, and the node lacks links. If it was ever reached, it may be beyond a partition.
+    Missed,
     /// It is silent, but so is everyone: the fault may be this node's.
     Unreachable,
     Misbehaving,
@@ -264,14 +268,16 @@ impl Book {
         self.note(address, finding);
         let Ok(at) = self.find(address) else { return };
         let entry = &mut self.entries[at];
+        let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
+        let is_dead = matches!(finding, Finding::Silent | Finding::Missed) && entry.failures >= failures_max;
+        let is_spared = entry.is_seed || finding == Finding::Missed && entry.trust == Trust::Reached;
         let pause = match finding {
             Finding::Misbehaving => PAUSE_IN_DISGRACE,
+            _ if is_dead && !entry.is_seed => PAUSE_WHEN_HOPELESS,
             _ => pause_after(entry.failures),
         };
         (entry.is_out, entry.not_before) = (false, context.after_about(pause));
-        let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
-        let is_hopeless = finding == Finding::Foreign || (finding == Finding::Silent && entry.failures >= failures_max);
-        if is_hopeless && !entry.is_seed {
+        if (finding == Finding::Foreign || is_dead) && !is_spared {
             self.entries.remove(at);
         }
     }

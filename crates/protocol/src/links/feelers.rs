@@ -41,6 +41,10 @@ impl Feelers {
         context.output(Output::Dial(address));
     }
 
+    pub fn is_dialling_at(&self, address: &Address) -> bool {
+        self.dialling.as_ref() == Some(address)
+    }
+
     /// Whether the dial that has just succeeded or failed was a feeler's.
     pub fn take(&mut self, address: &Address) -> bool {
         self.dialling.take_if(|dialling| dialling == address).is_some()

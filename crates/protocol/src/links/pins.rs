@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Link;
 use super::book::pause_after;
+use super::{Link, aliases};
 use crate::context::Context;
 use crate::{Address, Instant, NodeKey, Output, PeerAddress};
 
@@ -25,6 +25,8 @@ struct Pin {
     /// Dials since it last had a link.
     dials: u8,
     not_before: Instant,
+    /// When it is dialled again, although the key that answered was the node's own.
+    retry_at: Option<Instant>,
 }
 
 impl Pins {
@@ -47,6 +49,10 @@ impl Pins {
         !self.dialling.is_empty()
     }
 
+    pub fn is_dialling_at(&self, address: &Address) -> bool {
+        self.dialling.contains(address)
+    }
+
     /// The addresses under which this link's peer is pinned.
     pub fn addresses_of(&self, link: &Link) -> impl Iterator<Item = &Address> {
         self.pins.iter().filter(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)
@@ -62,10 +68,18 @@ impl Pins {
         let was_dialling = self.dialling.remove(address);
         if let Some(pin) = self.pins.get_mut(address).filter(|_| was_dialling) {
             pin.key = if pin.is_key_given { pin.key } else { answered.or(pin.key) };
+            pin.retry_at = pin.retry_at.filter(|_| answered.is_none());
             pin.dials = pin.dials.saturating_add(1);
             pin.not_before = context.after_about(pause_after(pin.dials));
         }
         was_dialling
+    }
+
+    /// A pin's address has led to the node itself. Unless the operator gave that key, it may lead elsewhere another time.
+    pub fn led_to_itself(&mut self, context: &Context, address: &Address) {
+        if let Some(pin) = self.pins.get_mut(address).filter(|pin| !pin.is_key_given) {
+            pin.retry_at = Some(context.now + aliases::PAUSE);
+        }
     }
 
     /// Dials those that have no link. Each outbound link comes with whether its peer has greeted.
@@ -76,12 +90,10 @@ impl Pins {
         may_dial: impl Fn(&Address, Option<NodeKey>) -> bool,
     ) {
         for (address, pin) in &mut self.pins {
+            let key = pin.key.filter(|_| pin.retry_at.is_none_or(|at| context.now < at));
             if let Some((_, has_greeted)) = outbound.clone().find(|(link, _)| pin.leads_to(address, link)) {
                 pin.dials = if has_greeted { 0 } else { pin.dials };
-            } else if pin.not_before <= context.now
-                && may_dial(address, pin.key)
-                && self.dialling.insert(address.clone())
-            {
+            } else if pin.not_before <= context.now && may_dial(address, key) && self.dialling.insert(address.clone()) {
                 context.output(Output::Dial(address.clone()));
             }
         }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
-use tidewire_protocol::{CloseReason, Config, PeerStatus};
+use tidewire_protocol::{CloseReason, Config, Input, PeerStatus, Policy};
 
-use crate::network::Network;
+use crate::network::{Network, address_of};
 use crate::*;
 
 fn is_outbound(peer: &PeerStatus) -> bool {
@@ -9,10 +9,54 @@ fn is_outbound(peer: &PeerStatus) -> bool {
 }
 
 #[test]
-fn a_node_dials_itself_only_once() {
+fn a_node_that_has_all_its_links_dials_itself_only_once() {
+    let mut network = Network::new(&[&[ALICE], &[]], |_, config| config.outbound = 1);
+    network.restart(ALICE);
+    network.run_for(milliseconds(150));
+    let before = network.close_reasons(ALICE).len();
+    network.introduce(ALICE, BOB);
+    network.run_for(seconds(1000));
+    assert_eq!(network.close_reasons(ALICE)[before..], [CloseReason::SelfDial; 2]);
+    assert_eq!(network.peers(ALICE, |_| true), [BOB].into());
+}
+
+#[test]
+fn a_node_that_lacks_links_dials_itself_seldom_and_never_links_to_itself() {
     let mut network = Network::new(&[&[ALICE]], |_, _| {});
     network.run_for(seconds(60));
-    assert_eq!(network.close_reasons(ALICE), [CloseReason::SelfDial; 2]);
+    let before = network.dials(ALICE);
+    for _ in 0..6000 {
+        network.run_for(milliseconds(100));
+        assert!(network.status(ALICE).peers.is_empty());
+    }
+    assert!(before <= 20 && (100..=140).contains(&(network.dials(ALICE) - before)));
+    assert!(network.close_reasons(ALICE).iter().all(|reason| *reason == CloseReason::SelfDial));
+}
+
+#[test]
+fn two_nodes_meet_although_their_only_seed_first_leads_each_to_itself() {
+    let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
+    network.balance(CAROL, &[ALICE, BOB, ALICE, BOB, BOB, ALICE]);
+    for node in [ALICE, BOB] {
+        network.introduce(node, CAROL);
+        network.run_for(milliseconds(500));
+    }
+    network.run_for(seconds(10));
+    assert_eq!(network.peers(ALICE, |_| true), [BOB].into());
+}
+
+#[test]
+fn an_address_that_once_led_to_the_node_itself_or_to_a_peer_is_dialled_again() {
+    const BALANCER: usize = MALLORY;
+    let pin = Input::Policy(Box::new(Policy { pinned: vec![address_of(BALANCER).into()], ..Policy::default() }));
+    let seed = || Input::Seed(address_of(BALANCER));
+    for (input, first, within) in [(seed(), ALICE, 62), (seed(), BOB, 302), (pin, ALICE, 302)] {
+        let mut network = Network::new(&[&[BOB], &[], &[], &[]], |_, _| {});
+        network.balance(BALANCER, &[first, CAROL]);
+        network.tell(ALICE, input);
+        network.run_for(seconds(within));
+        assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A listener finds out whether it can be dialled.
 
-use tidewire_protocol::{Address, Config, Message};
+use std::time::Duration;
+use tidewire_protocol::{Address, Config, Input, Message, Policy};
 
 use crate::network::{Network, address_of};
 use crate::*;
@@ -67,4 +68,37 @@ fn a_peer_gets_one_dial_a_minute_and_none_into_a_private_network_or_to_a_name() 
         }
         assert_eq!(network.dials(ALICE), dials);
     }
+}
+
+/// Bob has pinned Alice, and strangers keep asking him to dial this node back. Returns for how long the pin has no link
+/// after Alice restarts, up to five minutes.
+fn time_unlinked(named: usize) -> Duration {
+    let mut network = Network::new(&[&[], &[], &[]], |node, config| config.discovers = node == BOB);
+    let policy = Policy { pinned: vec![address_of(ALICE).into()], ..Policy::default() };
+    network.tell(BOB, Input::Policy(Box::new(policy)));
+    let config = Config { discovers: false, upstream: 0, ..Config::default() };
+    let strangers = [(); 6].map(|()| network.join(config.clone(), &[BOB]));
+    network.run_for(seconds(5));
+    assert_eq!(network.status(BOB).missing_pins, []);
+
+    // Six or seven new links a second, each for one request. Two IP addresses are allowed eight.
+    for turn in 0..2010 {
+        let stranger = strangers[turn % strangers.len()];
+        network.forge(stranger, BOB, Message::DialBack(address_of(named)));
+        network.restart(stranger);
+        if turn == 10 {
+            network.restart(ALICE);
+        }
+        network.run_for(milliseconds(150));
+        if turn >= 10 && network.status(BOB).missing_pins.is_empty() {
+            return milliseconds(150 * (turn as u64 - 9));
+        }
+    }
+    seconds(300)
+}
+
+#[test]
+fn requests_to_dial_back_keep_no_pinned_peer_away() {
+    assert!(time_unlinked(CAROL) < seconds(10));
+    assert!(time_unlinked(ALICE) < seconds(10));
 }

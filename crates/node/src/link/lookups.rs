@@ -1,0 +1,88 @@
+//! Looking up names, with a resolver that may be slower than a dial is allowed to be.
+//!
+//! A resolver waits 5 s for each name server that is down. A dial that waited for that would keep its slot from others,
+//! and for long, since only a few look-ups run at once. So the dial fails, and the late answer is kept for the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tidewire_protocol::{Address, DIAL_TIMEOUT};
+
+use super::LinkError;
+use crate::blocking::BlockingPool;
+
+/// Longer than any pause between two dials of a seed or a lost peer.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+/// More than come in that time, from the few look-ups that run at once and are late.
+const KEPT_MAX: usize = 256;
+
+type Resolver = fn(&str) -> io::Result<Vec<SocketAddr>>;
+type Answers = BTreeMap<Address, (Instant, Vec<SocketAddr>)>;
+
+/// Clones share the answers.
+#[derive(Clone)]
+pub(crate) struct Lookups {
+    resolver: Resolver,
+    threads: BlockingPool,
+    /// Those that no dial has fetched in time, with when each came.
+    late: Arc<Mutex<Answers>>,
+}
+
+impl Lookups {
+    pub fn at_most(count: usize) -> Self {
+        let resolver = |name: &str| name.to_socket_addrs().map(Iterator::collect);
+        Self { resolver, threads: BlockingPool::at_most(count), late: Arc::default() }
+    }
+
+    pub(super) async fn find(&self, name: &Address) -> Result<Vec<SocketAddr>, LinkError> {
+        if let Some((_, found)) = self.with_late(|late| late.get(name).cloned()) {
+            return Ok(found);
+        }
+        let (lookups, own_name) = (self.clone(), name.clone());
+        let found = self.threads.run(move || lookups.look_up(own_name));
+        let found = tokio::time::timeout(DIAL_TIMEOUT, found).await?.map_err(io::Error::from)??;
+        self.with_late(|late| late.remove(name));
+        Ok(found)
+    }
+
+    /// Blocks. The answer counts as late until it has been fetched.
+    fn look_up(&self, name: Address) -> io::Result<Vec<SocketAddr>> {
+        let found = (self.resolver)(&name.to_string())?;
+        self.with_late(|late| (late.len() < KEPT_MAX).then(|| late.insert(name, (Instant::now(), found.clone()))));
+        Ok(found)
+    }
+
+    fn with_late<T>(&self, visit: impl FnOnce(&mut Answers) -> T) -> T {
+        let mut late = self.late.lock().expect("panics abort");
+        late.retain(|_, (at, _)| at.elapsed() < KEPT_FOR);
+        visit(&mut late)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_is_too_late_for_one_dial_serves_a_later_one() {
+        let resolver = |_: &str| {
+            std::thread::sleep(2 * DIAL_TIMEOUT);
+            Ok(vec![SocketAddr::from(([192, 0, 2, 1], 7400))])
+        };
+        let (lookups, name) = (Lookups { resolver, ..Lookups::at_most(1) }, "seed.example.org:7400".parse().unwrap());
+        let mut dials = 0;
+        while lookups.find(&name).await.is_err() {
+            dials += 1;
+            assert!(dials < 20, "no dial gets the answer");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_is_in_time_is_not_kept() {
+        let lookups = Lookups { resolver: |_| Ok(Vec::new()), ..Lookups::at_most(1) };
+        let was_in_time = lookups.find(&"seed.example.org:7400".parse().unwrap()).await.is_ok();
+        assert!(!was_in_time || lookups.with_late(|late| late.is_empty()));
+    }
+}

@@ -1,0 +1,116 @@
+//! A partition heals however long it has lasted, and whatever netgroups its sides share.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewire_protocol::Config;
+
+use crate::network::{Network, address_of};
+use crate::*;
+
+const NODES: [usize; 12] = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12];
+
+/// Twelve listeners whose seed has been retired, in so many netgroups. Each of those has odd and even ones.
+fn listeners(netgroups: Option<usize>) -> Network {
+    let mut network = Network::default();
+    let seed = network.join(Config { listens: true, advertised: Some(address_of(0)), ..Config::default() }, &[]);
+    for node in NODES {
+        network.join(Config { listens: true, advertised: "0.0.0.0:7400".parse().ok(), ..Config::default() }, &[seed]);
+        netgroups.into_iter().for_each(|count| network.move_beside(node, 200 + (node - 1) / 2 % count));
+        network.run_for(seconds(1));
+    }
+    network.run_for(seconds(600));
+    network.pause(seed);
+    network.run_for(seconds(30));
+    let payments = network.load(&NODES, 2, seconds(10));
+    network.run_for(seconds(10));
+    assert!(NODES.iter().all(|&node| network.holds_all(node, &payments)), "they are not one network");
+    network
+}
+
+/// Cuts the odd from the even for 90 s.
+fn assert_heals(network: &mut Network, at_the_cut: impl FnOnce(&mut Network)) {
+    network.cut_off((1..=12).step_by(2));
+    at_the_cut(network);
+    let payments = network.load(&NODES, 2, seconds(90));
+    network.heal();
+    network.run_for(seconds(30));
+    let lacking = payments.iter().filter(|payment| NODES.iter().any(|&node| !network.holds(node, payment))).count();
+    assert_eq!(lacking, 0, "of {} payments, so many are not everywhere", payments.len());
+}
+
+#[test]
+fn sides_that_share_their_netgroups_meet_again() {
+    [1, 2, 3].into_iter().for_each(|netgroups| assert_heals(&mut listeners(Some(netgroups)), |_| {}));
+}
+
+#[test]
+fn so_do_nodes_that_have_a_netgroup_each() {
+    assert_heals(&mut listeners(None), |_| {});
+}
+
+#[test]
+fn so_do_sides_that_share_a_netgroup_and_are_restarted_meanwhile() {
+    let restart = |network: &mut Network| {
+        network.run_for(seconds(30));
+        NODES.into_iter().for_each(|node| network.restart_without_seeds(node));
+    };
+    assert_heals(&mut listeners(Some(1)), restart);
+}
+
+#[test]
+fn only_a_node_with_four_links_or_fewer_has_two_in_one_netgroup() {
+    for netgroups in [1, 6] {
+        let mut network = listeners(Some(netgroups));
+        assert_heals(&mut network, |_| {});
+        for node in NODES {
+            let peers = network.peers(node, |peer| peer.dialled.is_some());
+            let spread: BTreeSet<_> = peers.iter().map(|peer| (peer - 1) / 2 % netgroups).collect();
+            assert!(peers.len() <= spread.len().max(4), "{node} has {peers:?}");
+        }
+    }
+}
+
+/// A node with one peer is cut off, and accepts a single payment. Returns the longest that it took to cross after a heal.
+fn slowest_heal(cut: Duration) -> Duration {
+    let (mut network, mut slowest) = (Network::new(&[&[]], |_, _| {}), Duration::ZERO);
+    let node = network.join(Config::default(), &[ALICE]);
+    for _ in 0..300 {
+        network.run_for(seconds(20));
+        network.cut_off([node]);
+        let payment = network.transaction();
+        network.accept(node, &payment);
+        network.run_for(cut);
+        network.heal();
+        let mut took = Duration::ZERO;
+        while !network.holds(ALICE, &payment) && took < seconds(100) {
+            network.run_for(milliseconds(100));
+            took += milliseconds(100);
+        }
+        slowest = slowest.max(took);
+    }
+    slowest
+}
+
+#[test]
+fn a_cut_of_ten_minutes_heals_in_thirty_seconds() {
+    let slowest = slowest_heal(seconds(600));
+    assert!(slowest <= seconds(30), "it took {slowest:?}");
+}
+
+#[test]
+fn a_cut_of_four_minutes_heals_in_five_seconds() {
+    let slowest = slowest_heal(seconds(240));
+    assert!(slowest <= seconds(5), "it took {slowest:?}");
+}
+
+#[test]
+fn a_node_that_lacks_links_does_not_give_up_on_a_peer_after_a_day() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        (config.discovers, config.advertised) = (true, Some(address_of(node)));
+    });
+    network.run_for(seconds(300));
+    network.cut_off([CAROL]);
+    network.pause(CAROL);
+    network.run_for(seconds(26 * 3600));
+    assert!(network.remembered(BOB).iter().any(|entry| entry.address == address_of(CAROL)));
+}
