@@ -16,7 +16,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId};
+use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId, RECEIVING_INTERVAL};
 use tidewire_scenario::{Conditions, Traffic, Way};
 
 use crate::agenda::Agenda;
@@ -186,8 +186,11 @@ impl<M> Stack<'_, M> {
         let socket = self.sockets.get_mut(&link)?;
         match segment.content {
             Content::PartOfFrame => {
+                let is_first = socket.frame_read == 0;
+                let is_due = self.now - socket.reported_at >= RECEIVING_INTERVAL;
                 socket.frame_read += segment.size;
-                None
+                socket.reported_at = if is_first || is_due { self.now } else { socket.reported_at };
+                (is_due && !is_first).then_some(News::Input(Input::Receiving(link)))
             }
             Content::Frame(messages) => {
                 Some(News::Frame(link, messages, std::mem::take(&mut socket.frame_read) + segment.size))

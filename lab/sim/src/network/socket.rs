@@ -37,6 +37,8 @@ pub(super) struct Socket<M> {
     pub incoming: ReceiveWindow,
     /// The bytes that have been read of a frame whose end has not.
     pub frame_read: usize,
+    /// When that frame began, or was last reported to the process.
+    pub reported_at: Instant,
     /// Written, and held back by the window or by a partition.
     waiting: VecDeque<Segment<M>>,
     pub window: CongestionWindow,
@@ -88,6 +90,7 @@ impl<M> Socket<M> {
             held_until: Instant::default(),
             incoming: ReceiveWindow::new(),
             frame_read: 0,
+            reported_at: Instant::default(),
             window: CongestionWindow::new(),
             is_mid_frame: false,
             round_trip_max: round_trip + passing_a_frame + QUEUE_TARGET,

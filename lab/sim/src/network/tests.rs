@@ -50,6 +50,7 @@ impl<'w> Pair<'w> {
                 while let Some(news) = self.is_reading[node].then(|| self.stacks[node].read()).flatten() {
                     let what = match news {
                         News::Frame(_, messages, _) => format!("{messages:?}"),
+                        News::Input(Input::Receiving(_)) => continue,
                         News::Input(input) => format!("{input:?}").split('(').next().unwrap().into(),
                     };
                     self.log.push(((now - instant(Duration::ZERO)).as_millis() as u64, node, what));

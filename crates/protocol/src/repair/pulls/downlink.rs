@@ -1,0 +1,88 @@
+//! What all peers together may owe, in bytes.
+//!
+//! Windows count transactions, and every peer has a floor. On a thin line, one large transaction from each peer is already
+//! more than arrives in the time that the other rules wait. So while peers owe more than the line has just carried, one whose
+//! last answer was slow rests. That leaves a few suppliers, whose answers come in a second or two.
+//!
+//! Nor is a slow peer asked for what another owes, until it would have had the time to send that itself. The usual timeouts
+//! are shorter than one such answer takes, and would have everything sent twice.
+//!
+//! Others can pretend to owe much. But only a peer's own slow answer makes it rest, and for a fixed multiple of that time.
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::source::Source;
+use super::{Pulls, queued};
+use crate::links::Peer;
+use crate::measure::Rate;
+use crate::{Instant, LinkId};
+
+/// Peers may owe what pulls have brought in about this time, and at least so many bytes.
+const OWED_FOR: Duration = Duration::from_secs(2);
+const OWED_BYTES_MIN: f64 = (128 << 10) as f64;
+/// An answer that has queued for so long is slow. Its peer may have to rest for so many times as long.
+const SLOW_FROM: Duration = Duration::from_millis(500);
+const REST_FACTOR: u32 = 8;
+/// And it leaves to others what they have owed for less than so many times as long.
+const PATIENCE_FACTOR: u32 = 4;
+const QUEUED_MAX: Duration = Duration::from_secs(30);
+
+/// The bytes that pulls have lately brought.
+pub(super) struct Downlink(Rate);
+
+/// A peer's last answer to a pull.
+#[derive(Default)]
+pub(super) struct LastAnswer {
+    bytes: usize,
+    at: Instant,
+    /// For how long it queued, if it was slow.
+    queued: Duration,
+}
+
+impl Default for Downlink {
+    fn default() -> Self {
+        Self(Rate::new(OWED_FOR))
+    }
+}
+
+impl LastAnswer {
+    pub fn new(now: Instant, peer: &Peer, asked_at: Instant, bytes: usize) -> Self {
+        let queued = Some(queued(peer, now - asked_at)).filter(|&queued| queued >= SLOW_FROM).unwrap_or_default();
+        Self { bytes, at: now, queued: queued.min(QUEUED_MAX) }
+    }
+
+    fn rests_until(&self) -> Instant {
+        self.at + self.queued * REST_FACTOR
+    }
+}
+
+impl Pulls {
+    /// The bodies that have just been [received](Self::received) have so many bytes.
+    pub fn weigh(&mut self, now: Instant, link: LinkId, bytes: usize) {
+        self.downlink.0.add(now, bytes);
+        if let Some(open) = self.sources.get_mut(&link).and_then(|source| source.open.front_mut()) {
+            open.bytes += bytes;
+        }
+    }
+
+    /// The slices that a peer is to leave to others, in order.
+    pub(super) fn left_to_others(&self, now: Instant, link: LinkId) -> Vec<Slice> {
+        let Some(Source { last_answer, .. }) = self.sources.get(&link) else { return Vec::new() };
+        let patience = last_answer.queued * PATIENCE_FACTOR;
+        if now >= last_answer.rests_until() + patience {
+            return Vec::new();
+        }
+        let open = self.sources.values().flat_map(|source| &source.open).filter(|open| now - open.asked_at < patience);
+        let mut slices: Vec<_> = open.flat_map(|open| &open.claims).map(|(slice, _)| *slice).collect();
+        slices.sort_unstable();
+        slices
+    }
+
+    /// Whether a peer is not to be asked for more yet. Each open pull is taken to be as large as its peer's last answer.
+    pub fn is_resting(&self, now: Instant, link: LinkId) -> bool {
+        let owed = || self.sources.values().map(|source| source.open.len() * source.last_answer.bytes).sum::<usize>();
+        self.sources.get(&link).is_some_and(|source| now < source.last_answer.rests_until())
+            && owed() as f64 > self.downlink.0.count(now).max(OWED_BYTES_MIN)
+    }
+}

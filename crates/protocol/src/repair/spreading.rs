@@ -1,0 +1,132 @@
+//! Which peer is sent a slice that many want.
+//!
+//! When few nodes hold a backlog, all their peers pull the same oldest slices from them, and each copy but the first could
+//! have come from another peer a moment later.
+//!
+//! 1. **While the node is congested,** it sends a slice to one peer, and the others elsewhere. A peer that finds nothing
+//!    elsewhere insists, and is served.
+//! 2. **While it is drained,** first copies also go before those that are insisted on. It is drained if half of its outbound
+//!    peers want the same slices, far more leaves that way than the flood brings, and their answers queue. That takes no knowledge
+//!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil.
+//!
+//! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::links::{Links, Peer};
+use crate::measure::Rate;
+use crate::{Instant, LinkId};
+
+/// How long a slice that has been sent is given to spread from there, and the same while it may still be queueing.
+const SPREADING_TIME: Duration = Duration::from_secs(5);
+const SPREADING_TIME_DRAINED: Duration = Duration::from_secs(60);
+const SENT_MAX: usize = 8192;
+/// To be drained, the node must be serving so many times its own traffic, and at least so many transactions a second.
+const DRAINED_FROM_TIMES: f64 = 4.0;
+const DRAINED_FROM: f64 = 100.0;
+/// A large one counts once for so many bytes.
+const TRANSACTION_BYTES: usize = 512;
+/// It stays so for this long after the last sign.
+const DRAINED_FOR: Duration = Duration::from_secs(2);
+/// On a very thin line, what has been served takes this long to leave.
+const SERVED_MEMORY: Duration = Duration::from_secs(10);
+/// All peers together may insist on one byte for so many of first copies.
+const FIRST_COPIES_PER_REPEAT: usize = 4;
+
+pub(super) struct Spreading {
+    /// When each slice was last sent, and to whom.
+    sent: BTreeMap<Slice, (Instant, LinkId)>,
+    takers: BTreeMap<LinkId, Taker>,
+    /// The bytes of all the first copies that have been sent.
+    first_copies: usize,
+    /// The transactions that have been sent: just now, and lately.
+    served: Rate,
+    served_lately: Rate,
+    congested_until: Instant,
+    drained_until: Instant,
+}
+
+/// A peer that has lately pulled what another had been sent.
+struct Taker {
+    pulled_at: Instant,
+    /// It may insist again once the first copies have come to so many bytes.
+    may_insist_from: usize,
+}
+
+impl Default for Spreading {
+    fn default() -> Self {
+        let (sent, takers, first_copies, served, congested_until, drained_until) = Default::default();
+        let served_lately = Rate::new(SERVED_MEMORY);
+        Self { sent, takers, first_copies, served, served_lately, congested_until, drained_until }
+    }
+}
+
+impl Spreading {
+    /// Whether to send a peer a slice now, or elsewhere.
+    pub fn allows(&mut self, now: Instant, link: LinkId, slice: Slice, insists: bool) -> bool {
+        if !self.is_repeat(link, slice) {
+            return true;
+        }
+        let is_drained = self.is_drained(now);
+        let taker = self.takers.entry(link).or_insert(Taker { pulled_at: now, may_insist_from: 0 });
+        taker.pulled_at = now;
+        let has_share = !is_drained || self.first_copies >= taker.may_insist_from;
+        now >= self.congested_until || insists && has_share
+    }
+
+    /// So many transactions of it have been sent, of so many bytes.
+    pub fn sent(&mut self, now: Instant, link: LinkId, slice: Slice, (count, bytes): (usize, usize)) {
+        let weight = count.max(bytes / TRANSACTION_BYTES);
+        self.served.add(now, weight);
+        self.served_lately.add(now, weight);
+        if self.is_repeat(link, slice) {
+            let price = if self.is_drained(now) { bytes * FIRST_COPIES_PER_REPEAT * self.takers.len() } else { 0 };
+            let charge = |it: &mut Taker| it.may_insist_from = it.may_insist_from.max(self.first_copies) + price;
+            self.takers.entry(link).and_modify(charge);
+        } else {
+            self.first_copies += bytes;
+        }
+        if count > 0 && self.sent.len() < SENT_MAX {
+            self.sent.entry(slice).or_insert((now, link));
+        }
+    }
+
+    /// `flooded` and `pulled` are the transactions a second that the node itself is getting in each way. `is_queueing` says
+    /// whether a peer's answers wait.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        (is_congested, flooded, pulled): (bool, f64, f64),
+        is_queueing: impl Fn(LinkId, &Peer) -> bool,
+    ) {
+        let memory = if self.is_drained(now) { SPREADING_TIME_DRAINED } else { SPREADING_TIME };
+        self.sent.retain(|_, (at, _)| now - *at < memory);
+        self.takers.retain(|&link, taker| now - taker.pulled_at < memory && links.get(link).is_some());
+        let (served, served_min) = match self.is_drained(now) {
+            true => (self.served_lately.per_second(now).max(self.served.per_second(now)), flooded),
+            false => (self.served.per_second(now), DRAINED_FROM.max(DRAINED_FROM_TIMES * flooded)),
+        };
+        // A node that is pulling too has its queue in its downlink, and is one of many holders.
+        if served > served_min.max(10.0 * pulled) {
+            let takers = || links.outbound().filter(|(link, _)| self.takers.contains_key(link));
+            let queueing = takers().filter(|&(link, peer)| is_queueing(link, peer)).count();
+            if 2 * takers().count() >= links.outbound_count() && queueing >= 2 {
+                self.drained_until = now + DRAINED_FOR;
+            }
+        }
+        if is_congested || self.is_drained(now) {
+            self.congested_until = now + SPREADING_TIME;
+        }
+    }
+
+    pub fn is_drained(&self, now: Instant) -> bool {
+        now < self.drained_until
+    }
+
+    fn is_repeat(&self, link: LinkId, slice: Slice) -> bool {
+        self.sent.get(&slice).is_some_and(|&(_, to)| to != link)
+    }
+}

@@ -1,0 +1,31 @@
+//! Scenarios of heals that once took too long, as they are written.
+
+use rayon::prelude::*;
+use tidewire_scenario::{Outcome, Override, Plan, Scenario};
+use tidewire_sim::Machines;
+
+fn passes(text: &str, seed: u64, outbound: usize) {
+    let change: Override = format!("node.outbound={outbound}").parse().unwrap();
+    let plan = Plan::new(Scenario::parse(text, &[change]).unwrap(), seed);
+    let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+}
+
+fn passes_at_8_and_32_links(text: &str) {
+    [(3, 8), (1, 32)].into_par_iter().for_each(|(seed, outbound)| passes(text, seed, outbound));
+}
+
+#[test]
+fn two_nodes_that_alone_hold_a_backlog_spread_it() {
+    passes_at_8_and_32_links(include_str!("../../../scenarios/few-holders.toml"));
+}
+
+#[test]
+fn a_sole_holder_spreads_its_backlog_though_it_has_been_restarted() {
+    passes_at_8_and_32_links(include_str!("../../../scenarios/sole-holder-restarted.toml"));
+}
+
+#[test]
+fn a_thin_backlog_from_a_long_cut_is_found_among_wrong_clocks() {
+    passes(include_str!("../../../scenarios/thin-backlog.toml"), 2, 8);
+}
