@@ -129,3 +129,26 @@ fn a_pool_adopts_a_rule_only_if_all_that_it_holds_passes() {
         assert_eq!(Node::start(ruled).is_ok(), passes);
     }
 }
+
+#[test]
+fn neither_end_closes_a_link_whose_message_waits_for_the_rule_for_longer_than_a_peer_may_be_silent() {
+    let (rule, sender) = (Arc::<Rule>::default(), start(&Arc::default(), None));
+    let (node, relayed) = (start(&rule, Some(&sender)), payment(100));
+    let gate = rule.gate.write().unwrap();
+    sender.accept(&relayed);
+    eventually("it reaches the rule", || rule.begun.load(SeqCst) > 0);
+    let links = || {
+        let status = node.json("GET", "/v1/status", b"");
+        status["links"].as_array().unwrap().iter().map(|link| link["id"].as_u64().unwrap()).collect::<Vec<_>>()
+    };
+    let before = links();
+    thread::sleep(std::time::Duration::from_secs(14));
+    drop(gate);
+    node.wait_for(&relayed);
+
+    // Only now would the node read that the other end has hung up.
+    let next = payment(100);
+    sender.accept(&next);
+    node.wait_for(&next);
+    assert!(before.iter().all(|link| links().contains(link)), "{before:?} have become {:?}", links());
+}

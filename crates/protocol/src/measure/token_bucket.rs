@@ -25,9 +25,13 @@ impl TokenBucket {
 
     /// From 1 when it is full to 0 when it is spent, and below if it is overdrawn.
     pub fn level(&mut self, now: Instant) -> f64 {
+        self.balance(now) / self.cap
+    }
+
+    pub fn balance(&mut self, now: Instant) -> f64 {
         self.earn((now - self.refilled_at).as_secs_f64() * self.per_second);
         self.refilled_at = now;
-        self.balance / self.cap
+        self.balance
     }
 
     pub fn earn(&mut self, amount: f64) {

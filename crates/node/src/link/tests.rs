@@ -1,0 +1,126 @@
+//! Links over real sockets, with the test in the place of the driver.
+
+use super::*;
+use tidewire_protocol::wire::{Description, Held, Page, Pull};
+use tidewire_protocol::{Message, Salt};
+use tidewire_store::{Directory, Store};
+use tidewire_transaction::Slice;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+struct Bench {
+    network: Network,
+    news: mpsc::Receiver<News>,
+    _store: (Store, tempfile::TempDir),
+}
+
+/// The far end of a link.
+struct Peer {
+    socket: TcpStream,
+    sealer: frame::Sealer,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let limits = tidewire_store::Config { max_size: 1 << 30, lifetime: Default::default() };
+        let store = Store::open_on(Box::new(Directory::lock(folder.path()).unwrap()), limits, 0).unwrap();
+        let (inbox, news) = mpsc::channel(crate::driver::INBOX_SIZE);
+        let network = Network {
+            identity: Identity::from_secret([2; 32]),
+            proxy: None,
+            source: None,
+            bodies: store.reader(),
+            reads: BlockingPool::at_most(1),
+            lookups: Lookups::at_most(1),
+            meter: Arc::default(),
+            checker: None,
+            inbox,
+            turns: relay_turns(),
+            backlog_permits: Arc::new(Semaphore::new(BACKLOG_BODY_BATCHES_MAX)),
+            pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
+        };
+        Self { network, news, _store: (store, folder) }
+    }
+
+    async fn link(&self, number: u64, is_outbound: bool) -> (Peer, Outbox) {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        let (stream, (theirs, session)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
+        let (outbox, _) = self.network.open(LinkId(number), Channel { session, ip: None, stream }, is_outbound);
+        (Peer { socket, sealer: frame::split(theirs.keys).0 }, outbox)
+    }
+
+    /// On whose link the next message comes.
+    async fn next_sender(&mut self) -> u64 {
+        let Some(News::InTurn { link, .. }) = self.news.recv().await else { panic!("that is no message") };
+        link.0
+    }
+}
+
+impl Peer {
+    async fn send(&mut self, stream: &[u8]) -> io::Result<()> {
+        self.socket.write_all(self.sealer.seal(stream, &mut Vec::new()).unwrap()).await
+    }
+}
+
+fn encoded(message: Message) -> Vec<u8> {
+    let mut stream = Vec::new();
+    message.encode(&mut stream);
+    stream
+}
+
+#[tokio::test]
+async fn a_peer_is_heard_only_until_its_link_is_closed() {
+    let (mut bench, message) = (Bench::new(), encoded(Message::Subscribe { insists: false }));
+    let (mut peer, outbox) = bench.link(0, false).await;
+    peer.send(&message).await.unwrap();
+    assert!(matches!(bench.news.recv().await, Some(News::InTurn { input: Input::Received { .. }, .. })));
+    drop(outbox);
+    peer.send(&message).await.unwrap();
+    assert!(matches!(bench.news.recv().await, Some(News::OnLink(_, Input::Closed(_)))));
+}
+
+#[tokio::test]
+async fn light_messages_do_not_each_wait_for_a_heavy_one_from_every_stranger() {
+    const LIGHT: usize = 300;
+    let page = Page { bits: 16, number: 0 };
+    let held = |slice| Held { slice: Slice(slice), description: Description::Filter(page, (0..16_384).collect()) };
+    let pull = Pull { limit: 0, insists: false, salt: Salt([0; 2]), slices: (0..63).map(held).collect() };
+    let (mut bench, heavy) = (Bench::new(), encoded(Message::Pull(pull)));
+    for number in 2..10 {
+        let ((mut stranger, outbox), heavy) = (bench.link(number, false).await, heavy.clone());
+        tokio::spawn(async move {
+            while stranger.send(&heavy).await.is_ok() {}
+            drop(outbox);
+        });
+    }
+    let mut links = [bench.link(0, true).await, bench.link(1, false).await];
+    for (number, (honest, _)) in (0..).zip(&mut links) {
+        let mut counts = [0, 0];
+        for _ in 0..16 {
+            bench.next_sender().await;
+        }
+        honest.send(&encoded(Message::KeepAlive).repeat(LIGHT)).await.unwrap();
+        while counts[0] < LIGHT {
+            counts[usize::from(bench.next_sender().await != number)] += 1;
+            assert!(counts[1] < LIGHT, "only {} light ones have come", counts[0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_links() {
+    let (bench, mut links) = (Bench::new(), std::collections::BTreeMap::new());
+    for number in 0..120 {
+        links.insert(LinkId(number), bench.link(number, false).await);
+    }
+    // No link's task runs meanwhile, so nothing leaves. Each of these takes 128 B, for 2 B on the wire.
+    let push = |outbox: &Outbox, count| (0..count).all(|_| outbox.push(Message::Parts(vec![]).into()).is_ok());
+    assert!(!push(&links.remove(&LinkId(119)).unwrap().1, 10_000));
+    assert!(links.iter().all(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 1000 } else { 4000 })));
+    while let Some(link) = deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))) {
+        links.remove(&link);
+    }
+    assert!(links.contains_key(&LinkId(0)) && links.len() * 4000 * 128 < 18 << 20, "{} are left", links.len());
+}

@@ -1,0 +1,10 @@
+# H9: links that never read took a node to 448 MB
+
+- **State:** fixed.
+- **How it showed:** 118 strangers sent empty splits, and read nothing.
+- **Cause:** A queued answer was counted as 34 B and took about 120, and there was no limit for all links together.
+- **Fix:** What is allocated is counted. Beyond 16 MiB for all inbound links, the one with the most is closed. A link that is
+  closed with over 64 KiB queued is reset at once, so that reconnecting leaves no queues behind.
+- **Test:** `strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_links`. Under the same attack the node
+  took 32 MB.
+- **Cost:** A peer that stops reading reaches its 1 MiB after fewer small messages.
