@@ -36,5 +36,5 @@ a stop take the whole 5 s.
 
 ## What it proves
 
-That each peer that it counts has *said* that it holds everything. A challenge could prove that a peer has the bytes, but not that it will keep them or pass them on, so it would add nothing. What helps is to ask all:
+Since [L5](bug-L5-stopping-together.md), a peer counts only once it has also said that it has synced, and is not stopping. A stop proves that each peer that it counts has *said* that it holds everything. A challenge could prove that a peer has the bytes, but not that it will keep them or pass them on, so it would add nothing. What helps is to ask all:
 if one outbound peer is honest, it either has the pool or is missing from the count, and then the node warns. Liars can make a stop slow and noisy, and cannot hide the honest peer's silence.

@@ -1,6 +1,10 @@
 //! The documents' procedures that end in removing a pool, run as they are written, on a node that asks for a token.
 
-use crate::node::Node;
+use data_encoding::HEXLOWER;
+use tidewire_node::{SystemClock, WallClock};
+use tidewire_transaction::Transaction;
+
+use crate::node::{HOUR_MS, Node};
 use crate::pipes::{shell, succeed};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
@@ -53,6 +57,20 @@ fn a_pool_that_no_peer_has_is_kept() {
     for removal in removals() {
         assert_eq!(beside_node(&Node::absent(""), &[PAY, &removal, OUTCOME].join("\n")), "kept");
     }
+}
+
+#[test]
+fn a_pool_that_the_clock_hides_does_not_pass_for_an_empty_one() {
+    let mut earlier = Node::absent("");
+    earlier.restart_with_clock_error(-3 * HOUR_MS);
+    let stamp = SystemClock.unix_ms().saturating_add_signed(-3 * HOUR_MS);
+    let folder = earlier.folder().display().to_string();
+    let payment = HEXLOWER.encode(Transaction::new(stamp, &[], b"payment").unwrap().bytes());
+    succeed(&earlier, &format!("echo {payment} | tidewire submit --whole -f hex"));
+    earlier.kill();
+    let take_over = format!("end_node KILL; rm -r data; cp -r {folder} data; touch data/pool/witness; start_node");
+    let script = [&take_over, &procedure(RUNBOOK, "rm -r"), OUTCOME].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "kept");
 }
 
 #[test]

@@ -1,0 +1,8 @@
+# L6: a stop gave its all-clear for stamps that it had not compared
+
+- **State:** fixed.
+- **How it showed:** After a clock had been 3 h wrong, the log said that the peer held the whole pool. It held 0 of 100.
+- **Cause:** The handover compared only what a probe does: nothing beyond the span, and nothing within a margin that a peer's clock could widen to half the `ttl`. A range that could not be read was sent with the hash 0, which is an empty peer's. And a pool that the clock hid passed for empty.
+- **Fix:** The handover reaches to the last stamp held, and its margin is at most the clock error and 2 s. It begins again when hidden or quarantined transactions come back. What cannot be read stays unconfirmed, and a pool with a file in quarantine gets no all-clear. Only a pool that hides nothing is empty.
+- **Test:** `protocol: stopping.rs` (the last three); `a_pool_that_the_clock_hides_does_not_pass_for_an_empty_one`.
+- **Cost:** A node that holds stamps too far ahead for any peer takes 4 s to stop, and warns. So does one that has been down for over a `ttl` and finds no peer.

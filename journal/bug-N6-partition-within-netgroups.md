@@ -1,0 +1,9 @@
+# N6: a partition never healed if its sides shared their netgroups
+
+- **State:** fixed.
+- **How it showed:** Each side replaced its lost peers from the same /16s. After the heal both were ready, and stayed apart.
+- **Cause:** A lost peer that answered was refused, since its stand-in had its netgroup, and was never dialled again. And with one or two netgroups a node had too few links for any to be sure to cross.
+- **Fix:** Of two links in one netgroup the junior makes way. A node makes four links whatever their netgroups, if it finds no others. At most half of its links are anchors, so a restart draws some anew.
+- **Test:** `protocol: partitions.rs`.
+- **Cost:** While a node finds fewer than four netgroups, one of them may have up to four of its links, and as many votes on its clock. Each further link displaces one of those.
+- **Failed attempts:** With the floor alone, nodes that were restarted during the cut filled it with their four anchors, all on their own side.

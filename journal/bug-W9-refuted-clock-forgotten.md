@@ -1,0 +1,8 @@
+# W9: a restart forgot that peers had refuted the clock
+
+- **State:** fixed.
+- **How it showed:** A node 5 h ahead served its OKs while its peers refuted that. Restarted while they were paused, it hid them all.
+- **Cause:** The peers' estimate was only in memory.
+- **Fix:** While it refutes the clock it is kept in the file `wrong-clock`. The next run goes by it until peers vote, or it lapses as it would have, unless the clock has moved so far that it may have been put right. Nothing is deleted by it.
+- **Test:** `a_restart_does_not_forget_that_peers_refuted_the_clock`; `a_refutation_is_kept_until_it_ends`.
+- **Cost:** A small file is written each second while the clock is refuted. A node that wrong peers have refuted stays `busy` through a restart, until it has others or the file is removed. A kill in the moment before the first write still forgets.
