@@ -145,6 +145,9 @@ impl Compactor {
                 self.shared.report_damage(&segment);
             }
         }
+        if let Err(error) = folder.restore_format() {
+            self.shared.note_failure(error);
+        }
         self.quarantine_returned_files(&folder);
         let mut quarantine = self.quarantine.lock().expect(POISONED);
         quarantine.retry();

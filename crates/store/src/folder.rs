@@ -80,6 +80,16 @@ impl Folder {
         self.identity
     }
 
+    /// Writes `format` again if it has been removed. Without its secret, the next run could read no record.
+    pub fn restore_format(&self) -> Result<(), DiskError> {
+        if self.disk.open(FORMAT).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            tracing::error!("the pool's `format` file has been removed; writing it again");
+            write_whole(&*self.disk, FORMAT, format_text(self.identity).as_bytes()).map_err(DiskError::stalled)?;
+            self.sync().map_err(DiskError::failed)?;
+        }
+        Ok(())
+    }
+
     pub fn checksum(&self, segment: u64) -> Checksum {
         Checksum::new(self.identity.secret, segment)
     }

@@ -58,6 +58,8 @@ pub(crate) struct Salvage {
     pub last: Option<Position>,
     /// Whether a file is being read, so that the pool may lack what it holds.
     pub is_under_way: bool,
+    /// The same, or whether a file has parts that could not be read or salvaged.
+    pub is_incomplete: bool,
 }
 
 impl Quarantine {
@@ -102,6 +104,7 @@ impl Quarantine {
     fn report(&self, shared: &Shared) -> bool {
         let mut catalog = shared.catalog();
         catalog.set_quarantined_bytes(self.files.iter().map(|file| u64::from(file.size)).sum());
+        catalog.salvage.is_incomplete = self.files.iter().any(|file| !file.pass.is_complete());
         catalog.salvage.is_under_way = self.files.iter().any(|file| !file.pass.is_over);
         catalog.salvage.is_under_way
     }
@@ -113,6 +116,12 @@ fn has_owner_finished(shared: &Shared) -> bool {
     let (is_taken, last) = (catalog.salvage.records.is_empty(), catalog.salvage.last);
     drop(catalog);
     is_taken && last.is_none_or(|last| shared.hasten_sync_of(last))
+}
+
+impl Pass {
+    fn is_complete(&self) -> bool {
+        self.is_over && !self.has_failed && self.unreadable.is_empty()
+    }
 }
 
 impl Quarantined {
@@ -155,7 +164,7 @@ impl Quarantined {
         if pass.is_over && pass.last_hidden >= Some(catalog.floor()) {
             *pass = Pass::default();
         }
-        let is_salvaged = !pass.has_failed && pass.unreadable.is_empty() && pass.last_hidden < Some(kept_from);
+        let is_salvaged = pass.is_complete() && pass.last_hidden < Some(kept_from);
         pass.is_over && (is_salvaged || self.end.is_some_and(|end| end <= kept_from))
     }
 

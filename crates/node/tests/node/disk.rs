@@ -107,6 +107,25 @@ fn a_node_that_cannot_read_says_so_and_never_that_it_does_not_hold() {
 }
 
 #[test]
+fn a_lone_node_does_not_deny_what_it_has_given_up_reading_and_has_it_again_once_it_can() {
+    let (node, held) = (TestNode::start(|_| {}), payment(400));
+    node.accept(&held);
+    let node = node.restart(|_| {});
+    node.faults.set_disk(Health::OldReadsFail);
+    eventually("it is given up", || {
+        assert_eq!(status_of(&node, &held), 503);
+        node.json("GET", "/v1/status", b"")["transactions"] == 0
+    });
+    node.accept(&payment(100));
+    eventually("it is ready", || node.request("GET", "/readyz", b"").0 == 200);
+    assert_eq!((status_of(&node, &held), node.request("GET", "/v1/digest", b"").0), (503, 503));
+
+    node.faults.set_disk(Health::Sound);
+    node.wait_for(&held);
+    eventually("it denies things again", || status_of(&node, &payment(100)) == 404);
+}
+
+#[test]
 fn reads_that_fail_during_a_heal_only_delay_it() {
     let [ours, theirs] = [history(), history()].map(|held| holding(&held));
     ours.faults.set_disk(Health::ReadsFail);

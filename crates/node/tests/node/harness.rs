@@ -52,7 +52,7 @@ impl TestNode {
         config: Config,
         faults: Arc<Faults>,
     ) -> Self {
-        let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone());
+        let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone(), true);
         let node = Node::start_behind(interceptor, config.clone(), Box::new(disk), faults.clone()).unwrap();
         Self { node, faults, config, folder }
     }
@@ -204,6 +204,8 @@ pub enum Health {
     SyncsFail,
     Full,
     ReadsFail,
+    /// Only in the files of earlier runs.
+    OldReadsFail,
 }
 
 #[derive(Default)]
@@ -226,7 +228,8 @@ impl WallClock for Faults {
     }
 }
 
-struct Faulty<T>(T, Arc<Faults>);
+/// The flag says whether it was there before it was opened.
+struct Faulty<T>(T, Arc<Faults>, bool);
 
 impl Disk for Faulty<Directory> {
     fn list(&self) -> io::Result<Vec<String>> {
@@ -234,11 +237,11 @@ impl Disk for Faulty<Directory> {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Faulty(self.0.open(name)?, self.1.clone())))
+        Ok(Arc::new(Faulty(self.0.open(name)?, self.1.clone(), true)))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Faulty(self.0.create(name)?, self.1.clone())))
+        Ok(Arc::new(Faulty(self.0.create(name)?, self.1.clone(), false)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -260,7 +263,8 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let fails = *self.1.disk.lock().unwrap() == Health::ReadsFail;
+        let health = *self.1.disk.lock().unwrap();
+        let fails = health == Health::ReadsFail || (health == Health::OldReadsFail && self.2);
         if fails { Err(io::Error::other("the cable is loose")) } else { self.0.read(offset, buffer) }
     }
 

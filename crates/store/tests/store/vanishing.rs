@@ -81,6 +81,15 @@ fn a_file_that_is_removed_from_under_a_running_store_is_written_again() {
 }
 
 #[test]
+fn so_is_the_format_without_which_no_record_can_be_read() {
+    let (disk, _, held) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    disk.remove("format").unwrap();
+    store.tidy().unwrap();
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+}
+
+#[test]
 fn a_running_store_tells_its_owner_of_a_file_that_is_emptied() {
     for sealed in [false, true] {
         let disk = if sealed { closed_pool(true).0 } else { SimulatedDisk::default() };
