@@ -37,6 +37,8 @@ pub(crate) struct Catalog {
     kept_from: Slice,
     /// The segment that the writer is in. Those before it are complete and synced, and the compactor's to change.
     writing: u64,
+    /// Those that wait to be rewritten.
+    damaged_segments: BTreeSet<u64>,
     damaged_slices: BTreeSet<Slice>,
     /// For each segment, the last read that failed and has not succeeded since.
     failed_reads: BTreeMap<u64, ReadError>,
@@ -48,7 +50,6 @@ pub(crate) struct Catalog {
 pub(crate) struct Filed {
     pub segment: Arc<Segment>,
     pub usage: Usage,
-    damaged: bool,
 }
 
 impl Filed {
@@ -103,6 +104,7 @@ impl Catalog {
             floor,
             kept_from: Slice(0),
             writing: 0,
+            damaged_segments: BTreeSet::new(),
             damaged_slices: BTreeSet::new(),
             failed_reads: BTreeMap::new(),
             unsealed_rows: 0,
@@ -115,7 +117,7 @@ impl Catalog {
         let (number, sealed) = (segment.number(), segment.is_sealed());
         let usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
         self.stats.disk_bytes += usage.size;
-        self.segments.insert(number, Filed { segment, usage, damaged: false });
+        self.segments.insert(number, Filed { segment, usage });
         listings.iter().for_each(|listing| _ = self.account(number, listing));
         let usage = self.usage(number);
         // Damaged records take room too.
@@ -155,7 +157,7 @@ impl Catalog {
     /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing], copied_from: Slice) -> u64 {
         let number = rewritten.number();
-        let was_damaged = self.filed_mut(number).damaged;
+        let was_damaged = self.damaged_segments.contains(&number);
         let shares = self.take_out(number);
         self.insert(rewritten, listings, 0);
         let losses = self.note_losses(shares, listings);
@@ -194,7 +196,7 @@ impl Catalog {
 
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
     pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
-        let news = self.current(segment).is_some_and(|filed| !std::mem::replace(&mut filed.damaged, true));
+        let news = self.current(segment).is_some() && self.damaged_segments.insert(segment.number());
         if news {
             self.note_damage(segment.number());
         }
@@ -230,11 +232,11 @@ impl Catalog {
 
     /// Whether a segment is damaged, or may have a bad sector.
     pub fn needs_repair(&self, number: u64) -> bool {
-        self.failed_reads.contains_key(&number) || self.segments.get(&number).is_some_and(|filed| filed.damaged)
+        self.failed_reads.contains_key(&number) || self.damaged_segments.contains(&number)
     }
 
     pub fn has_damaged_segment(&self) -> bool {
-        self.segments.values().any(|filed| filed.damaged)
+        !self.damaged_segments.is_empty()
     }
 
     /// Whether what the pool holds is about to change, for worse or for better.
@@ -414,6 +416,7 @@ impl Catalog {
         let filed = self.segments.remove(&number).expect("only the compactor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
         self.failed_reads.remove(&number);
+        self.damaged_segments.remove(&number);
         if !filed.segment.is_sealed() {
             self.unsealed_rows -= filed.usage.rows;
         }
