@@ -13,7 +13,6 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
-use crate::ReadError;
 use crate::ancestry::Ancestry;
 use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
@@ -21,6 +20,7 @@ use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::quarantine::Salvage;
 use crate::segment::Segment;
+use crate::{ReadError, Stats};
 
 pub(crate) struct Catalog {
     segments: BTreeMap<u64, Filed>,
@@ -472,36 +472,5 @@ impl Catalog {
 
     fn filed_mut(&mut self, number: u64) -> &mut Filed {
         self.segments.get_mut(&number).expect("a segment stays while it is written or any slice has a share in it")
-    }
-}
-
-/// The size of a store, and what has happened to it since it was opened.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Stats {
-    /// Transactions held.
-    pub transactions: u64,
-    /// The sum of their lengths.
-    pub body_bytes: u64,
-    /// The bytes of all files, with indexes still to be written and expired records still to be cleared away.
-    pub disk_bytes: u64,
-    /// Segments, which is also the number of open files.
-    pub segments: u64,
-    /// Memory taken by transactions that wait for the writer.
-    pub unwritten_bytes: u64,
-    /// Syncs of the log.
-    pub syncs: u64,
-    /// Times that a segment was found damaged.
-    pub damage_found: u64,
-}
-
-impl Stats {
-    fn add(&mut self, share: &Share) {
-        self.transactions += u64::from(share.count);
-        self.body_bytes += u64::from(share.body_bytes);
-    }
-
-    fn subtract(&mut self, share: &Share) {
-        self.transactions -= u64::from(share.count);
-        self.body_bytes -= u64::from(share.body_bytes);
     }
 }

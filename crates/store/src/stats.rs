@@ -1,0 +1,34 @@
+//! The figures that a store gives its operator.
+
+use crate::index::Share;
+
+/// The size of a store, and what has happened to it since it was opened.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Transactions held.
+    pub transactions: u64,
+    /// The sum of their lengths.
+    pub body_bytes: u64,
+    /// The bytes of all files, with indexes still to be written and expired records still to be cleared away.
+    pub disk_bytes: u64,
+    /// Segments, which is also the number of open files.
+    pub segments: u64,
+    /// Memory taken by transactions that wait for the writer.
+    pub unwritten_bytes: u64,
+    /// Syncs of the log.
+    pub syncs: u64,
+    /// Times that a segment was found damaged.
+    pub damage_found: u64,
+}
+
+impl Stats {
+    pub(crate) fn add(&mut self, share: &Share) {
+        self.transactions += u64::from(share.count);
+        self.body_bytes += u64::from(share.body_bytes);
+    }
+
+    pub(crate) fn subtract(&mut self, share: &Share) {
+        self.transactions -= u64::from(share.count);
+        self.body_bytes -= u64::from(share.body_bytes);
+    }
+}
