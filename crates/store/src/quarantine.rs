@@ -60,6 +60,8 @@ pub(crate) struct Salvage {
     pub is_under_way: bool,
     /// The same, or whether a file has parts that could not be read or salvaged.
     pub is_incomplete: bool,
+    /// Whether the owner has somewhere else to get those from.
+    pub is_replaceable: bool,
 }
 
 impl Quarantine {

@@ -108,7 +108,7 @@ fn a_node_that_cannot_read_says_so_and_never_that_it_does_not_hold() {
 
 #[test]
 fn a_lone_node_does_not_deny_what_it_has_given_up_reading_and_has_it_again_once_it_can() {
-    let (node, held) = (TestNode::start(|_| {}), payment(400));
+    let (node, held) = (TestNode::start(|config| config.listen = None), payment(400));
     node.accept(&held);
     let node = node.restart(|_| {});
     node.faults.set_disk(Health::OldReadsFail);
