@@ -16,6 +16,8 @@ pub(super) struct Account {
     pub earned: usize,
     /// None of its orphans has had a later parent, since it last had none.
     pub newest_awaited: Slice,
+    /// How much more of what is new from it may be orphans, before that is taken to hold nothing else.
+    pub unbroken_left: usize,
     /// Since when it has been over its share, and no catch-up has been under way that could bring those parents.
     stalled_since: Option<Instant>,
     /// That has lasted for [`PATIENCE`].
@@ -33,6 +35,11 @@ impl Account {
     /// What it has earned counts only while there is room, and its orphans are getting somewhere.
     pub fn is_over(&self, is_crowded: bool) -> bool {
         self.excess() > 0 || self.stubs > 0 || (is_crowded || self.is_given_up) && self.held > SHARE_MIN
+    }
+
+    /// The last slice in which a parent may be, if it is over its share and has not been given up.
+    pub fn limit(&self, is_crowded: bool) -> Option<Slice> {
+        (!self.is_given_up && self.is_over(is_crowded)).then_some(self.newest_awaited)
     }
 
     pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
