@@ -4,6 +4,8 @@
 - **How it showed.** After a cut of 90 s at 7,000 tx/s, a node on a line of 100 Mbit/s still lacked 528,704 of 630,000 a minute later.
 - **Cause.** All that was new descended from the backlog. It became orphans, which were dropped for want of room, and then pulled again ahead of the backlog.
 - **Fix.** Oldest first, while that gets anywhere: a peer over its share is asked only for possible parents, and the newest slices no longer go ahead while orphans pile up. A dropped orphan leaves its ID, which counts as held in comparisons, and is pulled again when its parent comes or expires. An orphan does not count as held for readiness.
-- **Test.** `chains::new_payments_that_descend_from_the_backlog_do_not_keep_it_from_being_pulled`, which heals in 22 s.
-- **Cost.** Up to 65,536 IDs of dropped orphans. New payments that descend from a backlog arrive when it does.
-- **Failed attempts.** Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.
+  While some of what is new from a peer can be admitted, all of that is taken in spite of the limit, so payments that do not descend from the backlog do not wait for it.
+- **Test.** `chains::new_payments_that_descend_from_the_backlog_do_not_keep_it_from_being_pulled`, which heals in 23 s, of which the line needs 20; `new_payments_that_do_not_descend_from_the_backlog_do_not_wait_for_it`; `wallets-partition.toml`.
+- **Cost.** Up to 65,536 IDs of dropped orphans. New payments that descend from a backlog arrive when it does, and some are fetched twice.
+  In a simulation of 14 nodes on lines of 100 Mbit/s, letting the others pass took the heal from 18.2 to 21.4 s, and the bytes for each gained from 1.11 to 1.29.
+- **Failed attempts.** Asking a peer over its share for nothing new: with half the load in wallets, unrelated payments took 11.0 s at p99 during the heal, and now take 1.7 s. Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.
