@@ -1,6 +1,6 @@
 //! Reads that fail for a while. "Cannot read now" must never pass for "not held".
 
-use tidewire_store::{Room, Shortage};
+use tidewire_store::{Disk, Room, Shortage, Store};
 
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::{Faults, SimulatedDisk};
@@ -63,4 +63,19 @@ fn a_failed_read_of_the_watermark_does_not_turn_damage_into_a_torn_write() {
     // The first read is of the format.
     fail_reads(&disk, 1, 1);
     assert_holds(&open(&disk, START_MS), &held[1..]);
+}
+
+#[test]
+fn a_start_that_fails_does_not_clear_away_the_evidence_of_a_loss() {
+    let disk = SimulatedDisk::default();
+    fill(&mut open(&disk, START_MS), START_MS, 500, 400);
+    let segments = disk.segments();
+    disk.tamper(&segments[0], Vec::clear);
+    // The small files stay in the system's cache, and the newest segment cannot be read.
+    disk.drop_caches();
+    ["format", "synced", "roll"].iter().for_each(|name| disk.open(name).unwrap().read(0, &mut []).unwrap());
+    disk.set_faults(Faults { device_fails_reads: true, ..Faults::default() });
+    assert!(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS).is_err());
+    disk.set_faults(Faults::default());
+    assert_eq!(open(&disk, START_MS).reader().stats().damage_found, 1);
 }
