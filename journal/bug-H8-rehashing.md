@@ -8,6 +8,7 @@
   that matches nothing. It does not refuse, since the peer that asks need not be the one that changed the slices.
 - **Test:** `a_peer_that_keeps_changing_large_slices_and_asking_about_them_has_few_hashed_again`. Under the same attack the
   node took 12% of a core, with the admissions.
+  In `scenarios/rehashing-many.toml` nodes took 46% of a core before, and 15% now.
 - **Cost:** Beyond the budget, comparisons go down into ranges that may be the same. The node's own probes are not limited
   so, but go at its own pace.
 - **Failed attempts:** At first the budget grew with the rate of admissions, as the others do. The attacker makes that rate,

@@ -7,4 +7,5 @@
   closed with over 64 KiB queued is reset at once, so that reconnecting leaves no queues behind.
 - **Test:** `strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_links`. Under the same attack the node
   took 32 MB.
+  In `scenarios/deaf-splits.toml` it took 311 MB before, and 45 MB now.
 - **Cost:** A peer that stops reading reaches its 1 MiB after fewer small messages.

@@ -31,6 +31,13 @@ fn honest_nodes_keep_every_promise_whichever_way_three_listeners_in_ten_attack()
     });
 }
 
+/// Only real processes show what these cost. This keeps the attackers working.
+#[test]
+fn the_costly_ways_break_no_promise_either() {
+    let scenario = "network = { nodes = 4, listening = 1 }\nhostile = { share = 0.2, pace = 2, stuffed = 1000 }";
+    Way::COSTLY.into_par_iter().for_each(|way| drop(passes(scenario, &[way])));
+}
+
 /// The reports of four seeds, on a node of a small network whose links are all hostile but one.
 fn small_sieges(way: &str, rate: u32, duration: &str) -> Vec<Report> {
     let text = format!(

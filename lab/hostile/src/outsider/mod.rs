@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewire_protocol::wire::{Echo, Selection};
 use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, Ticket, Verdict};
 use tidewire_scenario::Way;
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::injector::{self, Injector};
 use crate::later::Later;
@@ -23,6 +23,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const GREEDY_SUBSCRIPTIONS: usize = 4;
 /// What one initiative sends to one peer, and to how many.
 const PHANTOM_BATCHES: usize = 8;
+const EMPTY_SPLITS: usize = 1000;
 const ORPHANS: usize = 256;
 const ORPHAN_PAYLOAD: usize = 1000;
 const PEERS_AT_ONCE: usize = 4;
@@ -34,6 +35,8 @@ pub(crate) struct Outsider {
     newest: BTreeMap<LinkId, Transaction>,
     /// What the load has given it to spread.
     stuffing: Vec<Transaction>,
+    /// The end of the slices that this has gone into.
+    stuffed_until: Option<Slice>,
     /// The number of the next announcement from each peer that has made one.
     announcers: BTreeMap<LinkId, u16>,
     requests: Later<(LinkId, Message)>,
@@ -137,10 +140,15 @@ impl Outsider {
         if stage.role.way == Way::Rehashing {
             return self.pour(stage);
         }
+        if stage.role.way == Way::RehashingMany {
+            self.stuffed_until = self.stuffing.iter().map(|it| it.id().slice().next()).chain(self.stuffed_until).max();
+            self.stuffed_until.into_iter().for_each(|end| repair::ask_for_digests(stage, end));
+            return self.pour(stage);
+        }
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
         let count = match way {
             Way::Greedy | Way::Orphans => 1,
-            Way::UnaskedAnswers => stage.links.len(),
+            Way::UnaskedAnswers | Way::HeavyPulls | Way::DeafSplits => stage.links.len(),
             _ => PEERS_AT_ONCE,
         };
         for (link, naming) in stage.draw_peers(count) {
@@ -158,6 +166,8 @@ impl Outsider {
                     self.injector.announce(stage, link, naming, self.newest.get(&link).cloned().as_slice())
                 }
                 Way::UnaskedAnswers => repair::answer_unasked(stage, link),
+                Way::HeavyPulls => repair::pull_heavily(stage, link),
+                Way::DeafSplits => (0..EMPTY_SPLITS).for_each(|_| stage.send(link, Message::Split(Vec::new()))),
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),
                 Way::Greedy | Way::Deaf => repair::take_everything(stage, link),

@@ -82,6 +82,20 @@ pub(super) fn answer_unasked(stage: &mut Stage, link: LinkId) {
     stage.send(link, message);
 }
 
+/// Pulls with as many elements as fit a message, at two bits each.
+pub(super) fn pull_heavily(stage: &mut Stage, link: LinkId) {
+    let elements = 0..Description::ELEMENTS_MAX as u32;
+    pull(stage, link, 62, |_| Description::Filter(Page { bits: 16, number: 0 }, elements.clone().collect()));
+}
+
+/// Asks every peer for the digests of the slices that it has stuffed.
+pub(super) fn ask_for_digests(stage: &mut Stage, end: Slice) {
+    let range = SliceRange { start: Slice(end.0 - Way::REHASHED_SLICES), end };
+    for (link, _) in stage.draw_peers(stage.links.len()) {
+        stage.send(link, Message::Split(vec![Query { range, method: Method::Tree }]));
+    }
+}
+
 /// Claims to have nothing, and pulls it all.
 pub(super) fn take_everything(stage: &mut Stage, link: LinkId) {
     pull(stage, link, PULLED_SLICES, |_| Description::Filter(Page::default(), Vec::new()));

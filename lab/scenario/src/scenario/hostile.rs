@@ -19,7 +19,7 @@ pub struct Hostile {
     pub pace: f64,
     /// The share of the load that those who stuff slices make.
     pub stuffing: f64,
-    /// How many transactions those who force [rehashing](Way::Rehashing) put into one slice, in the first half of the
+    /// How many transactions those who force [rehashing](Way::Rehashing) put into their slices, in the first half of the
     /// warm-up.
     pub stuffed: usize,
 }
@@ -90,10 +90,17 @@ pub enum Way {
     Rehashing,
     /// Sends the largest answers there are, to questions that were never asked.
     UnaskedAnswers,
+    /// Sends pulls that take the longest to decode, on all of its links.
+    HeavyPulls,
+    /// Asks thousands of the smallest questions on all of its links, and never reads the answers.
+    DeafSplits,
+    /// Stuffs [many slices](Way::REHASHED_SLICES), each too little for a digest that can be added to. Then it keeps adding one
+    /// to each, and asking about them.
+    RehashingMany,
 }
 
 impl Way {
-    /// Every way.
+    /// Every way but the [costly](Self::COSTLY) ones.
     pub const ALL: [Self; 24] = [
         Self::Silent,
         Self::Withholding,
@@ -121,6 +128,13 @@ impl Way {
         Self::Dawdling,
     ];
 
+    /// Those that are only after a real node's processor or memory. They are in no mix unless they are named, since the
+    /// simulator would pay for them and show nothing.
+    pub const COSTLY: [Self; 3] = [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany];
+
+    /// How many slices are stuffed by those who [rehash many](Self::RehashingMany).
+    pub const REHASHED_SLICES: u64 = 256;
+
     /// How much of each link a [deaf](Self::Deaf) attacker reads: enough for the handshake and the greeting.
     pub const DEAF_AFTER_BYTES: usize = 2048;
 
@@ -134,10 +148,8 @@ impl Way {
     pub fn delivers(self) -> bool {
         self.stuffs()
             || self.censors()
-            || matches!(
-                self,
-                Self::Lagging | Self::Trickling | Self::Alarmist | Self::Rehashing | Self::Forging | Self::Dawdling
-            )
+            || self.rehashes()
+            || matches!(self, Self::Lagging | Self::Trickling | Self::Alarmist | Self::Forging | Self::Dawdling)
     }
 
     /// Whether such an attacker can pass for a good peer until its moment comes.
@@ -146,6 +158,16 @@ impl Way {
             self,
             Self::Withholding | Self::Trickling | Self::Selective | Self::Lagging | Self::Altering | Self::Dawdling
         )
+    }
+
+    /// Whether it stops reading its links after the greeting.
+    pub fn is_deaf(self) -> bool {
+        matches!(self, Self::Deaf | Self::DeafSplits)
+    }
+
+    /// Whether it makes the transactions that are [stuffed](Hostile::stuffed).
+    pub fn rehashes(self) -> bool {
+        matches!(self, Self::Rehashing | Self::RehashingMany)
     }
 
     pub(crate) fn censors(self) -> bool {

@@ -175,7 +175,7 @@ impl<M> Stack<'_, M> {
     fn read_segment(&mut self, link: LinkId, segment: Segment<M>) -> Option<News<M>> {
         let socket = self.sockets.get_mut(&link)?;
         let (peer, topology) = (socket.peer, &self.world.plan.topology);
-        if socket.has_read_enough() && segment.size > 0 && topology.way(self.node) == Some(Way::Deaf) {
+        if socket.has_read_enough() && segment.size > 0 && topology.way(self.node).is_some_and(Way::is_deaf) {
             return None;
         }
         let round_trip = self.world.round_trip(self.node, peer, self.now);

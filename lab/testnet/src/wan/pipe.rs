@@ -139,7 +139,7 @@ impl<'a> Pipe<'a> {
         mut sink: impl AsyncWrite + Unpin,
     ) -> std::io::Result<()> {
         let (host, topology) = (&self.wan.hosts[self.to], &self.wan.plan.topology);
-        let (is_deaf, mut delivered) = (topology.way(self.to) == Some(Way::Deaf), 0);
+        let (is_deaf, mut delivered) = (topology.way(self.to).is_some_and(Way::is_deaf), 0);
         while let Some((bytes, due)) = chunks.recv().await {
             if due > Instant::now() {
                 sleep_until(due).await;
