@@ -83,12 +83,13 @@ async fn a_peer_is_heard_only_until_its_link_is_closed() {
 
 #[tokio::test]
 async fn light_messages_do_not_each_wait_for_a_heavy_one_from_every_stranger() {
-    const LIGHT: usize = 300;
+    const LIGHT: usize = 1000;
     let page = Page { bits: 16, number: 0 };
     let held = |slice| Held { slice: Slice(slice), description: Description::Filter(page, (0..16_384).collect()) };
     let pull = Pull { limit: 0, insists: false, salt: Salt([0; 2]), slices: (0..63).map(held).collect() };
     let (mut bench, heavy) = (Bench::new(), encoded(Message::Pull(pull)));
-    for number in 2..10 {
+    // More of them than the inbox has places.
+    for number in 2..66 {
         let ((mut stranger, outbox), heavy) = (bench.link(number, false).await, heavy.clone());
         tokio::spawn(async move {
             while stranger.send(&heavy).await.is_ok() {}
@@ -98,7 +99,7 @@ async fn light_messages_do_not_each_wait_for_a_heavy_one_from_every_stranger() {
     let mut links = [bench.link(0, true).await, bench.link(1, false).await];
     for (number, (honest, _)) in (0..).zip(&mut links) {
         let mut counts = [0, 0];
-        for _ in 0..16 {
+        for _ in 0..64 {
             bench.next_sender().await;
         }
         honest.send(&encoded(Message::KeepAlive).repeat(LIGHT)).await.unwrap();
