@@ -53,8 +53,20 @@ impl Bench {
 
     /// On whose link the next message comes.
     async fn next_sender(&mut self) -> u64 {
-        let Some(News::InTurn { link, .. }) = self.news.recv().await else { panic!("that is no message") };
-        link.0
+        match self.next().await {
+            News::InTurn { link, .. } => link.0,
+            _ => panic!("that is no message"),
+        }
+    }
+
+    /// On a busy machine, any message may be slow to arrive.
+    async fn next(&mut self) -> News {
+        loop {
+            match self.news.recv().await.unwrap() {
+                News::OnLink(_, Input::Receiving(_)) => {}
+                news => return news,
+            }
+        }
     }
 }
 
@@ -75,10 +87,10 @@ async fn a_peer_is_heard_only_until_its_link_is_closed() {
     let (mut bench, message) = (Bench::new(), encoded(Message::Subscribe { insists: false }));
     let (mut peer, outbox) = bench.link(0, false).await;
     peer.send(&message).await.unwrap();
-    assert!(matches!(bench.news.recv().await, Some(News::InTurn { input: Input::Received { .. }, .. })));
+    assert!(matches!(bench.next().await, News::InTurn { input: Input::Received { .. }, .. }));
     drop(outbox);
     peer.send(&message).await.unwrap();
-    assert!(matches!(bench.news.recv().await, Some(News::OnLink(_, Input::Closed(_)))));
+    assert!(matches!(bench.next().await, News::OnLink(_, Input::Closed(_))));
 }
 
 #[tokio::test]
