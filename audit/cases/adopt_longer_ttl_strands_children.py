@@ -12,6 +12,8 @@ import time
 
 from harness import BINARY, CONTROL, ROOT, Node, make, say, until
 
+Node.timeout_s = 15
+
 OLD = ["--ttl", "20s", "--max-clock-error", "2s"]
 NEW = ["--network", "other", *OLD] if CONTROL else ["--ttl", "10m", "--max-clock-error", "2s"]
 one, two = Node("one"), Node("two")

@@ -13,6 +13,8 @@ import time
 
 from harness import BINARY, Node, make, need, until
 
+Node.timeout_s = 30
+
 
 def trial(name, new_ttl):
     node, newcomer = Node(name), Node(name + "-newcomer")

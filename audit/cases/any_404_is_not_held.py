@@ -11,6 +11,8 @@ import threading
 
 from harness import BINARY, HOST, Node, make, say
 
+Node.timeout_s = 15
+
 node = Node("node").start()
 id = node.pay(make(payload=b"Ada pays Ben 10"))
 

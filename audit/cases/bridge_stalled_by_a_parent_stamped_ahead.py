@@ -19,6 +19,8 @@ import time
 
 from harness import BINARY, CONTROL, HOST, ROOT, Node, free_address, make, now, say, spawn, until
 
+Node.timeout_s = 15
+
 BRIDGE, BRIDGE_NODE = (os.path.join(os.path.dirname(BINARY), name) for name in ["bridge", "bridge-node"])
 CHILD_COUNT = 1000
 payment = lambda time_ms, parents, terms: (

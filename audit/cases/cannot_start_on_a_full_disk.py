@@ -12,6 +12,8 @@ import sys
 
 from harness import Node, isolate, make, need, until
 
+Node.timeout_s = 30
+
 isolate()
 
 

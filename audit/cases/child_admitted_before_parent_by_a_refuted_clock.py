@@ -11,6 +11,8 @@ import time
 
 from harness import CONTROL, Node, id_of, make, need, now, until
 
+Node.timeout_s = 30
+
 flags = ["--ttl", "25s", "--max-clock-error", "5s", "--no-discovery"]
 early = 0
 for run in range(20):

@@ -14,6 +14,8 @@ import time
 
 from harness import ROOT, Node, compile_library, make, need, until
 
+Node.timeout_s = 30
+
 OUTAGE = ROOT / "reads-fail"
 os.environ.update(LD_PRELOAD=compile_library("cold_reads"), OUTAGE=str(OUTAGE))
 

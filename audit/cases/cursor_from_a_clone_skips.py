@@ -10,6 +10,8 @@ import sys
 
 from harness import Node, id_of, make, need
 
+Node.timeout_s = 30
+
 
 def read_pages(node, after, seen):
     while True:

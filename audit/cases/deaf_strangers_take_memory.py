@@ -14,6 +14,8 @@ import time
 from harness import CONTROL, Node, say
 from peer import Peer, message
 
+Node.timeout_s = 120
+
 victim = Node("node", listens=True).start()
 
 

@@ -13,6 +13,8 @@ import time
 
 from harness import BINARY, Node, make, say, until
 
+Node.timeout_s = 15
+
 SETTINGS = ["--max-clock-error", "2s"]
 one, two = Node("one"), Node("two")
 flags = {one: ["--listen", one.address, *SETTINGS], two: ["--seed", one.address, *SETTINGS]}

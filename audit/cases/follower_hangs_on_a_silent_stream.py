@@ -12,6 +12,8 @@ import threading
 
 from harness import BINARY, HOST, ROOT, Node, make, say, spawn, until
 
+Node.timeout_s = 15
+
 first, second, third = Node("first"), Node("second"), Node("third")
 second.start("--listen", second.address)
 first.start("--seed", second.address)

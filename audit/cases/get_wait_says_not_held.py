@@ -11,6 +11,8 @@ import time
 
 from harness import BINARY, Node, id_of, make, say, spawn, until
 
+Node.timeout_s = 15
+
 first, second = Node("first"), Node("second")
 first.start("--listen", first.address)
 second.start("--seed", first.address)

@@ -13,6 +13,8 @@ import time
 
 from harness import CONTROL, Node, make, until
 
+Node.timeout_s = 30
+
 hours, failures = 0 if CONTROL else 3 * 3_600_000, 0
 for case in ["behind", "ahead"]:
     peer, node = Node(f"peer-{case}", "--no-discovery", listens=True), Node(case, "--no-discovery")

@@ -14,6 +14,8 @@ import time
 
 from harness import CONTROL, Node, free_address, make, need, until
 
+Node.timeout_s = 30
+
 logging.disable()
 BYTES_PER_SECOND, ONE_WAY, line = 12_500_000, 0.05, {"is_cut": False, "free_at": 0.0}
 

@@ -15,6 +15,8 @@ import time
 from harness import CONTROL, Node, make, say, until
 from peer import PULL, Peer, message, number
 
+Node.timeout_s = 120
+
 links = 100
 source = Node("node", listens=True).start()
 victim = Node("node", source, listens=True).start()

@@ -12,6 +12,8 @@ import time
 from harness import CONTROL, Node, make, now, say, until
 from peer import BACKPRESSURE, PULL, Peer, message, number
 
+Node.timeout_s = 120
+
 listeners = [Node("node", listens=True).start()]
 listeners += [Node("node", *listeners, listens=True).start() for _ in range(7)]
 assert until(lambda: all(it.is_ready() and it.status()["peers"]["outbound"] == 7 for it in listeners), 60)

@@ -11,6 +11,8 @@ import time
 
 from harness import CONTROL, Node, make
 
+Node.timeout_s = 30
+
 old = Node("old", "--no-discovery", listens=True).start()
 created, tip = int(time.time() * 1000) - 60_000, None
 for _ in range(80):

@@ -11,6 +11,8 @@ import time
 
 from harness import CONTROL, Node, make, until
 
+Node.timeout_s = 30
+
 peers = [Node(f"peer{at}", "--no-discovery", listens=True) for at in range(3)]
 origin, chain = Node("origin", "--no-discovery").start(*peers), [make()]
 origin.accept(chain)

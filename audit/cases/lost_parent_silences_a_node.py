@@ -14,6 +14,8 @@ import time
 
 from harness import CONTROL, Node, id_of, make, now, say, until
 
+Node.timeout_s = 120
+
 limit = 40
 listeners = [Node("node", listens=True).start()]
 listeners += [Node("node", *listeners, listens=True).start() for _ in range(3)]

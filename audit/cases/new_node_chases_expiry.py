@@ -12,6 +12,8 @@ import time
 
 from harness import CONTROL, Node, make, need
 
+Node.timeout_s = 30
+
 BEHIND_MS, SIZE = 3000, 400
 flags = ["--ttl", "30s", "--max-clock-error", "5s", "--no-discovery"]
 old, tips, newest, is_over = Node("old", *flags, listens=True).start(), [None] * 100, [], threading.Event()

@@ -14,6 +14,8 @@ import time
 
 from harness import Node, make, need, until
 
+Node.timeout_s = 30
+
 
 def is_synced(node, transaction):
     number, offset = struct.unpack(">QI", (node.pool / "synced").read_bytes()[4:16])

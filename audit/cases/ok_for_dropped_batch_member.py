@@ -11,6 +11,8 @@ import time
 
 from harness import Node, id_of, make, need, until
 
+Node.timeout_s = 30
+
 
 def trial(name, is_read_meanwhile):
     node, payment = Node(name), make(payload=400)
@@ -22,6 +24,7 @@ def trial(name, is_read_meanwhile):
     if is_read_meanwhile:
         threading.Timer(1, node.get, [payment]).start()
     answer = node.batch([payment, make([make(payload=400)], payload=400)])[0]
+    need(answer is not None, "the batch got no answer")
     time.sleep(1)
     print(
         f"{name}: the answer is `{answer}`; then GET gives {node.get(payment)}, and it is on the disk: {node.holds_on_disk(payment)}"

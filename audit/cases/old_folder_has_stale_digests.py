@@ -13,6 +13,8 @@ import time
 
 from harness import BINARY, Node, make, need, until
 
+Node.timeout_s = 30
+
 COUNT = 40_000
 
 

@@ -15,6 +15,8 @@ import time
 from harness import CONTROL, Node, make, now, say, until
 from peer import PULL, Peer
 
+Node.timeout_s = 120
+
 RATE = 400
 listeners = [Node("node", listens=True).start()]
 listeners += [Node("node", *listeners, listens=True).start() for _ in range(7)]

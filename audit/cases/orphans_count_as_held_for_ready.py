@@ -9,6 +9,8 @@ import time
 
 from harness import CONTROL, Node, make, need, now, until
 
+Node.timeout_s = 30
+
 flags = ["--ttl", "30s", "--max-clock-error", "20s", "--no-discovery"]
 old = Node("old", *flags, listens=True).start()
 stamp = now()

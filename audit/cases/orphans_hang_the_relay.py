@@ -14,6 +14,8 @@ import time
 from harness import CONTROL, Node, id_of, make, now, say, until
 from peer import PULL, Peer
 
+Node.timeout_s = 120
+
 count = 8000
 honest = Node("node", listens=True).start()
 victim = Node("node", honest, listens=True).start()

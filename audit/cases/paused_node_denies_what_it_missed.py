@@ -10,6 +10,8 @@ import time
 
 from harness import CONTROL, Node, make, need, until
 
+Node.timeout_s = 30
+
 flags = ["--max-clock-error", "5s", "--no-discovery"]
 holder = Node("holder", *flags, listens=True).start()
 node = Node("node", *flags).start(holder)

@@ -13,6 +13,8 @@ import time
 from harness import CONTROL, Node, make, now, say
 from peer import PULL, Peer, message, number
 
+Node.timeout_s = 120
+
 victim = Node("node", listens=True).start()
 stranger, first, bait = Peer(victim, wants=[PULL]), (now() // 64 + 50_000) // 256 * 256, now() // 64 - 5000
 layer = lambda: [make(created=(first + at) * 64, payload=5) for at in range(256)]

@@ -26,6 +26,7 @@ while time.time() < end:
     stamp = now() // 64 * 64
     peer.accept([make(size=18, created=stamp) for _ in range(max(8, (1 << BITS) // 250))])
     results = origin.json("/v1/batches?until=relayed", framed([make(size=18, created=stamp + 1) for _ in range(1000)]))
+    need(results, "a batch got no answer")
     relayed = [it["id"] for it in results.get("results", []) if it.get("relayed")]
     batches += bool(relayed)
     if peer.json(f"/v1/digest?from_ms={stamp + 1}&to_ms={stamp + 2}&partial=true")["count"] < len(relayed):

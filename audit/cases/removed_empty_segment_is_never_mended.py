@@ -9,6 +9,8 @@ import sys
 
 from harness import Node, make, need, until
 
+Node.timeout_s = 30
+
 
 def trial(name, is_empty):
     node = Node(name).start()

@@ -10,6 +10,8 @@ import time
 
 from harness import Node, make, need, until
 
+Node.timeout_s = 10
+
 
 def trial(ahead_s, peers_listen):
     def look(when):

@@ -12,6 +12,8 @@ import time
 
 from harness import BINARY, ROOT, Node, say, spawn, until
 
+Node.timeout_s = 15
+
 NODE, SPONSOR, WALLET = (
     os.path.join(os.path.dirname(BINARY), f"payments-{name}") for name in ["node", "sponsor", "wallet"]
 )

@@ -10,6 +10,8 @@ import time
 
 from harness import ROOT, Node, say
 
+Node.timeout_s = 15
+
 settings = ROOT / "tidewire.toml"
 settings.write_text('api-allow-origin = ["https://wallet.example"]\n')
 node = Node("node").start("--config", settings)

@@ -14,6 +14,8 @@ import time
 from harness import CONTROL, Node, make, now, say, until
 from peer import PULL, PULL_END, PULLED, Peer, bodies, message, offer, read_number
 
+Node.timeout_s = 120
+
 honest = [Node("node", listens=True).start()]
 honest += [Node("node", *honest, listens=True).start() for _ in range(3)]
 victim = Node("node", *honest, listens=True).start()

@@ -14,6 +14,8 @@ import time
 from harness import CONTROL, Node, make, now, say, until
 from peer import KEEP_ALIVE, PROBE, Peer, message, number
 
+Node.timeout_s = 120
+
 flags = ["--ttl", "30s", "--max-clock-error", "2s"]
 honest = Node("node", *flags, listens=True).start()
 victim = Node("node", *flags, honest, listens=True).start()

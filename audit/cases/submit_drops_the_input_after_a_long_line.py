@@ -9,6 +9,8 @@ import sys
 
 from harness import BINARY, Node, say
 
+Node.timeout_s = 15
+
 node = Node("node").start()
 for name, size in [("control", 70_000), ("a longer line", 140_000)]:
     lines = [f"{name} 1", "x" * size, *(f"{name} {number}" for number in range(3, 101))]

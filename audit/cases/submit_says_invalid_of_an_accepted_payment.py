@@ -13,6 +13,8 @@ import time
 
 from harness import BINARY, HOST, Node, make, say, until
 
+Node.timeout_s = 15
+
 SETTINGS = ["--ttl", "10s", "--max-clock-error", "2s"]
 first, second = Node("first"), Node("second")
 second.start("--listen", second.address, *SETTINGS)

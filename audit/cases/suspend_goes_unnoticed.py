@@ -11,6 +11,8 @@ import time
 
 from harness import CONTROL, Node, make, need, until
 
+Node.timeout_s = 30
+
 holder = Node("holder", "--no-discovery", listens=True).start()
 node = Node("node", "--no-discovery").set_clock_error().start(holder)
 need(until(node.is_ready, 10), "it is not ready")

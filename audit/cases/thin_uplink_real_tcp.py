@@ -13,6 +13,8 @@ import time
 
 from harness import BINARY, Node, id_of, isolate, make, need, spawn
 
+Node.timeout_s = 30
+
 isolate()
 shape, queue = [*sys.argv[1:], *["listener", "200ms"][len(sys.argv) - 1 :]]
 
@@ -52,7 +54,10 @@ for tick in range(530):
     time.sleep(max(0, began + tick / 10 - time.time()))
     if tick == 80 and shape != "control":
         sh(router, f"tc qdisc add dev out0 root tbf rate 1mbit burst 8kb latency {queue}")
-    oks = nodes[0].accepted([make() for _ in range(100)])
+    batch = [make() for _ in range(100)]
+    codes = nodes[0].batch(batch)
+    need(None not in codes, "a batch got no answer")
+    oks = [it for it, code in zip(batch, codes) if code == "accepted"]
     if tick >= 80:
         accepted.update(dict.fromkeys(map(id_of, oks), time.time()))
         busy += 100 - len(oks)

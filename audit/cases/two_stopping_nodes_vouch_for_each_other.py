@@ -12,6 +12,8 @@ import time
 
 from harness import Node, make, say, until
 
+Node.timeout_s = 15
+
 
 def trial(name, is_together):
     one, two = Node(f"{name}-one"), Node(f"{name}-two")

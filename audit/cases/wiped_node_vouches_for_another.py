@@ -11,6 +11,8 @@ import time
 
 from harness import CONTROL, Node, make, need, until
 
+Node.timeout_s = 30
+
 holder = Node("holder", "--no-discovery", "--max-upload", "500KB", listens=True).start()
 payments = []
 for _ in range(20):
