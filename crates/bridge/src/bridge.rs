@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, Readiness};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use crate::envelope::STEP_MS;
@@ -25,6 +25,10 @@ use crate::{Payment, PaymentId, envelope, legacy};
 /// The rest after a round that left no backlog. It is also what a crossing adds to delivery, at the most.
 const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that has frozen keeps its connections open, so only its silence shows that it is time to connect again.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node lets a batch take a minute to arrive, and may then wait for parents.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -54,8 +58,12 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
     }
 }
 
+async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
+    timeout(limit, request).await.with_context(|| format!("the node has not answered in {} s", limit.as_secs()))
+}
+
 async fn lifetime_of(node: &Client) -> Result<Lifetime> {
-    let status = node.status_json().await?;
+    let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
     let number = |name| status[name].as_u64().with_context(|| format!("the node's status has no {name}"));
     let lifetime = Lifetime { ttl_ms: number("ttl_ms")?, max_clock_error_ms: number("max_clock_error_ms")? };
     ensure!(lifetime.max_clock_error_ms >= STEP_MS, "the network's max-clock-error must be at least {STEP_MS} ms");
@@ -82,8 +90,8 @@ impl Bridge<'_> {
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
 
             // A node that is cut off or catching up may lack an envelope that the others have.
-            let is_ready = self.node.readiness().await? == Readiness::Ready;
-            let now_ms = self.node.status().await?.time_ms;
+            let is_ready = within(ANSWER_TIMEOUT, self.node.readiness()).await?? == Readiness::Ready;
+            let now_ms = within(ANSWER_TIMEOUT, self.node.status()).await??.time_ms;
             self.index.forget_before(self.lifetime.oldest_alive_ms(now_ms));
             if !is_ready || !self.read_to_end(now_ms).await? {
                 self.follow_for(RETRY_INTERVAL, now_ms).await?;
@@ -98,9 +106,11 @@ impl Bridge<'_> {
     /// Carries over all that the node has admitted. Returns whether it vouched for that being all.
     async fn read_to_end(&mut self, now_ms: u64) -> Result<bool> {
         // A node that is no longer ready refuses the listing, or breaks it off. Any other trouble shows again next.
-        let Ok(mut admissions) = self.node.admissions(&self.query(false)).await else { return Ok(false) };
+        let Ok(mut admissions) = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(false))).await? else {
+            return Ok(false);
+        };
         loop {
-            match admissions.next().await {
+            match within(ANSWER_TIMEOUT, admissions.next()).await? {
                 Ok(Some(admitted)) => self.carry_to_legacy(admitted, now_ms).await?,
                 end => return Ok(end.is_ok()),
             }
@@ -109,7 +119,8 @@ impl Bridge<'_> {
 
     /// Carries over what comes in this time. A partial listing would not do, since it may give a child without its parent.
     async fn follow_for(&mut self, time: Duration, now_ms: u64) -> Result<()> {
-        let (mut admissions, deadline) = (self.node.admissions(&self.query(true)).await?, Instant::now() + time);
+        let mut admissions = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(true))).await??;
+        let deadline = Instant::now() + time;
         while Instant::now() < deadline
             && let Ok(admitted) = timeout_at(deadline, admissions.next()).await
         {
@@ -129,10 +140,18 @@ impl Bridge<'_> {
         for admission in admitted {
             let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
-            self.index.insert(payment.id(), *transaction.id());
+            if self.outlasts_the_crossing(transaction.id(), &payment) {
+                self.index.insert(payment.id(), *transaction.id());
+            }
             payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
         }
         self.legacy.send(&payments).await
+    }
+
+    /// Whether an envelope is held for as long as its payment may cross, as every bridge's is. If any other counted, an
+    /// attacker who was first to wrap a payment could have it expire before it had spread.
+    fn outlasts_the_crossing(&self, carrier: &TransactionId, payment: &Payment) -> bool {
+        self.lifetime.expires_at_ms(carrier.created_ms) >= payment.time_ms().saturating_add(self.lifetime.ttl_ms / 2)
     }
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
@@ -146,7 +165,7 @@ impl Bridge<'_> {
         if transactions.is_empty() {
             return Ok(true);
         }
-        let answers = self.node.submit_batch(&transactions).await?;
+        let answers = within(BATCH_TIMEOUT, self.node.submit_batch(&transactions)).await??;
         let mut is_final = true;
         for (payment, answer) in payments.into_iter().zip(answers).rev() {
             match answer {

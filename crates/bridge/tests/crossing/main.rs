@@ -187,3 +187,15 @@ async fn what_a_node_accepts_while_it_is_not_ready_crosses_and_the_rest_follows_
     payments.0.extend([leaving, coming]);
     payments.assert_each_crossed_once(&mut networks).await;
 }
+
+#[tokio::test]
+async fn a_payment_is_wrapped_anew_if_its_only_envelope_is_about_to_expire() {
+    let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
+    let [payment, later] = [b"1", b"2"].map(|terms| Payment::new(time_ms, &[], terms).unwrap());
+    networks.plant(0, &[Transaction::new(time_ms - 120 * MINUTE_MS, &[], payment.bytes()).unwrap()]).await;
+    networks.pay_on_legacy(0, &[payment.clone(), later.clone()]).await;
+    networks.bridges[0].start();
+    let pool = networks.pool_with(0, &[later.id()]).await;
+    let lasts = |transaction: &Transaction| transaction.id().created_ms >= time_ms;
+    assert!(pool.iter().any(|transaction| transaction.payload() == payment.bytes() && lasts(transaction)));
+}
