@@ -175,4 +175,17 @@ fn giving_up_does_not_wait_for_more_input() {
     let script = "mkfifo input; exec 3<>input; echo payment >&3; tidewire submit -f lines --patience 0s <input";
     let (status, output, errors) = shell(&Node::absent("").api(), script);
     assert_eq!((status, output.as_str()), (3, "-\n"), "{errors}");
+    assert!(errors.contains("any input after line 1 was not submitted"), "{errors}");
+}
+
+#[test]
+fn a_transaction_that_no_node_takes_costs_only_itself() {
+    let script = r#"
+        now=$(date +%s000)
+        for serial in $(seq 300); do printf '01%016x00%08x\n' $((serial == 2 ? 1 : now)) $serial; done |
+            tidewire submit --whole -f hex"#;
+    let node = Node::start("");
+    let (status, output, errors) = shell(&node.api(), script);
+    let refused: Vec<_> = output.lines().map(|answer| answer == "-").collect();
+    assert_eq!((status, refused), (3, (1..=300).map(|number| number == 2).collect()), "{errors}");
 }
