@@ -82,6 +82,9 @@ impl Config {
         if self.data_dir.ancestors().any(Path::is_file) {
             return unusable(io::Error::from(io::ErrorKind::NotADirectory).into());
         }
+        if let Some(listen) = self.listen.filter(|&listen| overlap(listen, self.api)) {
+            return Err(StartError::Listen(listen, io::Error::other("the API has that port")));
+        }
         network_file::greeting_name(self)?;
         Peering::check(self)?;
         self.key_file.as_deref().map_or(Ok(()), |path| identity::check(path, &self.data_dir))
@@ -93,4 +96,10 @@ impl Config {
         let listen = listen.filter(|listen| !listen.ip().is_unspecified() || self.proxy.is_none());
         self.advertise.clone().or(listen.map(Address::from))
     }
+}
+
+/// Whether they cannot both be listened on.
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let covers = |one: SocketAddr, other: SocketAddr| one.ip().is_unspecified() && one.is_ipv4() == other.is_ipv4();
+    one.port() != 0 && one.port() == other.port() && (one == other || covers(one, other) || covers(other, one))
 }

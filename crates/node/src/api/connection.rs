@@ -45,6 +45,8 @@ const LAST_CALL_GRACE: Duration = Duration::from_millis(50);
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A waiter that sends so much behind its request may fill the kernel's buffer, and then no close could arrive.
 const UNREAD_MAX: usize = 4 << 10;
+/// Hyper parses all the blank lines before a request again whenever another comes, so a stranger may send only a few.
+const BLANK_READS_MAX: usize = 8;
 
 struct Connection<'a> {
     api: &'a Api,
@@ -54,6 +56,8 @@ struct Connection<'a> {
     routes: TowerToHyperService<Router>,
     is_half_closed: watch::Sender<bool>,
     has_asked: AtomicBool,
+    /// Whether it has asked for anything that a stranger could not.
+    is_known: AtomicBool,
     /// Whether the client would take an orderly close for the end of its answer.
     ends_by_close: AtomicBool,
 }
@@ -61,10 +65,19 @@ struct Connection<'a> {
 pub(super) async fn converse(api: Arc<Api>, mut stream: TcpStream, from: SocketAddr, client: Client, routes: Router) {
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
-    let (is_half_closed, has_asked, ends_by_close) = Default::default();
+    let (is_half_closed, has_asked, is_known, ends_by_close) = Default::default();
     let routes = TowerToHyperService::new(routes);
-    let connection =
-        Connection { api: &api, stream: &stream, from, client, routes, is_half_closed, has_asked, ends_by_close };
+    let connection = Connection {
+        api: &api,
+        stream: &stream,
+        from,
+        client,
+        routes,
+        is_half_closed,
+        has_asked,
+        is_known,
+        ends_by_close,
+    };
     let is_whole = tokio::select! {
         biased;
         // Whatever went wrong is the client's business, and hyper has told it if it could.
@@ -107,7 +120,8 @@ impl Connection<'_> {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
         let service = service_fn(|request| self.answer(request));
-        let mut serving = pin!(http.serve_connection(TokioIo::new(Borrowed(self.stream)), service));
+        let socket = Borrowed { stream: self.stream, is_known: &self.is_known, blank_reads: 0 };
+        let mut serving = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
             outcome = &mut serving => return outcome,
@@ -119,6 +133,7 @@ impl Connection<'_> {
     async fn answer(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
         let is_stranger = self.api.tokens.get().is_stranger(&request);
         self.client.note_request(is_stranger);
+        self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.
         let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
         if self.has_asked.swap(true, Relaxed) {
@@ -161,15 +176,30 @@ impl Connection<'_> {
 }
 
 /// A socket that can be watched while hyper uses it. How it ends is left to its owner.
-struct Borrowed<'a>(&'a TcpStream);
+struct Borrowed<'a> {
+    stream: &'a TcpStream,
+    is_known: &'a AtomicBool,
+    /// How many reads in a row have brought nothing but ends of lines from a stranger.
+    blank_reads: usize,
+}
+
+impl Borrowed<'_> {
+    fn note_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let is_blank =
+            !self.is_known.load(Relaxed) && !bytes.is_empty() && bytes.iter().all(|byte| b"\r\n".contains(byte));
+        self.blank_reads = if is_blank { self.blank_reads + 1 } else { 0 };
+        if self.blank_reads > BLANK_READS_MAX { Err(io::ErrorKind::InvalidData.into()) } else { Ok(()) }
+    }
+}
 
 impl AsyncRead for Borrowed<'_> {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let start = buffer.filled().len();
         loop {
-            ready!(self.0.poll_read_ready(context))?;
-            match self.0.try_read_buf(buffer) {
+            ready!(self.stream.poll_read_ready(context))?;
+            match self.stream.try_read_buf(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => return Poll::Ready(outcome.map(drop)),
+                outcome => return Poll::Ready(outcome.and_then(|_| self.note_read(&buffer.filled()[start..]))),
             }
         }
     }
@@ -182,8 +212,8 @@ impl AsyncWrite for Borrowed<'_> {
 
     fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_write_vectored(parts) {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_write_vectored(parts) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 outcome => return Poll::Ready(outcome),
             }

@@ -87,6 +87,31 @@ fn a_client_that_has_closed_its_side_is_answered() {
 }
 
 #[test]
+fn an_upload_that_is_cut_short_may_be_sent_again() {
+    let (node, payment) = (TestNode::start(|_| {}), payment(100));
+    for path in ["/v1/transactions", "/v1/batches"] {
+        let mut client = node.begin("POST", path, payment.size());
+        client.write_all(&payment.bytes()[..50]).and_then(|()| client.shutdown(Shutdown::Write)).unwrap();
+        assert_eq!(answer(client).unwrap().0, 503);
+    }
+    let malformed = "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n";
+    assert_eq!(answer(send(&node.node, malformed)).unwrap().0, 400);
+}
+
+#[test]
+fn strangers_cannot_have_blank_lines_parsed_over_and_over() {
+    let node = TestNode::start(|config| config.api_token = TOKEN.parse().ok());
+    let mut stranger = send(&node.node, "");
+    stranger.set_nodelay(true).unwrap();
+    // Together they stay below the limit on a request's head.
+    let is_hung_up_on = |_| {
+        std::thread::sleep(Duration::from_millis(5));
+        stranger.write_all(b"\n\n").is_err()
+    };
+    assert!((0..4000).any(is_hung_up_on));
+}
+
+#[test]
 fn the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone() {
     let node = TestNode::start(|_| {});
     let paths = [format!("/v1/transactions/{}?wait=5m", payment(1).id()), "/v1/admissions".into()];
