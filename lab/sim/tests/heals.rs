@@ -1,8 +1,9 @@
-//! Scenarios of heals that once took too long, as they are written.
+//! Heals that once took too long, as they are written.
 
 use rayon::prelude::*;
 use tidewire_scenario::{Outcome, Override, Plan, Scenario};
 use tidewire_sim::Machines;
+use tidewire_sim::search::Case;
 
 fn passes(text: &str, seed: u64, outbound: usize) {
     let change: Override = format!("node.outbound={outbound}").parse().unwrap();
@@ -28,4 +29,13 @@ fn a_sole_holder_spreads_its_backlog_though_it_has_been_restarted() {
 #[test]
 fn a_thin_backlog_from_a_long_cut_is_found_among_wrong_clocks() {
     passes(include_str!("../../../scenarios/thin-backlog.toml"), 2, 8);
+}
+
+/// A few nodes at a high rate, which differ a little in every slice.
+#[test]
+fn slices_that_bring_less_than_expected_do_not_come_one_in_each_round_trip() {
+    [7895, 13616].into_par_iter().for_each(|seed| {
+        let report = Case::draw(seed).run();
+        assert!(report.verdicts.iter().any(|it| it.promise == "heal" && it.kept), "{report}");
+    });
 }

@@ -117,7 +117,9 @@ impl Spreading {
                 self.drained_until = now + DRAINED_FOR;
             }
         }
-        if is_congested || self.is_drained(now) {
+        // Others are sent elsewhere only to spare the uplink, which is not short if every outbound peer is heard promptly.
+        let has_room = || links.outbound_count() > 0 && !links.outbound().any(|(link, peer)| is_queueing(link, peer));
+        if is_congested && !has_room() || self.is_drained(now) {
             self.congested_until = now + SPREADING_TIME;
         }
     }

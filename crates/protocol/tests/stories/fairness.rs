@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 use tidewire_protocol::wire::{Announcement, Fingerprint, Outcome, Reason, SliceFingerprint};
-use tidewire_protocol::{Config, Message, Room};
+use tidewire_protocol::{Config, Input, Message, Pool, Room};
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::interceptors::Kept;
@@ -248,4 +248,21 @@ fn the_payments_of_a_node_that_a_heal_fills_get_out() {
 #[test]
 fn the_payments_of_a_node_that_has_room_for_a_heal_get_out() {
     assert_eq!(stranded(usize::MAX), 0);
+}
+
+/// It turns down comparisons then, and its own offers may be crowded out.
+#[test]
+fn a_node_whose_uplink_stays_thin_is_still_swept() {
+    let (mut network, others) = (Network::mesh(3, |_, _| {}), [0, 1, 2]);
+    let thin = network.join(Config { discovers: false, ..Config::default() }, &others);
+    network.run_for(seconds(5));
+    network.intercept(thin, |_, message| Some(message).filter(|it| !matches!(it, Message::Offer(_))));
+    network.limit_uplink(thin, 60_000);
+    network.offer(thin, 2000, seconds(15));
+    let now_ms = network.now_ms();
+    let payment = network.stamped(now_ms - 60_000, &[]);
+    network.pool(thin).insert(&payment, now_ms);
+    network.tell(thin, Input::Damaged(payment.id().slice()));
+    assert!(network.offer(thin, 2000, seconds(30)).len() < 30_000, "it was not busy");
+    assert!(others.iter().all(|&node| network.holds(node, &payment)));
 }

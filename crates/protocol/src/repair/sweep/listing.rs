@@ -8,6 +8,7 @@ use crate::context::Violation;
 use crate::holdings::{self, Holdings};
 use crate::range::BUCKET;
 use crate::wire::{Fingerprint, Method, Parts, Query, SliceFingerprint};
+use crate::work::price;
 use crate::{Instant, Pool, Salt, SliceRange, Unreadable};
 
 /// What was in flight when the peer answered has mostly come after so long.
@@ -165,6 +166,10 @@ fn may_have_more(
         0 => false,
         count if count > holdings.pool.count(slice) => true,
         _ if holdings.is_stuffed(slice) => holdings.slice_fingerprint(slice, salt, false)?.whole != theirs.whole,
-        _ => !holdings::is_subset(theirs.whole, &holdings.hashes(slice, salt)?),
+        _ if holdings::is_subset(theirs.whole, &holdings.hashes(slice, salt)?) => false,
+        _ => {
+            holdings.add_work(price::NO_SUBSET);
+            true
+        }
     })
 }
