@@ -34,7 +34,12 @@ impl Bench {
         let instant = Instant::from_start(Duration::from_millis(self.elapsed_ms));
         self.clock.advance(Now { instant, unix_ms: self.time_ms(self.error_ms) });
         for (link, &(is_outbound, error_ms)) in self.peers.iter().enumerate() {
-            self.clock.heard(LinkId(link as u64), is_outbound, self.time_ms(error_ms));
+            let link = LinkId(link as u64);
+            self.clock.heard(
+                link,
+                if is_outbound { Voter::Chosen(link) } else { Voter::Inbound },
+                self.time_ms(error_ms),
+            );
         }
     }
 

@@ -101,7 +101,8 @@ impl World {
             2 => _ = self.nodes[node].relay.hand_over(),
             3 => {
                 let other = self.random.random_range(0..self.nodes.len());
-                let pin = PeerAddress { address: address(other), key: self.pick([None, Some(other), Some(99)]).map(key) };
+                let pin =
+                    PeerAddress { address: address(other), key: self.pick([None, Some(other), Some(99)]).map(key) };
                 let banned = self.chance(300).then(|| BanTarget::Key(key(other))).into_iter().collect();
                 self.handle(node, Input::Policy(Box::new(Policy { seeds: vec![], pinned: vec![pin], banned })));
             }

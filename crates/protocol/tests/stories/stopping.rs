@@ -245,3 +245,49 @@ fn a_pool_that_cannot_be_read_does_not_pass_for_an_empty_one() {
     network.pool(leaver).can_summarise = false;
     assert_eq!(stop(&mut network, leaver, Network::run_for).confirmed, 0);
 }
+
+#[test]
+fn what_a_clock_hides_while_the_word_of_inbound_peers_waits_keeps_a_handover_open() {
+    let mut network = Network::new(&[&[], &[CAROL], &[]], |_, _| {});
+    network.cut_off([CAROL]);
+    let accepted = network.load(&[BOB], 20, seconds(1));
+    network.set_clock_error(BOB, HOURS_3);
+    network.restart(BOB);
+    network.introduce(ALICE, BOB);
+    let is_complete = stop(&mut network, BOB, Network::run_for).is_complete();
+    assert!(!is_complete || network.holds_all(ALICE, &accepted));
+}
+
+#[test]
+fn so_does_what_a_clock_hides_that_only_half_of_the_peers_share() {
+    let mut network = Network::new(&[&[], &[], &[]], |_, _| {});
+    let accepted = network.load(&[BOB], 20, seconds(1));
+    for node in [BOB, CAROL] {
+        network.set_clock_error(node, HOURS_3);
+        network.restart(node);
+    }
+    network.introduce(BOB, CAROL);
+    network.run_for(seconds(1));
+    network.introduce(BOB, ALICE);
+    network.run_for(milliseconds(500));
+    let is_complete = stop(&mut network, BOB, Network::run_for).is_complete();
+    assert!(!is_complete || network.holds_all(ALICE, &accepted));
+}
+
+#[test]
+fn what_has_expired_in_a_downtime_does_not_once_peers_confirm_the_time() {
+    for dials in [true, false] {
+        let mut network = Network::new(&[&[], &[]], |_, config| config.lifetime.ttl_ms = 150_000);
+        network.load(&[BOB], 20, seconds(1));
+        let pool = network.pool(BOB).clone();
+        network.run_for(seconds(600));
+        *network.pool(BOB) = pool;
+        network.restart(BOB);
+        if dials {
+            network.introduce(BOB, ALICE)
+        } else {
+            network.introduce(ALICE, BOB)
+        }
+        assert!(stop(&mut network, BOB, Network::run_for).is_complete());
+    }
+}

@@ -1,0 +1,82 @@
+//! How much say over a node's time those have whom its operator did not choose.
+
+use tidewire_protocol::wire::{Echo, Probe};
+use tidewire_protocol::{Busy, Config, Message};
+use tidewire_transaction::Transaction;
+
+use crate::network::{Network, address_of};
+use crate::*;
+
+/// From now on it tells everyone that it is 1970.
+fn lie_about_the_time(network: &mut Network, node: usize) {
+    network.intercept(node, |_, mut message| {
+        if let Message::Probe(Probe { unix_ms, .. }) | Message::Echo(Echo { unix_ms, .. }) = &mut message {
+            *unix_ms = 0;
+        }
+        Some(message)
+    });
+}
+
+#[test]
+fn the_links_into_one_netgroup_share_one_vote() {
+    let listener = |node| Config { listens: true, advertised: Some(address_of(node)), ..Config::default() };
+    let mut network = Network::default();
+    network.join(listener(ALICE), &[]);
+    for liar in 1..=3 {
+        network.join(Config { advertised: "0.0.0.0:7400".parse().ok(), ..listener(liar) }, &[ALICE]);
+        network.move_beside(liar, 200);
+    }
+    network.run_for(seconds(10));
+    let victim = network.join(Config::default(), &[ALICE]);
+    network.run_for(seconds(60));
+    assert_eq!(network.peers(victim, |_| true), [0, 1, 2, 3].into());
+    (1..=3).for_each(|liar| lie_about_the_time(&mut network, liar));
+    network.run_for(seconds(20));
+    assert_eq!(network.status(victim).busy, None);
+}
+
+/// Alice dials nobody, and has been down for so long that her payment has expired. Bob, who lies, has dialled her first.
+fn listener_with_a_liar() -> (Network, Transaction) {
+    let mut network = Network::new(&[&[] as &[usize]; 4], |_, config| config.lifetime.ttl_ms = 150_000);
+    let payment = network.load(&[ALICE], 1, seconds(1)).remove(0);
+    let pool = network.pool(ALICE).clone();
+    network.run_for(seconds(400));
+    *network.pool(ALICE) = pool;
+    network.restart(ALICE);
+    lie_about_the_time(&mut network, BOB);
+    network.introduce(BOB, ALICE);
+    network.run_for(seconds(15));
+    (network, payment)
+}
+
+/// She hears just the same if her clock has been put forward and Bob is honest, and must then show the payment.
+#[test]
+#[should_panic(expected = "it has been revived")]
+fn a_stranger_that_is_a_nodes_only_peer_revives_nothing() {
+    let (network, payment) = listener_with_a_liar();
+    assert!(!network.holds(ALICE, &payment), "it has been revived");
+}
+
+#[test]
+fn what_it_has_revived_is_hidden_once_most_inbound_peers_confirm_the_clock() {
+    let (mut network, payment) = listener_with_a_liar();
+    [2, 3].into_iter().for_each(|node| network.introduce(node, ALICE));
+    network.run_for(seconds(5));
+    assert!(!network.holds(ALICE, &payment) && network.peers(ALICE, |_| true).contains(&BOB));
+}
+
+#[test]
+fn its_refutation_outlasts_a_restart_only_until_any_other_peer_comes() {
+    for (dialler, listener) in [(ALICE, CAROL), (CAROL, ALICE)] {
+        let (mut network, payment) = listener_with_a_liar();
+        network.cut_off([BOB]);
+        network.restart(ALICE);
+        assert_eq!(network.status(ALICE).busy, Some(Busy::ClockAstray));
+        network.introduce(dialler, listener);
+        network.run_for(seconds(3));
+        assert!(network.status(ALICE).busy.is_none() && !network.holds(ALICE, &payment));
+        network.cut_off([CAROL]);
+        network.restart(ALICE);
+        assert!(network.status(ALICE).busy.is_none() && !network.holds(ALICE, &payment));
+    }
+}
