@@ -6,3 +6,4 @@
 - **Fix:** The handover reaches to the last stamp held, and its margin is at most the clock error and 2 s. It begins again when hidden or quarantined transactions come back. What cannot be read stays unconfirmed, and a pool with a file in quarantine gets no all-clear. Only a pool that hides nothing is empty.
 - **Test:** `protocol: stopping.rs` (the last three); `a_pool_that_the_clock_hides_does_not_pass_for_an_empty_one`.
 - **Cost:** A node that holds stamps too far ahead for any peer takes 4 s to stop, and warns. So does one that has been down for over a `ttl` and finds no peer.
+- **Attacked:** A hole. A clock that was 3 h ahead went on hiding the pool while [the word of inbound peers waited](bug-W11-stranger-revives.md), or while half of the peers shared its error. The handover compared the rest, and gave its all-clear. Now none is given while the clock hides something and most peers have not confirmed it (`what_a_clock_hides_while_…`, and the two stories after it).

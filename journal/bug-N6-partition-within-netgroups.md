@@ -5,5 +5,6 @@
 - **Cause:** A lost peer that answered was refused, since its stand-in had its netgroup, and was never dialled again. And with one or two netgroups a node had too few links for any to be sure to cross.
 - **Fix:** Of two links in one netgroup the junior makes way. A node makes four links whatever their netgroups, if it finds no others. At most half of its links are anchors, so a restart draws some anew.
 - **Test:** `protocol: partitions.rs`.
-- **Cost:** While a node finds fewer than four netgroups, one of them may have up to four of its links, and as many votes on its clock. Each further link displaces one of those.
+- **Cost:** While a node finds fewer than four netgroups, one of them may have up to four of its links. Each further link displaces one of those.
 - **Failed attempts:** With the floor alone, nodes that were restarted during the cut filled it with their four anchors, all on their own side.
+- **Attacked:** Three liars in one netgroup outvoted an honest seed, and made a node `busy` for its clock. Links that are drawn from one netgroup now share one vote (`the_links_into_one_netgroup_share_one_vote`).

@@ -256,3 +256,12 @@ The fix is sound among honest peers. Its story only adds, and without the fix fa
   and had it within 4 s of their end. It fares the same without the fix. That variant is not committed.
 - **By reading, an honest peer can do so too**, if it answers but cannot get the transaction, while the only holder is inbound and so is not among those probed in rotation.
 - **Attackers gain little.** Outbound peers that refuse or stall for 2 s make a thin node answer all comers. The limits on work still apply, and a Split was never refused for a thin uplink. I did not measure the bytes.
+
+## Correctness: stopping, clocks and links
+
+By a reviewer who wrote none of it.
+
+| Change | As strict? |
+|---|---|
+| `20b01d8`: `a_node_dials_itself_only_once` became two tests | The old one required [N8](bug-N8-seed-that-led-to-itself.md) itself: that a node with no other link never tries its seed again. The same assertion now holds for 1,000 s, not 60, of a node that has all its links. The other test bounds the dials, and adds that none becomes a link. Sound |
+| `20b01d8`: `Network::balance` | It only adds |

@@ -85,6 +85,5 @@ fn stop_all(seed: u64) -> usize {
 #[test]
 fn however_stops_are_staggered_a_pool_that_is_left_holds_each_transaction() {
     let removed: usize = (0..300).map(stop_all).sum();
-    println!("{removed}");
     assert!(removed >= 150, "only {removed} pools were removed");
 }
