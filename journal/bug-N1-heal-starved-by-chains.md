@@ -6,6 +6,7 @@
 - **Fix.** Oldest first, while that gets anywhere: a peer over its share is asked only for possible parents, and the newest slices no longer go ahead while orphans pile up. A dropped orphan leaves its ID, which counts as held in comparisons, and is pulled again when its parent comes or expires. An orphan does not count as held for readiness.
   While some of what is new from a peer can be admitted, all of that is taken in spite of the limit, so payments that do not descend from the backlog do not wait for it.
 - **Test.** `chains::new_payments_that_descend_from_the_backlog_do_not_keep_it_from_being_pulled`, which heals in 23 s, of which the line needs 20; `new_payments_that_do_not_descend_from_the_backlog_do_not_wait_for_it`; `wallets-partition.toml`.
+  Real nodes on that line heal in 23 s too, and it is full from the first second.
 - **Cost.** Up to 65,536 IDs of dropped orphans. New payments that descend from a backlog arrive when it does, and some are fetched twice.
-  In a simulation of 14 nodes on lines of 100 Mbit/s, letting the others pass took the heal from 18.2 to 21.4 s, and the bytes for each gained from 1.11 to 1.29.
-- **Failed attempts.** Asking a peer over its share for nothing new: with half the load in wallets, unrelated payments took 11.0 s at p99 during the heal, and now take 1.7 s. Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.
+  In a simulation of 14 nodes on lines of 100 Mbit/s, letting the others pass took the heal from 18.2 to 23.0 s, and the bytes for each gained from 1.11 to 1.27.
+- **Failed attempts.** Giving up on what is new after 1 MiB of orphans in a row, and not 4: one burst from wallets then held the rest up for 15 s. Asking a peer over its share for nothing new: with half the load in wallets, unrelated payments took 11.0 s at p99 during the heal, and now take 1.7 s. Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.

@@ -86,6 +86,14 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 }
 
 #[test]
+fn so_do_some_that_draw_wallets_large_transactions_shared_netgroups_and_full_pools() {
+    (1_000_000..1_000_012).into_par_iter().for_each(|seed| {
+        let report = Case::draw(seed).run();
+        assert_eq!(report.outcome, Outcome::Pass, "replay it with `tidewire-lab sim search --seed {seed}`\n{report}");
+    });
+}
+
+#[test]
 fn the_search_notices_a_heal_that_is_late() {
     let slow_disks = vec![SlowDisk { node: 3, from: Duration::ZERO, until: Duration::from_secs(33), room: Room::Full }];
     let (plan, machines) = (plan(&["load.rate=20"]), Machines { slow_disks, ..Machines::default() });
