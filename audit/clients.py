@@ -96,7 +96,7 @@ def reader(network, node):
         if not ids or not node.takes_clients:
             continue
         if node.ready_at == math.inf:
-            node.is_ready()  # Which ends its right to answer `not_ready`.
+            node.is_ready()  # From then on it is asked for the whole, and not for a part.
         # They were confirmed in nearly the order of their stamps.
         place = bisect.bisect(ids, now() + 0.5, key=history.expiry)
         expiring = [id for id in ids[place : place + 20] if 0.3 < history.expiry(id) - now() < 1]
@@ -113,17 +113,16 @@ def reader(network, node):
                 elif history.expiry(id) > now() and confirmed is node.confirmed:
                     check("a damaged node denies nothing that it accepted", status != 404, (node, id))
                 if history.expiry(id) + 5 < asked_at:
-                    judge_gone(asked_at, status == 404 or is_unsure(node, status, body, asked_at), (id, status))
+                    judge_gone(asked_at, status == 404 or is_unsure(status, body), (id, status))
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
             if asked_at > node.unreadable_until:
                 judge_gone(asked_at, expired == digest([]), expired)
 
 
-def is_unsure(node, status, body, asked_at):
-    """Whether this is the refusal that stands for a 404 until a node has first been ready since its start, and while it mends."""
-    may_lack = not node.ready_at < asked_at or asked_at < node.mending_until
-    return status == 503 and json.loads(body)["code"] == "not_ready" and may_lack
+def is_unsure(status, body):
+    """Whether this is the refusal that stands for a 404 whenever a node has to catch up."""
+    return status == 503 and json.loads(body)["code"] == "not_ready"
 
 
 def survey(history, node, is_still):
@@ -162,7 +161,7 @@ def compare_answers(history, node, lines):
     for start, end in [(floor_ms, 1 << 62), *ranges]:
         first, last = (bisect.bisect_left(ascending, bound, key=stamp) for bound in (start, end))
         expected = digest(ascending[first:last])
-        found = node.json(f"/v1/digest?from_ms={start}&to_ms={end}{node.partial()}")
+        found = json.loads(node.whole(f"/v1/digest?from_ms={start}&to_ms={end}{node.partial()}"))
         check("digests agree with the listing", found == expected, node)
 
     place = random.randrange(len(lines))

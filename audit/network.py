@@ -22,7 +22,6 @@ class Member(Node):
         self.has_other_clients = False  # These do not, so its pool may grow between any two answers.
         self.clock_lead_s = 0  # The furthest that its clock, and so its times of admission, have been ahead.
         self.spoiled = set()  # The transactions whose records have been damaged.
-        self.mending_until = 0  # For damage that is done while it runs.
         self.is_damaged, self.woke_at, self.unreadable_until = False, 0, 0
 
 

@@ -10,7 +10,7 @@ import os
 import struct
 import subprocess
 
-from record import Trial, check, log, now, until
+from record import Trial, check, log, now, sleep, until
 from transactions import framed, id_of, make
 
 PEER_PORT, API_PORT, PROXY_PORT = 27400, 27401, 27402
@@ -183,8 +183,15 @@ class Node:
         """Once a node has been ready, it must answer without this."""
         return "&partial=true" * (self.ready_at == math.inf)
 
+    def whole(self, path):
+        """The body of an answer that a node refuses while it has to catch up. That may take as long as a heal."""
+        deadline = now() + 35
+        while (answer := self.request(path))[0] == 503 and b"not_ready" in answer[1] and now() < deadline:
+            sleep(0.1)
+        return answer[1]
+
     def listing(self, query=""):
-        return parse_lines(self.request(f"/v1/admissions?follow=false{self.partial()}{query}")[1].splitlines())
+        return parse_lines(self.whole(f"/v1/admissions?follow=false{self.partial()}{query}").splitlines())
 
     def ids(self, query=""):
         return [line["id"] for line in self.listing(query)]

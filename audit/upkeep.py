@@ -1,7 +1,6 @@
 """What goes on beside the relay: doubt about a peer that cannot read, the scrub, and an operator's pins, bans and settings."""
 
 import json
-import math
 import os
 import random
 import signal
@@ -95,12 +94,11 @@ def scrub():
     for node, other in (a, b), (c, a):
         with network.fault("damage", node):
             recent = [history.sent[id] for id, at in list(other.confirmed.items()) if 5 < now() - at < 7]
-            victims, node.is_damaged, node.mending_until = random.sample(recent, 10), True, math.inf
+            victims, node.is_damaged = random.sample(recent, 10), True
             node.spoil(*victims)
             is_found = until(lambda: node.json("/v1/status")["damage_found"], history.ttl_s / 2)
             check("the scrub finds damage that nobody reads", is_found, node)
         is_mended = until(lambda: all(map(node.serves, victims)) and node.code_of("/v1/digest") == 200, DELIVERY_S)
-        node.mending_until = now()
         check("damage is fetched again", is_mended, node)
     with network.fault("lost segment", b):
         b.takes_clients, b.is_damaged = False, True

@@ -3,7 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use tokio::task::JoinHandle;
+use tracing::warn;
 
 /// The file's text, if there is such a file.
 pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
@@ -42,6 +45,54 @@ fn fill_or_remove(mut file: File, path: &Path, text: &str) -> io::Result<()> {
 /// A new name is part of the folder, which has to be synced in its own right.
 fn sync_folder_of(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+/// A file that is kept in step with a text, in the background.
+pub(crate) struct Mirror {
+    path: PathBuf,
+    state: Arc<Mutex<Saved>>,
+    saving: Option<JoinHandle<()>>,
+}
+
+struct Saved {
+    text: String,
+    is_failing: bool,
+}
+
+impl Mirror {
+    /// The file has this text now. One that is not there counts as empty.
+    pub fn new(path: PathBuf, text: String) -> Self {
+        Self { path, state: Arc::new(Mutex::new(Saved { text, is_failing: false })), saving: None }
+    }
+
+    /// Does nothing while an earlier save is under way, so call it again and again. That also repeats one that failed.
+    pub fn save(&mut self, text: String) {
+        let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
+        if is_idle && self.state.lock().expect("panics abort").text != text {
+            let (path, state) = (self.path.clone(), self.state.clone());
+            self.saving = Some(tokio::task::spawn_blocking(move || {
+                let mut saved = state.lock().expect("panics abort");
+                match replace(&path, &text) {
+                    Ok(()) => *saved = Saved { text, is_failing: false },
+                    Err(_) if std::mem::replace(&mut saved.is_failing, true) => {}
+                    Err(error) => warn!(path = %path.display(), "cannot save: {error}"),
+                }
+            }));
+        }
+    }
+
+    /// Saves for the last time.
+    pub async fn close(&mut self, text: String) {
+        self.finish().await;
+        self.save(text);
+        self.finish().await;
+    }
+
+    async fn finish(&mut self) {
+        if let Some(saving) = self.saving.take() {
+            let _ = saving.await;
+        }
+    }
 }
 
 #[cfg(test)]

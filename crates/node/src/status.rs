@@ -59,7 +59,7 @@ pub struct Report {
     pub backlog: Option<u64>,
     /// Whether it lacks no more than what is in flight.
     pub caught_up: bool,
-    /// Whether it has yet to catch up since it started or last found damage, and so denies nothing.
+    /// Whether it may lack something, and so refuses a digest or a listing of the whole pool.
     #[serde(default)]
     pub partial: bool,
     /// How far it has come, while it is catching up.

@@ -69,7 +69,8 @@ fn a_woken_node_is_not_ready_at_once_and_a_jumped_clock_expires_nothing() {
     let faults = "[{ kind = 'pause', lasting = '8s', share = 0.2 },
         { kind = 'clock-jump', at = '5s', lasting = '4s', share = 0.4, degree = 10800 }]";
     let report = survive(faults, &["ready", "expiry"]);
-    assert!(report["answers"]["refused"].as_u64().unwrap() > 0, "no clock was wrong");
+    // To a node whose clock has leapt ahead every stamp is too old, and it cannot tell whether that is a repeat.
+    assert!(report["answers"]["busy"].as_u64().unwrap() > 0, "no clock was wrong");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
-use tidewire_protocol::{Pool, Room, Unreadable};
+use tidewire_protocol::{Debt, Pool, Room, Unreadable};
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::annex::Annex;
@@ -32,6 +32,7 @@ pub(crate) struct LeanPool {
     size: u64,
     size_max: u64,
     recorded_time_ms: Option<u64>,
+    debts: Vec<Debt>,
     /// What the disk allows, whatever the pool's size.
     pub disk_room: Room,
     /// What has been admitted and the checker has yet to be told of, in order.
@@ -57,6 +58,7 @@ impl LeanPool {
             size: 0,
             size_max,
             recorded_time_ms: None,
+            debts: Vec::new(),
             disk_room: Room::Plenty,
             unreported: Vec::new(),
             scanned: 0,
@@ -222,6 +224,14 @@ impl Pool for LeanPool {
 
     fn recorded_time_ms(&self) -> Option<u64> {
         self.recorded_time_ms
+    }
+
+    fn record_debts(&mut self, debts: Vec<Debt>) {
+        self.debts = debts;
+    }
+
+    fn recorded_debts(&self) -> Vec<Debt> {
+        self.debts.clone()
     }
 
     fn room(&self) -> Room {

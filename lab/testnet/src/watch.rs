@@ -107,7 +107,9 @@ impl Watch {
     }
 
     async fn read_admissions(&mut self, follow: bool) -> Result<(), Error> {
-        let query = AdmissionsQuery { after: self.cursor.clone(), follow, ..AdmissionsQuery::default() };
+        // A node that was ready a moment ago may have to catch up again at any time. What it holds is judged all the same.
+        let query =
+            AdmissionsQuery { after: self.cursor.clone(), follow, partial: !follow, ..AdmissionsQuery::default() };
         let mut stream = self.node.client.admissions(&query).await?;
         while let Some(mut admissions) = stream.next().await? {
             self.run.checker.admitted(self.run.now(), self.node.index, admissions.iter().map(|admission| admission.id));

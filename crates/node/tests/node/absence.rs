@@ -1,10 +1,13 @@
 //! A node that may lack something does not say that it is absent.
 
 use std::net::TcpListener;
+use std::path::PathBuf;
+use std::thread::sleep;
 use tidewire_node::{Config, SystemClock, WallClock};
-use tidewire_transaction::Transaction;
+use tidewire_protocol::{NodeKey, STATUS_LIFE};
+use tidewire_transaction::{Slice, Transaction};
 
-use crate::harness::{TestNode, eventually, forward, payment};
+use crate::harness::{Tap, TestNode, eventually, forward, payment};
 
 /// So short that a test can wait for a stamp to grow too old.
 const CLOCK_ERROR_MS: u64 = 2000;
@@ -22,6 +25,18 @@ fn path_of(transaction: &Transaction) -> String {
     format!("/v1/transactions/{}", transaction.id())
 }
 
+/// The transaction must be too old to accept.
+#[track_caller]
+fn assert_denies_nothing(node: &TestNode, lacking: &Transaction) {
+    for path in [&path_of(lacking), "/v1/digest", "/v1/digest?partial=false", "/v1/admissions?follow=false", "/readyz"]
+    {
+        assert_eq!(node.request("GET", path, b"").0, 503, "{path}");
+        assert_eq!(node.json("GET", path, b"")["code"], "not_ready", "{path}");
+    }
+    assert_eq!(node.submit(lacking), "busy");
+    assert_eq!(node.json("GET", "/v1/status", b"")["partial"], true);
+}
+
 #[test]
 fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     let (holder, detour) = (TestNode::start(shorten_clock_error), TcpListener::bind("127.0.0.1:0").unwrap());
@@ -32,13 +47,8 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     });
     eventually("the stamp is too old", || SystemClock.unix_ms() > earlier.id().created_ms + CLOCK_ERROR_MS + 100);
 
-    for path in [&path_of(&earlier), "/v1/digest", "/v1/digest?partial=false", "/v1/admissions?follow=false"] {
-        assert_eq!(wiped.request("GET", path, b"").0, 503, "{path}");
-        assert_eq!(wiped.json("GET", path, b"")["code"], "not_ready", "{path}");
-    }
-    assert_eq!(wiped.submit(&earlier), "busy");
+    assert_denies_nothing(&wiped, &earlier);
     assert_eq!(wiped.submit(&Transaction::new(SystemClock.unix_ms() + 600_000, &[], b"ahead").unwrap()), "clock");
-    assert_eq!(wiped.json("GET", "/v1/status", b"")["partial"], true);
 
     // What it does hold it serves, and what is new it accepts.
     let fresh = accept_one(&wiped);
@@ -51,11 +61,17 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     assert_eq!(wiped.request("GET", &path_of(&earlier), b"").0, 200);
     assert_eq!(wiped.submit(&earlier), "accepted");
 
-    // From then on it lacks only what is on its way, as any node may, so losing its peers changes nothing.
+    let never_sent = Transaction::new(earlier.id().created_ms, &[], b"never sent").unwrap();
+    eventually("it denies", || wiped.request("GET", &path_of(&never_sent), b"").0 == 404);
+    eventually("it knows that it is no repeat", || wiped.submit(&never_sent) == "clock");
+
+    // Alone, it cannot know what others accept. It still serves and accepts.
     drop(holder);
-    eventually("it is alone", || wiped.json("GET", "/v1/status", b"")["caught_up"] == false);
-    assert_eq!(wiped.request("GET", &path_of(&payment(100)), b"").0, 404);
-    assert_eq!(wiped.submit(&Transaction::new(earlier.id().created_ms, &[], b"never sent").unwrap()), "clock");
+    eventually("it is alone", || wiped.json("GET", "/v1/status", b"")["peers"]["outbound"] == 0);
+    assert_denies_nothing(&wiped, &never_sent);
+    assert_eq!(wiped.request("GET", &path_of(&earlier), b""), (200, earlier.bytes().to_vec()));
+    eventually("it accepts a repeat", || wiped.submit(&earlier) == "accepted");
+    accept_one(&wiped);
 }
 
 #[test]
@@ -66,4 +82,57 @@ fn a_node_that_knows_of_no_other_has_nothing_to_catch_up_on() {
         assert_eq!(node.request("GET", "/v1/admissions?follow=false", b"").0, 200);
         assert_eq!(node.submit(&Transaction::new(0, &[], b"").unwrap()), "clock");
     }
+}
+
+#[test]
+fn a_node_whose_relay_stands_still_denies_nothing() {
+    let (holder, tap) = (TestNode::start(|_| {}), Tap::default());
+    let node = TestNode::start_tapped(&tap, |config| config.seeds = vec![holder.node.listen_address().unwrap().into()]);
+    eventually("it has caught up", || node.request("GET", "/v1/digest", b"").0 == 200);
+
+    let stall = tap.stall();
+    let missed = accept_one(&holder);
+    sleep(STATUS_LIFE);
+    for path in [&path_of(&missed), "/v1/digest", "/v1/admissions?follow=false"] {
+        assert_eq!(node.json("GET", path, b"")["code"], "not_ready", "{path}");
+    }
+    drop(stall);
+    eventually("it has the payment", || {
+        let status = node.request("GET", &path_of(&missed), b"").0;
+        assert_ne!(status, 404);
+        status == 200
+    });
+}
+
+#[test]
+fn the_first_node_of_a_network_is_that_no_longer_once_it_has_had_a_peer() {
+    let first = TestNode::start(shorten_clock_error);
+    let dialler = TestNode::start(|config| {
+        shorten_clock_error(config);
+        (config.seeds, config.listen) = (vec![first.node.listen_address().unwrap().into()], None);
+    });
+    eventually("it is ready", || first.request("GET", "/readyz", b"").0 == 200);
+    drop(dialler);
+    let first = first.restart(|config| std::fs::remove_dir_all(config.data_dir.join("pool")).unwrap());
+    assert_denies_nothing(&first, &Transaction::new(SystemClock.unix_ms() - 60_000, &[], b"").unwrap());
+}
+
+#[test]
+fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
+    let (other, now_ms) = (TestNode::start(|_| {}), SystemClock.unix_ms());
+    let (start, end) = (Slice::containing(now_ms - 1000).0, Slice::containing(now_ms + 100_000).0);
+    let debt = format!("{} 192.0.2.1:7400 delivered {end} {start}:{end}:1\n", NodeKey([7; 32]));
+    let mut file = PathBuf::new();
+    let node = TestNode::start(|_| {}).restart(|config| {
+        config.seeds = vec![other.node.listen_address().unwrap().into()];
+        file = config.data_dir.join("debts.txt");
+        std::fs::write(&file, &debt).unwrap();
+    });
+    eventually("it has a peer", || node.json("GET", "/v1/status", b"")["backlog"] == 0);
+    assert_eq!(node.json("GET", "/v1/digest", b"")["code"], "not_ready");
+    let node = node.restart(|_| assert_eq!(std::fs::read_to_string(&file).unwrap(), debt));
+
+    accept_one(&other);
+    eventually("it is met", || node.request("GET", "/v1/digest", b"").0 == 200);
+    eventually("it is struck off", || std::fs::read_to_string(&file).unwrap().is_empty());
 }

@@ -1,126 +1,200 @@
+use super::absence::{ANSWER_LIFE, GRACE, TIMEOUT};
 use super::*;
+use crate::repair::zones::LEAD_TIME;
 use crate::testing::*;
+use crate::{Config, MemoryPool};
+
+const EVERYTHING: SliceRange = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
 
 /// When the stamps from before the start have left the flood's slices.
 fn settled() -> Instant {
     at(0) + FLOOD_TIME + LEAD_TIME
 }
 
-fn started_with(outbound: &[LinkId]) -> Readiness {
-    let mut readiness = Readiness::new(at(0));
-    outbound.iter().for_each(|&link| readiness.link_up(at(0), link, true));
-    readiness
+/// A node that has just started, with outbound peers that are whole and keep its lease alive.
+struct Node {
+    readiness: Readiness,
+    holdings: Holdings<MemoryPool>,
+    is_far_behind: bool,
 }
 
-/// Whether the node has caught up, if only these peers have claims that are unmet.
-fn is_ready(readiness: &mut Readiness, now: Instant, claimants: &[LinkId]) -> bool {
-    readiness.tick(now, |link, _| claimants.contains(&link), false, false);
-    readiness.is_caught_up()
+impl Node {
+    fn with(outbound: &[LinkId]) -> Self {
+        let bench = Bench::new(3);
+        let mut readiness = Readiness::new(at(0), slice_before(0), Config::default().lifetime, Vec::new());
+        for &link in outbound {
+            readiness.link_up(at(0), link, bench.links.get(link).unwrap());
+            readiness.doubted(at(0), link, 0);
+        }
+        Self { readiness, holdings: Holdings::new(MemoryPool::default()), is_far_behind: false }
+    }
+
+    /// The same, with nothing but the last look left to do.
+    fn covering(outbound: &[LinkId]) -> Self {
+        let mut node = Self::with(outbound);
+        outbound.iter().for_each(|&link| node.cover(at(0), link));
+        assert!(!node.is_ready(at(0), &[]));
+        node
+    }
+
+    fn cover(&mut self, asked_at: Instant, link: LinkId) {
+        self.readiness.witness(link).unwrap().close(asked_at, vec![EVERYTHING]);
+    }
+
+    fn look(&mut self, began_at: Instant, ended_at: Instant, links: &[LinkId], is_exact: bool) {
+        links.iter().for_each(|&link| self.readiness.witness(link).unwrap().compared(began_at, ended_at, is_exact));
+    }
+
+    fn gain(&mut self, now: Instant, link: LinkId) {
+        self.readiness.delivered(now, link, slice_before(1000), true, false);
+    }
+
+    /// Whether it is, if only these peers have claims that are unmet.
+    fn is_ready(&mut self, now: Instant, claimants: &[LinkId]) -> bool {
+        self.readiness.answered(ALICE, now, Duration::ZERO);
+        let (present, is_far_behind, has_claims) = (slice_before(0), self.is_far_behind, |it| claimants.contains(&it));
+        let signs = Signs { present, is_dialling: false, is_far_behind, supplier: None, has_claims };
+        self.readiness.tick(now, &mut self.holdings, &signs);
+        self.readiness.is_fit()
+    }
 }
 
 #[test]
 fn every_sync_peer_must_have_been_compared_with_and_have_delivered() {
-    let mut readiness = started_with(&[ALICE, BOB, CAROL]);
-    [ALICE, BOB].into_iter().for_each(|link| readiness.compared(settled(), link, settled(), false));
-    assert!(!is_ready(&mut readiness, settled(), &[]));
-    readiness.compared(settled(), CAROL, settled(), false);
-    assert!(!is_ready(&mut readiness, settled(), &[CAROL]));
-    assert!(is_ready(&mut readiness, settled(), &[]));
+    for claimants in [&[CAROL][..], &[]] {
+        let mut node = Node::covering(&[ALICE, BOB, CAROL]);
+        node.look(settled(), settled(), &[ALICE, BOB], false);
+        assert!(!node.is_ready(settled(), &[]));
+        node.look(settled(), settled(), &[CAROL], false);
+        assert_eq!(node.is_ready(settled(), claimants), claimants.is_empty());
+    }
+}
+
+#[test]
+fn no_look_makes_up_for_a_range_that_is_open() {
+    let mut node = Node::with(&[ALICE]);
+    node.readiness.witness(ALICE).unwrap().close(at(0), SliceRange::of_slice(slice_before(5)).complement().into());
+    for now in [settled(), settled() + TIMEOUT] {
+        node.look(now, now, &[ALICE], true);
+        assert_eq!(node.is_ready(now, &[]), now > settled());
+        assert!(node.readiness.unverified_before() > Some(slice_before(5)));
+    }
 }
 
 #[test]
 fn a_sync_peer_that_fell_short_is_done_only_once_it_has_been_compared_with_again() {
-    let mut readiness = started_with(&[ALICE]);
-    readiness.compared(settled(), ALICE, settled(), false);
-    readiness.fell_short(settled(), ALICE);
-    assert!(!is_ready(&mut readiness, settled(), &[]));
-    readiness.compared(settled() + FLOOD_TIME, ALICE, settled() + FLOOD_TIME, false);
-    assert!(is_ready(&mut readiness, settled() + FLOOD_TIME, &[]));
+    let mut node = Node::covering(&[ALICE]);
+    node.look(settled(), settled(), &[ALICE], false);
+    node.readiness.witness(ALICE).unwrap().fell_short(settled());
+    assert!(!node.is_ready(settled(), &[]));
+    node.look(settled() + FLOOD_TIME, settled() + FLOOD_TIME, &[ALICE], false);
+    assert!(node.is_ready(settled() + FLOOD_TIME, &[]));
 }
 
 #[test]
 fn an_early_comparison_counts_only_if_the_floods_slices_agreed_too() {
     for is_exact in [true, false] {
-        let mut readiness = started_with(&[ALICE]);
-        readiness.compared(at(0), ALICE, at(0), is_exact);
-        assert_eq!(is_ready(&mut readiness, at(1), &[]), is_exact);
-        assert_eq!(readiness.due(settled()).count(), usize::from(!is_exact));
+        let mut node = Node::covering(&[ALICE]);
+        node.look(at(0), at(0), &[ALICE], is_exact);
+        assert_eq!(node.is_ready(at(1), &[]), is_exact);
+        assert_eq!(node.readiness.due(settled()).len(), usize::from(!is_exact));
     }
 }
 
 #[test]
 fn a_gain_has_every_sync_peer_compared_with_again() {
-    let mut readiness = started_with(&[ALICE, BOB]);
-    readiness.compared(settled(), ALICE, settled(), false);
-    assert!(!is_ready(&mut readiness, settled(), &[]));
-    readiness.gained(settled(), false);
-    readiness.compared(settled(), BOB, settled(), true);
-    assert!(!is_ready(&mut readiness, settled(), &[]));
-    assert_eq!(readiness.due(settled() + FLOOD_TIME).collect::<Vec<_>>(), [ALICE, BOB]);
+    let mut node = Node::covering(&[ALICE, BOB]);
+    node.look(settled(), settled(), &[ALICE], false);
+    assert!(!node.is_ready(settled(), &[]));
+    node.gain(settled(), ALICE);
+    node.look(settled(), settled(), &[BOB], true);
+    assert!(!node.is_ready(settled(), &[]));
+    assert_eq!(node.readiness.due(settled() + FLOOD_TIME), [ALICE, BOB]);
 }
 
 #[test]
-fn a_liar_holds_the_node_up_for_one_timeout_and_only_a_real_backlog_for_longer() {
-    for is_backlog in [false, true] {
-        let mut readiness = started_with(&[ALICE]);
-        readiness.compared(settled(), ALICE, settled(), false);
-        readiness.link_up(at(0) + TIMEOUT / 2, BOB, false);
-        readiness.gained(at(0) + TIMEOUT / 2, is_backlog);
-        assert_eq!(is_ready(&mut readiness, at(0) + TIMEOUT, &[BOB]), !is_backlog);
+fn a_liar_holds_the_node_up_for_one_timeout_and_only_a_delivery_of_what_is_open_for_longer() {
+    for supplier in [ALICE, BOB] {
+        let mut node = Node::with(&[ALICE, BOB]);
+        node.cover(at(0), ALICE);
+        node.gain(at(0) + TIMEOUT / 2, supplier);
+        assert_eq!(node.is_ready(at(0) + TIMEOUT, &[BOB]), supplier == ALICE);
     }
 }
 
 #[test]
 fn the_timeout_follows_a_last_look_and_waits_a_little_for_what_that_brings() {
-    let (mut readiness, timeout) = (started_with(&[ALICE]), at(0) + TIMEOUT);
-    readiness.compared(settled(), ALICE, settled(), false);
-    assert_eq!(readiness.due(at(0) + TIMEOUT / 2).count(), 0);
-    assert_eq!(readiness.due(at(0) + (TIMEOUT - ANSWER_LIFE)).count(), 1);
-    readiness.gained(timeout, false);
-    assert!(!is_ready(&mut readiness, timeout, &[ALICE]));
-    readiness.gained(timeout + GRACE, false);
-    assert!(is_ready(&mut readiness, timeout + GRACE, &[ALICE]));
+    let (mut node, timeout) = (Node::covering(&[ALICE]), at(0) + TIMEOUT);
+    node.look(settled(), settled(), &[ALICE], false);
+    assert!(!node.is_ready(settled(), &[ALICE]));
+    assert_eq!(node.readiness.due(at(0) + TIMEOUT / 2).len(), 0);
+    assert_eq!(node.readiness.due(at(0) + (TIMEOUT - ANSWER_LIFE)).len(), 1);
+    node.gain(timeout, ALICE);
+    assert!(!node.is_ready(timeout, &[ALICE]));
+    node.gain(timeout + GRACE, ALICE);
+    assert!(node.is_ready(timeout + GRACE, &[ALICE]));
 }
 
 #[test]
 fn no_time_makes_a_node_ready_that_has_heard_nobody_or_is_far_behind() {
-    let (mut readiness, late) = (started_with(&[ALICE]), at(0) + 10 * TIMEOUT);
-    assert!(!is_ready(&mut readiness, late, &[]));
-    readiness.compared(late, ALICE, late, true);
-    readiness.tick(late, |_, _| false, true, false);
-    assert!(!readiness.is_caught_up());
+    let late = at(0) + 10 * TIMEOUT;
+    // Only Alice renews the lease.
+    assert!(!Node::with(&[BOB]).is_ready(late, &[]));
+    let mut node = Node::covering(&[ALICE]);
+    node.look(late, late, &[ALICE], true);
+    node.is_far_behind = true;
+    assert!(!node.is_ready(late, &[]));
 }
 
 #[test]
 fn after_a_pause_an_answer_from_before_it_proves_nothing() {
-    let mut readiness = started_with(&[ALICE]);
-    readiness.lapse(at(60_000), [(ALICE, true)].into_iter());
-    readiness.compared(at(60_000), ALICE, at(59_999), true);
-    assert!(!is_ready(&mut readiness, at(60_000) + TIMEOUT, &[]));
+    for lapse in [Lapse::Pause, Lapse::Absence] {
+        let mut node = Node::covering(&[ALICE]);
+        node.look(settled(), settled(), &[ALICE], false);
+        assert!(node.is_ready(settled(), &[]));
+        node.readiness.lapse(at(60_000), slice_before(0), lapse);
+        node.cover(at(60_000), ALICE);
+        node.look(at(59_999), at(60_000), &[ALICE], true);
+        node.readiness.answered(ALICE, at(59_999), Duration::ZERO);
+        assert!(!node.is_ready(at(60_001), &[]));
+        assert!(!node.readiness.has_lease(at(60_001) + LEASE_MAX));
+    }
 }
 
 #[test]
 fn a_word_that_has_aged_while_another_sync_peer_was_waited_for_is_asked_for_again_however_often() {
-    let (mut readiness, mut now) = (started_with(&[ALICE, BOB]), settled());
+    let (mut node, mut now) = (Node::covering(&[ALICE, BOB]), settled());
     for _ in 0..3 {
-        [ALICE, BOB].into_iter().for_each(|link| readiness.compared(now, link, now, false));
-        assert!(!is_ready(&mut readiness, now, &[BOB]));
+        node.look(now, now, &[ALICE, BOB], false);
+        assert!(!node.is_ready(now, &[BOB]));
         now += 2 * ANSWER_LIFE;
-        assert_eq!(readiness.due(now).count(), 0, "while a claim is unmet, no word would be of use");
-        assert!(!is_ready(&mut readiness, now, &[]));
-        assert_eq!(readiness.due(now).count(), 2);
+        assert_eq!(node.readiness.due(now).len(), 0, "while a claim is unmet, no word would be of use");
+        assert!(!node.is_ready(now, &[]));
+        assert_eq!(node.readiness.due(now).len(), 2);
     }
-    [ALICE, BOB].into_iter().for_each(|link| readiness.compared(now, link, now, false));
-    assert!(is_ready(&mut readiness, now, &[]));
+    node.look(now, now, &[ALICE, BOB], false);
+    assert!(node.is_ready(now, &[]));
 }
 
 #[test]
 fn a_slow_sync_peer_has_longer_and_makes_no_other_word_last() {
     for slow_too in [false, true] {
-        let (mut readiness, took) = (started_with(&[ALICE, BOB]), 4 * ANSWER_LIFE);
+        let (mut node, took) = (Node::covering(&[ALICE, BOB]), 4 * ANSWER_LIFE);
         let answered_at = settled() + took;
-        readiness.compared(answered_at, ALICE, if slow_too { settled() } else { answered_at }, false);
-        readiness.compared(answered_at + took, BOB, answered_at, false);
-        assert_eq!(is_ready(&mut readiness, answered_at + took, &[]), slow_too);
+        node.look(if slow_too { settled() } else { answered_at }, answered_at, &[ALICE], false);
+        node.look(answered_at, answered_at + took, &[BOB], false);
+        assert_eq!(node.is_ready(answered_at + took, &[]), slow_too);
+    }
+}
+
+#[test]
+fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
+    let key = NodeKey([7; 32]);
+    for rest in ["192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615", "- claimed 900 1:2:3"] {
+        let line = format!("{key} {rest}");
+        assert_eq!(line.parse::<Debt>().unwrap().to_string(), line);
+    }
+    for rest in ["", "- claimed", "- claimed 900 2:1:3", "- claimed 900 1:2", "- claimed 18446744073709551615 1:2:3"] {
+        assert_eq!(format!("{key} {rest}").parse::<Debt>(), Err(MalformedDebt));
     }
 }

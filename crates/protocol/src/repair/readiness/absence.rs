@@ -1,0 +1,113 @@
+//! The two waits that follow an absence. Neither proves anything.
+//!
+//! 1. **The last look.** What the node missed may be new to its peers too, since a fault can keep it at its origin. So once
+//!    they are covered, all are compared with again, until their answers are fresh at one moment. If something old does
+//!    come, by a pull or by the flood, or is only announced, no answer is fresh until the rest has had time to spread.
+//! 2. **The timeout** ends that, and makes the node fit for use. It is the node's and not its peers', so coming back
+//!    under a new key renews nothing. Only a delivery of what is open does.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::repair::zones::{FLOOD_TIME, LEAD_TIME};
+
+/// As long as a heal may take.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout may fall just as something old is spreading. So the peers are asked once more before it, and what a pull
+/// then brings has this long to finish.
+pub(super) const GRACE: Duration = Duration::from_secs(5);
+/// Less than the repair takes to carry something from a few nodes to most. A slow peer has as long again as it took to
+/// answer, which makes no other's answer older.
+pub(super) const ANSWER_LIFE: Duration = Duration::from_millis(500);
+/// By then the stamps of the absence have left the flood's slices. The peers that were linked first may have been away too,
+/// so those that are being dialled are waited for as long.
+const SETTLING_TIME: Duration = FLOOD_TIME.saturating_add(LEAD_TIME);
+
+pub(super) struct Absence {
+    returned_at: Instant,
+    /// No look counts that began before what a pull brought, or what the flood did, has had time to spread.
+    pulls_quiet_from: Instant,
+    flood_quiet_from: Instant,
+    /// Nor one that began before the peers were covered, if they are.
+    covered_at: Option<Instant>,
+    /// Something that a peer has claimed has yet to come, so no look would be of use.
+    has_claims: bool,
+    times_out_at: Instant,
+    has_timed_out: bool,
+}
+
+/// A comparison of everything.
+#[derive(Clone, Copy, Default)]
+pub(in crate::repair) struct Look {
+    pub began_at: Instant,
+    pub ended_at: Instant,
+    /// The flood's own slices agreed too.
+    pub is_exact: bool,
+}
+
+impl Absence {
+    pub fn new(now: Instant) -> Self {
+        let times_out_at = now + TIMEOUT;
+        Self {
+            returned_at: now,
+            pulls_quiet_from: now,
+            flood_quiet_from: now,
+            covered_at: None,
+            has_claims: false,
+            times_out_at,
+            has_timed_out: false,
+        }
+    }
+
+    /// A pull has brought something from before the node's return.
+    pub fn gained(&mut self, now: Instant) {
+        self.pulls_quiet_from = now + FLOOD_TIME;
+    }
+
+    /// The flood is carrying such a transaction. It may be the first of many that a fault held at their origin. Or a
+    /// client's clock is behind, which can go on for hours.
+    pub fn spreading(&mut self, now: Instant) {
+        self.flood_quiet_from = now + ANSWER_LIFE;
+    }
+
+    /// A peer that is waited for has delivered.
+    pub fn renew(&mut self, now: Instant) {
+        (self.times_out_at, self.has_timed_out) = (now + TIMEOUT, false);
+    }
+
+    pub fn tick(&mut self, now: Instant, is_covered: bool, has_claims: bool) {
+        self.has_claims = has_claims;
+        self.covered_at = self.covered_at.or(Some(now)).filter(|_| is_covered);
+        self.has_timed_out |= now >= self.pulls_quiet_from.clamp(self.times_out_at, self.times_out_at + GRACE);
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.has_timed_out
+    }
+
+    pub fn waits_for_dials(&self, now: Instant) -> bool {
+        now - self.returned_at < SETTLING_TIME
+    }
+
+    pub fn is_fresh(&self, now: Instant, look: Look) -> bool {
+        let is_late_enough = look.is_exact || look.began_at >= self.returned_at + SETTLING_TIME;
+        is_late_enough
+            && self.counts_from().is_some_and(|from| look.began_at >= from)
+            && now - look.ended_at <= ANSWER_LIFE + (look.ended_at - look.began_at)
+    }
+
+    /// Whether it is time to follow this look with another.
+    pub fn wants_look(&self, now: Instant, last: Look) -> bool {
+        let settled_at = self.returned_at + SETTLING_TIME;
+        let is_timing_out = now + 2 * ANSWER_LIFE >= self.times_out_at;
+        match self.counts_from().filter(|&from| now >= from) {
+            Some(from) if last.began_at < from => true,
+            Some(_) if !last.is_exact && last.began_at < settled_at => now >= settled_at,
+            from => (from.is_some() || is_timing_out) && now - last.ended_at >= ANSWER_LIFE / 2,
+        }
+    }
+
+    fn counts_from(&self) -> Option<Instant> {
+        self.covered_at.filter(|_| !self.has_claims).map(|at| at.max(self.pulls_quiet_from).max(self.flood_quiet_from))
+    }
+}

@@ -1,0 +1,153 @@
+//! What peers had shown when they left.
+//!
+//! A debt ends when the node holds as many, or they have expired. It also ends when the same peer is back and has been
+//! covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::str::FromStr;
+use tidewire_transaction::Slice;
+
+use super::Shown;
+use super::absence::TIMEOUT;
+use super::witness::{SHOWN_MAX, Witness};
+use crate::holdings::Holdings;
+use crate::{Address, Instant, NodeKey, Pool, SliceRange};
+
+/// Those of outbound peers are kept first, and then those that were borne out.
+const DEBTS_MAX: usize = 64;
+
+/// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
+///
+/// As text it is one line: the peer's key, its address or `-`, `delivered` or `claimed`, the slice at which the stamps
+/// that it may hold end, and for each range of slices `start:end:count`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Debt {
+    pub(super) key: NodeKey,
+    /// If it was an outbound peer.
+    pub(super) dialled: Option<Address>,
+    /// Some of it had begun to come.
+    pub(super) is_borne_out: bool,
+    pub(super) end: Slice,
+    pub(super) shown: Shown,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Debts {
+    list: Vec<Debt>,
+    /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
+    inbound_unheard_until: Instant,
+    outbound_unheard_until: Instant,
+}
+
+impl Debt {
+    /// A wiped node has a new key.
+    fn is_of(&self, witness: &Witness) -> bool {
+        self.key == witness.key || self.dialled.is_some() && self.dialled == witness.dialled
+    }
+}
+
+impl Debts {
+    pub fn new(list: Vec<Debt>) -> Self {
+        let mut debts = Self::default();
+        list.into_iter().for_each(|debt| debts.add(debt));
+        debts
+    }
+
+    pub fn add(&mut self, debt: Debt) {
+        self.list.push(debt);
+        self.list.sort_by_key(|debt| Reverse((debt.dialled.is_some(), debt.is_borne_out)));
+        self.list.truncate(DEBTS_MAX);
+    }
+
+    pub fn add_unheard(&mut self, now: Instant, is_outbound: bool) {
+        *if is_outbound { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } = now + TIMEOUT;
+    }
+
+    /// Ends those that are met. `covered` are the peers that hold nothing more than the node.
+    pub fn settle<'a>(
+        &mut self,
+        holdings: &mut Holdings<impl Pool>,
+        covered: impl Iterator<Item = &'a Witness>,
+        is_vouched: bool,
+    ) {
+        for witness in covered {
+            let keys: Vec<_> = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.key).collect();
+            self.list.retain(|debt| !keys.contains(&debt.key));
+        }
+        let alive_from = holdings.span().start;
+        // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
+        let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
+            range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
+        };
+        self.list.retain_mut(|debt| {
+            while debt.shown.pop_if(&mut is_met).is_some() {}
+            !debt.shown.is_empty() && debt.end > alive_from
+        });
+    }
+
+    /// Whether any, but those of one peer, keeps the node from being whole. Anyone may dial in and claim.
+    pub fn binds(&self, now: Instant, is_vouched: bool, except: Option<NodeKey>) -> bool {
+        let binds = |debt: &Debt| Some(debt.key) != except && (debt.dialled.is_some() || !is_vouched);
+        now < self.outbound_unheard_until
+            || now < self.inbound_unheard_until && !is_vouched
+            || self.list.iter().any(binds)
+    }
+
+    /// Whether no peer of any kind is missed.
+    pub fn is_empty(&self, now: Instant) -> bool {
+        !self.binds(now, false, None)
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.list.is_empty()
+    }
+
+    pub fn is_any_borne_out(&self) -> bool {
+        self.list.iter().any(|debt| debt.is_borne_out)
+    }
+
+    pub fn is_debtor(&self, witness: &Witness) -> bool {
+        self.list.iter().any(|debt| debt.is_of(witness))
+    }
+
+    pub fn into_list(self) -> Vec<Debt> {
+        self.list
+    }
+}
+
+/// A line that is no [`Debt`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("a debt is written like KEY 192.0.2.1:7400 delivered 900 100:116:25")]
+pub struct MalformedDebt;
+
+impl fmt::Display for Debt {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let dialled = self.dialled.as_ref().map_or("-".into(), Address::to_string);
+        let kind = if self.is_borne_out { "delivered" } else { "claimed" };
+        write!(out, "{} {dialled} {kind} {}", self.key, self.end.0)?;
+        self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))
+    }
+}
+
+impl FromStr for Debt {
+    type Err = MalformedDebt;
+
+    fn from_str(line: &str) -> Result<Self, MalformedDebt> {
+        let slice = |word: &str| word.parse().ok().map(Slice).filter(|&slice| slice <= SliceRange::END_MAX);
+        let range = |word: &str| {
+            let mut numbers = word.splitn(3, ':');
+            let range = SliceRange { start: slice(numbers.next()?)?, end: slice(numbers.next()?)? };
+            Some((range, numbers.next()?.parse().ok()?)).filter(|_| range.width() > 0)
+        };
+        let mut words = line.split_whitespace();
+        let mut read = || {
+            let (key, address) = (words.next()?.parse().ok()?, words.next()?);
+            let dialled = if address == "-" { None } else { Some(address.parse().ok()?) };
+            let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
+            let shown = words.by_ref().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
+            Some(Self { key, dialled, is_borne_out, end, shown })
+        };
+        read().ok_or(MalformedDebt)
+    }
+}

@@ -1,0 +1,90 @@
+//! Whether one peer's word shows that the node is behind, however small the backlog and however slow the peer.
+//!
+//! Words are free, so what follows depends on whose they are:
+//!
+//! - If most outbound peers have shown something that is *overdue*, the node's proof lapses.
+//! - If one has, and *bears that out* by delivering, the node denies nothing meanwhile, and stays fit for use. An inbound
+//!   peer has to deliver a large backlog for that, unless there is no outbound one, or it has doubled the node's history.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::Shown;
+use super::absence::TIMEOUT;
+use crate::holdings::Holdings;
+use crate::repair::cover::touches;
+use crate::repair::zones::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
+use crate::{Instant, Pool, SliceRange};
+
+/// What a peer shows has had the flood's time already, and its claim may have to wait for what is in flight.
+const OVERDUE: Duration = FLIGHT_TIME.saturating_add(Duration::from_secs(1));
+/// Of a peer's word, and of a delivery. It is longer than a dead link lasts, so such a peer leaves a debt.
+const LIFE: Duration = TIMEOUT;
+const SHOWN_MAX: usize = 512;
+/// What is pulled from so far before the end of the flood's slices is not just one of its usual misses.
+const OLD_FROM: Duration = LEAD_TIME.saturating_add(FLOOD_TIME).saturating_add(OVERDUE);
+
+#[derive(Default)]
+pub(super) struct Lag {
+    /// When it showed how many in which range, oldest first. The first has not come.
+    shown: VecDeque<(Instant, SliceRange, u64)>,
+    /// Something was forgotten that had not come, and is given until then to be shown again.
+    overdue_until: Instant,
+    delivering_until: Instant,
+}
+
+impl Lag {
+    pub fn shown(&mut self, now: Instant, shown: &Shown) {
+        let room = SHOWN_MAX - self.shown.len();
+        self.shown.extend(shown.iter().take(room).map(|&(range, count)| (now, range, count)));
+    }
+
+    /// The flood has just brought the peer something in these slices, which are in order. That may be all that a wider
+    /// range showed.
+    pub fn in_flight(&mut self, slices: &[SliceRange]) {
+        self.shown.retain(|&(_, range, _)| range.width() == 1 || !touches(slices, range));
+    }
+
+    /// The flood's slices end at `present`.
+    pub fn delivered(&mut self, now: Instant, slice: Slice, present: Slice) {
+        if slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS {
+            self.delivering_until = now + LIFE;
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
+        while let Some(&(shown_at, range, count)) = self.shown.front() {
+            // Once part of a range has expired, its count tells nothing.
+            if range.start < holdings.span().start || holdings.count(range) >= count {
+                self.overdue_until = if self.shown.len() == 1 { now } else { self.overdue_until };
+            } else if now - shown_at > LIFE {
+                self.overdue_until = now + 2 * OVERDUE;
+            } else {
+                break;
+            }
+            self.shown.pop_front();
+        }
+    }
+
+    /// The node has been seen to hold all that the peer does.
+    pub fn forget_shown(&mut self) {
+        (self.shown, self.overdue_until) = Default::default();
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now < self.overdue_until || self.shown.front().is_some_and(|&(shown_at, ..)| now - shown_at >= OVERDUE)
+    }
+
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        now < self.delivering_until
+    }
+
+    pub fn is_borne_out(&self, now: Instant) -> bool {
+        self.is_delivering(now) && self.is_overdue(now)
+    }
+
+    pub fn outstanding(&self) -> Shown {
+        self.shown.iter().map(|&(_, range, count)| (range, count)).collect()
+    }
+}
