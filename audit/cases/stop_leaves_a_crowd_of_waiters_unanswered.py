@@ -21,7 +21,7 @@ def is_told(client):
         return False
 
 
-need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] >= 20_096, "the limit on open files is too low")
+need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] >= COUNT + 4096, "the limit on open files is too low")
 node, clients = Node("node").start(), []
 for _ in range(COUNT):
     clients.append(node.connect())
