@@ -90,8 +90,9 @@ fn connections_leave_files_for_links_and_the_pool() {
 #[test]
 fn strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer() {
     let limiter = Limiter::default();
-    let mut connections: Vec<_> = (0..CONNECTIONS_MAX).map(|_| connect(&limiter)).collect();
+    let mut connections = vec![connect(&limiter)];
     connections[0].0.note_request(false);
+    connections.extend((1..CONNECTIONS_MAX).map(|_| connect(&limiter)));
     connections[1..CONNECTIONS_MAX - 1].iter().for_each(|(stranger, _)| stranger.note_request(true));
     connections.extend([connect(&limiter), connect(&limiter)]);
     assert_eq!(hung_up_on(connections), [1, 2]);

@@ -73,6 +73,17 @@ fn so_does_one_that_sent_so_much_that_its_close_cannot_arrive() {
 }
 
 #[test]
+fn a_waiter_that_closes_its_side_loses_its_seat_before_its_wait_is_ended() {
+    let (node, awaited) = (TestNode::start(|_| {}), payment(100));
+    let waiter = node.begin("GET", &format!("/v1/transactions/{}?wait=5m", awaited.id()), 0);
+    eventually("it waits", || node.metric("tidewire_api_waiters") == 1);
+    waiter.shutdown(Shutdown::Write).unwrap();
+    eventually("its seat is free", || node.metric("tidewire_api_waiters") == 0);
+    node.accept(&awaited);
+    assert_eq!(answer(waiter).unwrap().0, 200);
+}
+
+#[test]
 fn a_client_that_has_closed_its_side_is_answered() {
     let (node, awaited) = (TestNode::start(|_| {}), payment(100));
     let half_closed = |method, path: &str, body: &[u8]| {
