@@ -11,3 +11,4 @@
 - **Test:** `extremes` in the node's tests, `a_node_runs_with_the_most_that_its_settings_and_files_can_say`,
   `an_extreme_value_of_any_setting_is_taken_or_refused`, the fuzz target `text`, and extreme values in `.ci/api/hooks.py`.
 - **Cost:** settings beyond those limits are refused.
+- **Attacked:** 3,000 durations made of extreme terms, and 23 sets of extreme or wrong flags. Nothing aborted.

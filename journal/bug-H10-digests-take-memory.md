@@ -8,3 +8,6 @@
   slice is in memory at a time, and a short digest does not wait for the whole of a long one. The same 300 now add 14 MB.
 - **Test:** `many_digests_of_crowded_slices_are_right_and_take_little_memory`.
 - **Cost:** digests share one thread where they had four: those 300, of 200,000 transactions each, take 8.5 s together.
+- **Attacked:** 300 each of pages and listings after another node's cursor, from a time, and streams, on a slice of 200,000.
+  Memory rose by 8 MB at most. A short digest waited 7 s behind 300 of that slice, since one slice is one step; submissions did
+  not wait.

@@ -9,3 +9,5 @@
 - **Test:** `uploads_that_do_not_fit_together_are_all_answered_and_some_get_in`, and the limiter's own tests.
 - **Cost:** a client that is let in can hold the memory more cheaply against large uploads, by keeping to that pace. It
   cannot keep out one with less to send than it has left.
+- **Attacked:** an upload whose connection ends early, as a proxy's may, was told `invalid`, which is final. It is now told
+  `busy`: `an_upload_that_is_cut_short_may_be_sent_again`.

@@ -11,3 +11,5 @@
   `the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone`.
 - **Cost:** a client that has gone can keep an ordinary seat, and a read going, for 15 s. One that only closed its side
   cannot wait longer than that. 15,000 waiters take 285 MB, where they took 234.
+- **Attacked:** the tests passed even if the seat was kept, since the wait ends after 15 s anyway.
+  `a_waiter_that_closes_its_side_loses_its_seat_before_its_wait_is_ended` does not.

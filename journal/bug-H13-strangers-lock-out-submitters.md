@@ -13,3 +13,7 @@
   `connections_leave_files_for_links_and_the_pool`,
   `strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer`.
 - **Cost:** 384 connections under a limit of 1,024 files. A request on a kept connection takes one more turn.
+- **Attacked:** 1,800 strangers with slow heads, `/readyz`, `/openapi.json`, preflights, endless chunks and new connections kept
+  a submitter under 0.5 s. With blank lines it was up to 1.8 s, since hyper parses them all again at each. A stranger is now
+  closed after eight such reads, and it is 0.6 s: `strangers_cannot_have_blank_lines_parsed_over_and_over`. The test of who is
+  ousted passed without that part of the fix, and now fails without it.

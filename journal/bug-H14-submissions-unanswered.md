@@ -13,3 +13,7 @@
   its 5 s.
 - **Failed attempts:** giving up once no connection had ended for half a second left 2,130 of 15,000 waiters unanswered,
   since none ends before all have had a turn. Any answer now counts as progress.
+- **Attacked:** twelve stops under 60 clients that pipelined, waited for receipts or closed their side, four beside a frozen
+  peer. All that was held had been answered `accepted`, and nothing else.
+  `audit/cases/stop_leaves_a_crowd_of_waiters_unanswered.py` now tests the 15,000 waiters: under half are answered if only
+  connections that end count as progress.

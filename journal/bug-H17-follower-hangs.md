@@ -12,3 +12,5 @@
   `a_follower_leaves_a_proxy_that_holds_every_stream_back`, and `tidewire: cancelling.rs`. Behind the balancer, the payment
   now comes after 27 s.
 - **Cost:** None.
+- **Attacked:** `watch` through a balancer that cut and refused connections at random gave each of 28,400 once. The bridge had
+  the same hang: see [H18](bug-H18-bridge-half-open.md). The tests of silence fail without the fix.

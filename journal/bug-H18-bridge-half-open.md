@@ -10,3 +10,5 @@
   dropped, the bridge had dialled again 11 s after its last payment.
   `what_a_node_accepts_while_it_is_not_ready_crosses_and_the_rest_follows_once_it_is`.
 - **Cost:** A probe every 10 s on a quiet link.
+- **Attacked:** the bridge also waited for good for a Tidewire node that had frozen, though its balancer had moved on. Each
+  request now has 30 s, and a batch 90 s: `audit/cases/bridge_hangs_on_a_frozen_node.py`.

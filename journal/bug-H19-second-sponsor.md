@@ -10,3 +10,5 @@
 - **Test:** `what_is_overheard_gets_no_endorsement_from_the_payers_other_sponsor`.
 - **Cost:** The example's wallets and sponsors must be upgraded together. One more request and one more signature for each
   payment.
+- **Attacked:** by reading what the request's signature covers, and by taking out the check of the sponsor's key, which fails
+  its test.

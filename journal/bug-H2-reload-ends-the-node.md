@@ -7,3 +7,4 @@
   a list in the file may not hold a comma, so that the complaint names its line.
 - **Test:** `a_reload_of_bad_settings_leaves_the_node_running`.
 - **Cost:** none.
+- **Attacked:** SIGHUP and a stop under each set of extreme flags that starts. No node ended early.

@@ -8,3 +8,5 @@
   off. Those of a token that stays go on.
 - **Test:** `what_a_token_has_opened_ends_when_it_is_replaced`.
 - **Cost:** none.
+- **Attacked:** by reading, and by taking the fix out, which fails its test. An upload that has begun under the old token may
+  still end, within its minute.

@@ -16,3 +16,4 @@
 - **Failed attempts:** Two were thought through, and not built. A client that refuses a node on its own machine until peers
   confirm the clock could use no network of one, and no node that is cut off. A node that kept the payment could not pass it
   on, since its stamp has expired for every peer, and cannot stamp it anew, since that is another transaction.
+- **Attacked:** by reading alone. The two histories do give the node and its client the same inputs.

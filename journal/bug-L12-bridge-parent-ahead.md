@@ -10,3 +10,7 @@
   cannot. So an attacker who is first to wrap an honest payment holds up nothing either.
 - **Test:** `the_children_of_a_parent_that_is_stamped_far_ahead_cross_and_hold_nothing_up`.
 - **Cost:** Such a parent becomes two transactions, which a ledger counts once.
+- **Attacked:** the mirror image worked. An attacker who was first to wrap a payment with a stamp about to expire kept bridges
+  from wrapping it, so it could expire before it had spread. An envelope now counts only if it is held for as long as its
+  payment may cross: `a_payment_is_wrapped_anew_if_its_only_envelope_is_about_to_expire`. An attacker can still halve the time
+  for which a prompt payment is held, and shorten it further for a late one.

@@ -8,3 +8,4 @@
   once it has a place in the channel, so each is answered.
 - **Test:** `a_submission_that_fails_at_once_is_never_taken_for_done`. Of 5,000 runs on one core, all now exit with 3.
 - **Cost:** None.
+- **Attacked:** by reading the channel's rule, and with its test under load. No way to exit with 0 was found.

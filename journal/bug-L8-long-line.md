@@ -7,3 +7,6 @@
   on after a bad line.
 - **Test:** `a_line_that_is_too_long_costs_only_itself`.
 - **Cost:** None.
+- **Attacked:** lines of twelve lengths and endings around the limit were all answered. But with `--whole`, one stale
+  transaction still ended the input without a word: 66 answers to 1,000 lines. A line that fails for its own stamp or parents
+  now costs only itself, and giving up names the last line: `a_transaction_that_no_node_takes_costs_only_itself`.

@@ -7,3 +7,5 @@
   is written. The kernel so resets it after a kill too.
 - **Test:** `over_http_1_0_a_listing_that_is_broken_off_ends_in_a_reset`.
 - **Cost:** none.
+- **Attacked:** a kill and a stop in the middle of a listing, with and without keep-alive and a closed side. All eight ended in
+  a reset, and the four whole ones cleanly. The test fails without the fix.

@@ -10,3 +10,5 @@
   `only_a_nodes_404_about_the_transaction_means_that_it_is_not_held`. An older test took `{}` under 404 for "not held", and
   now sends a node's answer.
 - **Cost:** One more round at the end of a wait. A wrong path is tried for the whole patience.
+- **Attacked:** 20 arrivals at moments across a wait, beside a frozen, a dead and an old node, were all found. Old and new
+  clients and nodes agree on "not held". The tests fail without the fix.

@@ -8,3 +8,5 @@
   `Unconfirmed`. `examples/wallet.py` had the same flaw.
 - **Test:** `a_payment_is_not_invalid_because_its_second_envelope_is`.
 - **Cost:** None.
+- **Attacked:** by reading for other ways to `invalid`, which found [an upload that is cut short](bug-H11-uploads-livelock.md).
+  The test fails without the fix.

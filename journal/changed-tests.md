@@ -265,3 +265,19 @@ By a reviewer who wrote none of it.
 |---|---|
 | `20b01d8`: `a_node_dials_itself_only_once` became two tests | The old one required [N8](bug-N8-seed-that-led-to-itself.md) itself: that a node with no other link never tries its seed again. The same assertion now holds for 1,000 s, not 60, of a node that has all its links. The other test bounds the dials, and adds that none becomes a link. Sound |
 | `20b01d8`: `Network::balance` | It only adds |
+
+## Correctness: the API, the client, the bridge, and the cases with real processes
+
+By a reviewer who wrote none of it. The new tests of connections, digests, settings, pipes, followers and the bridge passed 16 to 105 times each, all at once on four cores beside ten busy loops.
+
+| Change | As strict? |
+|---|---|
+| The limiter's tests moved to a file of their own, and one has `CONNECTIONS_MAX / 8` for `Reading.reservations_max()` | Yes. It is the same 256, and no other line changed |
+| `refusals_are_explained…` sends a node's 404, where it sent `{}` | Yes. That `{}` meant "not held" was W18, and a new test demands the opposite |
+| The sponsor's tests wrap each draft in a request | Yes. No assertion changed |
+| `strangers_oust_each_other…` connects its quiet client first, and `giving_up_does_not_wait…` also reads the message | Stricter. The first passed even if known clients were not spared. These two are the reviewer's own |
+| `audit/cases/`: the first reproducers, moved under one harness | Compared line by line. Sizes, counts, rates, sleeps, deadlines and verdicts are the same, but for the next three rows. Options that changed a size are gone, and their defaults stay |
+| The harness gave every answer 60 s, where 41 reproducers had 10, 15, 30 or 120 s | It was eased for most of those. Each that asks a node anything has its own limit again |
+| `ok_for_dropped_batch_member`, `relayed_true_for_what_no_peer_received` and `thin_uplink_real_tcp` could pass if a batch got no answer | It was eased, and they fail again |
+| A node has 30 s to start and a batch 20 s to be accepted, where it was 20 or 30 s for each. `thin_uplink_never_busy` connects anew for each batch. An exception ends in status 2, and not 1 | The first two are set-up, which no verdict rests on, and the connection does not cross the thin line. Status 2 fails a run too |
+| `old_folder_has_stale_digests`, with a folder of `b743d6d` | It fails on `4d7d72a`, and passes now |
