@@ -7,6 +7,8 @@
   While some of what is new from a peer can be admitted, all of that is taken in spite of the limit, so payments that do not descend from the backlog do not wait for it.
 - **Test.** `chains::new_payments_that_descend_from_the_backlog_do_not_keep_it_from_being_pulled`, which heals in 23 s, of which the line needs 20; `new_payments_that_do_not_descend_from_the_backlog_do_not_wait_for_it`; `wallets-partition.toml`.
   Real nodes on that line heal in 23 s too, and it is full from the first second.
+  `wallets-partition.toml` healed in 13 to 18 s in 11 simulations of 16 or 36 nodes, and in 12.9 and 24.8 s on 6 and 10 real ones. One more run of those ten was void for overload:
+  it healed in 20.2 s, but 22% of its answers were `busy`, and the cause was not found.
 - **Cost.** Up to 65,536 IDs of dropped orphans. New payments that descend from a backlog arrive when it does, and some are fetched twice.
   In a simulation of 14 nodes on lines of 100 Mbit/s, letting the others pass took the heal from 18.2 to 23.0 s, and the bytes for each gained from 1.11 to 1.27.
 - **Failed attempts.** Giving up on what is new after 1 MiB of orphans in a row, and not 4: one burst from wallets then held the rest up for 15 s. Asking a peer over its share for nothing new: with half the load in wallets, unrelated payments took 11.0 s at p99 during the heal, and now take 1.7 s. Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.
