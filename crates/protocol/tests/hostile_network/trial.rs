@@ -14,6 +14,7 @@ use crate::pool::FaultyPool;
 use crate::world::{HOT_STAMPS, Node, World, address, key};
 
 const STEP: Duration = Duration::from_millis(10);
+const HAND_OVER_TIMEOUT_MS: u64 = 4000;
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 const LOOKS_MAX: u32 = 40;
 
@@ -71,7 +72,7 @@ impl World {
             slice.iter().filter(|_| self.chance(share)).for_each(|it| _ = pool.insert(it, 0));
         }
         let relay = Relay::new(config.clone(), key(node), self.random.random(), pool, self.clocks(0));
-        self.nodes.push(Node { relay, config, clock_error_ms: 0 });
+        self.nodes.push(Node { relay, config, clock_error_ms: 0, exits_at_ms: None });
     }
 
     /// The chances are in a thousand.
@@ -91,6 +92,11 @@ impl World {
         if self.chance(of_misfortune) {
             self.misfortune(node);
         }
+        match self.nodes[node].exits_at_ms {
+            Some(at_ms) if at_ms <= self.now_ms() => self.restart(node),
+            Some(_) => _ = self.nodes[node].relay.hand_over(),
+            None => {}
+        }
     }
 
     /// Something that an operator, a disk or a clock does to an honest node.
@@ -98,7 +104,7 @@ impl World {
         match self.random.random_range(0..13) {
             0 => self.pool(node).fails_every = self.pick([None, None, Some(1), Some(3), Some(50)]),
             1 => self.pool(node).memory.room = if self.chance(300) { Room::Full } else { Room::Plenty },
-            2 => _ = self.nodes[node].relay.hand_over(),
+            2 => self.nodes[node].exits_at_ms = Some(self.now_ms() + HAND_OVER_TIMEOUT_MS),
             3 => {
                 let other = self.random.random_range(0..self.nodes.len());
                 let pin =
@@ -123,11 +129,14 @@ impl World {
         }
     }
 
-    /// Undoes each misfortune that would last, but for a stop that never ends.
+    /// Undoes each misfortune that would last.
     fn mend(&mut self, node: usize) {
         self.nodes[node].clock_error_ms = 0;
         self.pool(node).fails_every = None;
         self.pool(node).memory.room = Room::Plenty;
+        if self.nodes[node].exits_at_ms.is_some() {
+            self.restart(node);
+        }
         self.handle(node, Input::Policy(Box::default()));
         self.give_seeds(node);
     }
