@@ -1,7 +1,7 @@
 //! A pool in memory whose reads may fail, and which is as quick as a real one to summarise a stuffed slice.
 
 use std::collections::BTreeMap;
-use tidewire_protocol::{MemoryPool, Pool, Refutation, Room, Unreadable};
+use tidewire_protocol::{Debt, MemoryPool, Pool, Refutation, Room, Unreadable};
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 #[derive(Default)]
@@ -100,6 +100,14 @@ impl Pool for FaultyPool {
 
     fn poll_sync(&mut self) -> bool {
         self.read().is_ok()
+    }
+
+    fn record_debts(&mut self, debts: Vec<Debt>) {
+        self.memory.record_debts(debts);
+    }
+
+    fn recorded_debts(&self) -> Vec<Debt> {
+        self.memory.recorded_debts()
     }
 
     fn room(&self) -> Room {
