@@ -162,3 +162,31 @@ fn an_orphan_is_admitted_when_the_pool_gets_its_parent_back_by_itself() {
     network.run_for(seconds(1));
     network.assert_everywhere(&[parent, child]);
 }
+
+#[test]
+fn so_are_orphans_of_which_only_stubs_were_left() {
+    let mut network = Network::line(2);
+    let [parent, _] = announce_only_the_child(&mut network);
+    // Bob keeps no body that is filed under this one.
+    network.intercept(ALICE, never_announce);
+    let other = network.transaction();
+    network.accept(ALICE, &other);
+    let withheld = [parent.clone(), other.clone()];
+    network.intercept(ALICE, move |_, mut message| {
+        if let Message::Bodies { transactions, .. } = &mut message {
+            transactions.retain(|transaction| !withheld.contains(transaction));
+        }
+        Some(message)
+    });
+    for _ in 0..400 {
+        let child = Transaction::new(network.now_ms(), &[*parent.id()], &[0; 30_000]).unwrap();
+        network.submit(ALICE, &child);
+        network.run_for(milliseconds(2));
+    }
+    let child = Transaction::new(network.now_ms(), &[*other.id()], &[0; 30_000]).unwrap();
+    network.accept(ALICE, &child);
+    network.run_for(seconds(20));
+    network.salvage(BOB, &other);
+    network.run_for(seconds(15));
+    assert!(network.holds(BOB, &child));
+}

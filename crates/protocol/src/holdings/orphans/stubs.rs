@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use tidewire_transaction::TransactionId;
 
-use crate::holdings::waiting::filed_under;
+use crate::holdings::waiting::{filed_under, parents_in};
 use crate::{Instant, LinkId, SliceRange};
 
 #[derive(Default)]
@@ -39,6 +39,10 @@ impl Stubs {
 
     pub fn children_of(&self, parent: &TransactionId) -> impl Iterator<Item = TransactionId> {
         filed_under(&self.awaited, *parent)
+    }
+
+    pub fn awaited_in(&self, range: SliceRange) -> impl Iterator<Item = TransactionId> {
+        parents_in(&self.awaited, range)
     }
 
     pub fn oldest_awaited(&self) -> Option<TransactionId> {
