@@ -6,3 +6,4 @@
 - **Fix:** The store opens without the run's files, takes nothing, and has its writer make them when it can. A file that cannot be filled is removed. `time` is overwritten in place if it cannot be replaced.
 - **Test:** `store: room.rs`, the last test; `node: small_file.rs`, `time_file.rs`.
 - **Cost:** None. Until the run has its files, the newest segment is not deleted, and the run's cursors may start from the beginning at the next. A new, empty folder still needs room to start.
+- **Attacked:** A full disk still stopped a start if a sector was bad too; see [L1](bug-L1-read-outage.md).

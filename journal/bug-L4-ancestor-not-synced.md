@@ -6,3 +6,4 @@
 - **Fix:** A child waits until the last promoted parent is synced, and asks for that sync.
 - **Test:** `node: confirming.rs`.
 - **Cost:** Up to one more sync and 50 ms for a child, after damage.
+- **Attacked:** Its test fails if a child does not wait for the sync. A salvaged parent is promoted like one from a peer, and so is covered.

@@ -6,3 +6,4 @@
 - **Fix:** A stream that starts anew refuses that skip, filters are joined only if the mark survives, and the watcher sends all followers of keys to search for themselves when something comes back.
 - **Test:** `node: waiting.rs`, the three tests of a wrong clock.
 - **Cost:** None.
+- **Attacked:** The refusal of the skip could be taken out with no test of a wrong clock failing. `a_stream_that_starts_anew_for_what_was_hidden_is_not_skipped_past_it` now does.

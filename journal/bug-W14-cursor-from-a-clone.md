@@ -7,3 +7,4 @@
 - **Test:** `store: vanishing.rs`, the two tests of a clone.
 - **Cost:** After a restore from a copy, more cursors start from the beginning.
 - **Failed attempts:** Giving every cursor the tag of its run made a restored copy repeat what it need not, which `power.rs` forbids.
+- **Attacked:** A cursor still skipped at the clone if the original had lost a record later in the run that was cloned. Each finding of damage now moves the tag on (`a_cursor_that_passed_damage_in_the_run_that_was_cloned_skips_nothing_at_the_clone`). That costs an empty file each time, and repeats after a crash that comes before the file is made.

@@ -6,3 +6,4 @@
 - **Fix:** Each segment's latest time, and whether its times are in order, are kept in its `.count` file. The search takes the first segment that is late enough, and bisects only one that is in order. The document and the test now demand that.
 - **Test:** `store: seek.rs`.
 - **Cost:** 13 bytes in each `.count` file, which earlier releases ignore. In a folder of 0.1.0, the first search of each run reads the old segments through, until they have expired.
+- **Attacked:** No test failed if a segment with falling times was bisected, since all were too small. `a_large_segment_whose_times_fall_is_not_bisected` now does.

@@ -6,3 +6,4 @@
 - **Fix:** A file that has been struck from the roll goes into [quarantine](../docs/store.md#quarantine), also under a running node, and what the pool lacks of it is appended anew.
 - **Test:** `store: quarantine.rs`, and the files that return in `faults.rs`.
 - **Cost:** The file is copied once.
+- **Attacked:** 2,000 more seeds with files that return found nothing. Such a file now leaves its slices in doubt until it has been read.

@@ -6,3 +6,4 @@
 - **Fix:** It reads all segments before it changes any count.
 - **Test:** `store: a_start_that_fails_does_not_clear_away_the_evidence_of_a_loss`.
 - **Cost:** None.
+- **Attacked:** 2,000 more seeds found nothing.

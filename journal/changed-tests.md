@@ -281,3 +281,14 @@ By a reviewer who wrote none of it. The new tests of connections, digests, setti
 | `ok_for_dropped_batch_member`, `relayed_true_for_what_no_peer_received` and `thin_uplink_real_tcp` could pass if a batch got no answer | It was eased, and they fail again |
 | A node has 30 s to start and a batch 20 s to be accepted, where it was 20 or 30 s for each. `thin_uplink_never_busy` connects anew for each batch. An exception ends in status 2, and not 1 | The first two are set-up, which no verdict rests on, and the connection does not cross the thin line. Status 2 fails a run too |
 | `old_folder_has_stale_digests`, with a folder of `b743d6d` | It fails on `4d7d72a`, and passes now |
+## Correctness: the store
+
+By a reviewer who wrote none of it, but for the last two rows.
+
+| Change | As strict? |
+|---|---|
+| `seek.rs`: the test of a clock that was set back | Stricter. The same times and steps, but the exact start in place of any that ends rightly, also after a restart and without the saved times |
+| `faults.rs`: a second search, with outages | The first draws the same steps from the same seeds. Each new excuse needs a segment that an outage has met, which it never has. A copy that is offered again still starts as unacknowledged there |
+| `simulated.rs` | It only adds faults and `link` |
+| `faults.rs`: `ask` also demands that what could not be read is in doubt | It only adds, and draws nothing |
+| The node's `OldReadsFail` spares `format`, `synced` and `roll` | They are read only at a start, and no earlier test started under it |

@@ -24,6 +24,8 @@ pub enum StartError {
     Record(PathBuf, #[source] io::Error),
     #[error("the pool holds {0}, which is invalid under these settings ({1}); let it expire, or start afresh")]
     Unfit(TransactionId, String),
+    #[error("part of the pool in {0} cannot be read, and so cannot be checked; try again later, or start afresh")]
+    Unread(PathBuf),
     #[error("the network and its validity rule together are called {0:?}")]
     RuleName(String, #[source] MalformedNetworkName),
     #[error("cannot use the key file {0}")]

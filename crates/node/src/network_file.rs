@@ -43,7 +43,7 @@ pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> 
 /// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
 pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
     let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
-    if !changes.0.is_empty() && store.reader().stats().transactions > 0 {
+    if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
     }
     match record(config) {
@@ -72,6 +72,9 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
                 check_parents(store, &transaction, floor).map_err(unfit)?;
             }
         }
+    }
+    if store.has_unread_files() {
+        return Err(StartError::Unread(config.data_dir.clone()));
     }
     record(config).map_err(|error| StartError::Record(path(config), error))?;
     let kept = store.reader().stats().transactions;

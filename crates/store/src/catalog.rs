@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::ancestry::Ancestry;
+use crate::doubt::Reach;
 use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
@@ -292,6 +293,14 @@ impl Catalog {
     pub fn holders(&self, slice: Slice) -> (Vec<Arc<Segment>>, u64) {
         let Some(contents) = self.kept(slice) else { return (Vec::new(), 0) };
         (contents.shares.iter().map(|(number, _)| self.segments[number].segment.clone()).collect(), contents.count())
+    }
+
+    pub fn reach_of(&self, segment: u64) -> Reach {
+        let reached = self
+            .slices
+            .range(self.kept_from..)
+            .filter(|(_, it)| it.shares.iter().any(|(number, _)| *number == segment));
+        reached.map(|(&slice, _)| (slice, self.summary(slice))).collect()
     }
 
     /// The segments that may hold a transaction, newest first, since that is where a parent most likely is.

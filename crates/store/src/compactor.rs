@@ -11,6 +11,7 @@ use tidewire_transaction::Slice;
 
 use crate::ancestry_check::AncestryCheck;
 use crate::catalog::{Catalog, Filed};
+use crate::doubt::Reach;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
@@ -152,12 +153,12 @@ impl Compactor {
         let mut quarantine = self.quarantine.lock().expect(POISONED);
         quarantine.retry();
         // If this fails, the next check will do it.
-        let _ = quarantine.list(&folder, &self.shared);
+        let _ = quarantine.list(&folder, &self.shared, None);
     }
 
     /// Takes in the files that the folder has in quarantine.
-    pub fn list_quarantine(&self, folder: &Folder) -> std::io::Result<()> {
-        self.quarantine.lock().expect(POISONED).list(folder, &self.shared)
+    pub fn list_quarantine(&self, folder: &Folder, known: Option<(String, Reach)>) -> std::io::Result<()> {
+        self.quarantine.lock().expect(POISONED).list(folder, &self.shared, known)
     }
 
     /// Finds more for the owner to salvage. Returns whether there will be more to do once it has.
@@ -199,15 +200,26 @@ impl Compactor {
         while !self.shared.is_closing() {
             self.shared.tail().failure().map_or(Ok(()), |error| Err(Stall { segment: 0, error }))?;
             self.retry_failed_reads();
+            let damage_found = self.shared.catalog().stats().damage_found;
+            folder.record_later_tags(&self.shared.runs, damage_found);
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 Job::Seal => self.seal(&folder, &segment),
-                Job::Rewrite => self.rewrite(&folder, &segment, bad_sectors.may_give_up_in(&segment)),
+                Job::Rewrite => {
+                    let may_give_up = bad_sectors.may_give_up_in(&segment) && self.has_room_for_two(&segment);
+                    self.rewrite(&folder, &segment, may_give_up)
+                }
             };
             outcome.map_err(|error| Stall { segment: segment.number(), error: self.shared.note_failure(error) })?;
         }
         Ok(())
+    }
+
+    /// Whether the pool can hold a segment's copy as well as its original. If not, it takes nothing until expiry makes room.
+    fn has_room_for_two(&self, segment: &Segment) -> bool {
+        let catalog = self.shared.catalog();
+        catalog.size() + catalog.usage(segment.number()).size <= self.shared.config.max_size
     }
 
     /// A segment is rewritten only if its read fails again, so a disk that was away for a moment costs no copying.
@@ -273,8 +285,9 @@ impl Compactor {
             folder.sync().map_err(DiskError::failed)?;
             if !unreadable.is_empty() {
                 tracing::error!(segment = segment.number(), "sectors cannot be read; keeping their file in quarantine");
-                folder.quarantine(segment.number())?;
-                self.list_quarantine(folder).map_err(DiskError::stalled)?;
+                let reach = self.shared.catalog().reach_of(segment.number());
+                let name = folder.quarantine(segment.number())?;
+                self.list_quarantine(folder, Some((name, reach))).map_err(DiskError::stalled)?;
             }
             folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
             Ok((table, listings, rows.times()))

@@ -15,6 +15,8 @@ pub enum Flaw {
     Duplicates(u64),
     /// Its index is damaged or unfinished.
     Index,
+    /// It is in quarantine, and may hold the only copy of a transaction.
+    Quarantined,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
@@ -34,6 +36,7 @@ impl fmt::Display for Flaw {
             Self::Missing => write!(out, "the file is missing"),
             Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
+            Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }
     }

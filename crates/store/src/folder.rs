@@ -90,6 +90,11 @@ impl Folder {
         Ok(())
     }
 
+    /// A file that is synced and not empty, and that even a full disk has.
+    pub fn open_format(&self) -> io::Result<Arc<dyn File>> {
+        self.disk.open(FORMAT)
+    }
+
     pub fn checksum(&self, segment: u64) -> Checksum {
         Checksum::new(self.identity.secret, segment)
     }
@@ -168,6 +173,11 @@ impl Folder {
         Ok(file)
     }
 
+    /// See [`Runs::record_later_tags`]. One that stays without a file only makes its followers start anew after a restart.
+    pub fn record_later_tags(&self, runs: &Runs, damage_found: u64) {
+        let _ = runs.record_later_tags(&*self.disk, damage_found);
+    }
+
     pub fn open_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
         self.disk.open(&segment_name(number))
     }
@@ -186,7 +196,8 @@ impl Folder {
     }
 
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
-    pub fn quarantine(&self, number: u64) -> Result<(), DiskError> {
+    /// Returns that name.
+    pub fn quarantine(&self, number: u64) -> Result<String, DiskError> {
         let name = format!("{number:012}-{:08x}{QUARANTINE_SUFFIX}", rand::random::<u32>());
         let old_name = segment_name(number);
         // Not every file system promises that a loss of power during a rename leaves one name or the other.
@@ -197,15 +208,12 @@ impl Folder {
             self.disk.rename(&old_name, &name)
         };
         unless_gone(moved).map_err(DiskError::stalled)?;
-        self.sync().map_err(DiskError::failed)
+        self.sync().map(|()| name).map_err(DiskError::failed)
     }
 
     /// The files in quarantine, oldest first: the number of the segment that each was, and its name.
     pub fn quarantined(&self) -> io::Result<Vec<(u64, String)>> {
-        let number = |name: &str| number_before("", name.strip_suffix(QUARANTINE_SUFFIX)?.split_once('-')?.0);
-        let mut files: Vec<_> = self.disk.list()?.into_iter().filter_map(|name| Some((number(&name)?, name))).collect();
-        files.sort_unstable();
-        Ok(files)
+        quarantined(&*self.disk)
     }
 
     pub fn open_quarantined(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -248,6 +256,14 @@ pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError
     let watermark = watermark.and_then(|file| read_watermark(&*file, identity, &mut Unreadable::default()));
     let roll = disk.open(ROLL).ok().and_then(|file| manifest::read_roll(&*file, Checksum::new(identity.secret, 0)));
     Ok((identity, Manifest::read(disk, segments(disk)?, roll, watermark)?))
+}
+
+/// See [`Folder::quarantined`].
+pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
+    let number = |name: &str| number_before("", name.strip_suffix(QUARANTINE_SUFFIX)?.split_once('-')?.0);
+    let mut files: Vec<_> = disk.list()?.into_iter().filter_map(|name| Some((number(&name)?, name))).collect();
+    files.sort_unstable();
+    Ok(files)
 }
 
 /// A file that somebody else has removed is no obstacle.

@@ -94,6 +94,11 @@ impl Manifest {
         self.counts_max.get(&segment).is_some_and(|&listed| count > listed)
     }
 
+    /// Whether so many records are all that a finished segment can have.
+    pub fn is_whole(&self, segment: u64, count: u32) -> bool {
+        self.counts_max.get(&segment) == Some(&count)
+    }
+
     /// The segments that should have a file and have none, each with what that has cost if that is known.
     pub fn missing(&self) -> BTreeMap<u64, Option<Flaw>> {
         let is_absent = |segment: &u64| self.present.binary_search(segment).is_err();

@@ -5,14 +5,16 @@
 //! and has come back, after streams have passed its place.
 //!
 //! The compactor reads through each, and has the owner *salvage* what the pool lacks by appending it to the log. A file is
-//! removed only once all of it has been read and is on the disk elsewhere, or has expired.
+//! removed only once all that it holds is on the disk elsewhere, or has expired. Until then it leaves a [`Doubt`].
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use tidewire_transaction::{Slice, TransactionId};
 
 use crate::File;
+use crate::doubt::{Doubt, Doubts, Reach};
 use crate::folder::Folder;
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::shared::Shared;
@@ -34,6 +36,7 @@ struct Quarantined {
     /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
     end: Option<Slice>,
     pass: Pass,
+    doubt: Doubt,
 }
 
 /// One reading of a file.
@@ -46,8 +49,8 @@ struct Pass {
     /// Whether something that was offered has not reached the disk.
     has_failed: bool,
     unreadable: Unreadable,
-    /// The newest slice that it passed over as hidden, which the pool may or may not hold.
-    last_hidden: Option<Slice>,
+    /// The slices that it passed over as hidden, which the pool may or may not hold.
+    hidden: BTreeSet<Slice>,
 }
 
 /// What passes from the compactor to the owner.
@@ -58,22 +61,23 @@ pub(crate) struct Salvage {
     pub last: Option<Position>,
     /// Whether a file is being read, so that the pool may lack what it holds.
     pub is_under_way: bool,
-    /// The same, or whether a file has parts that could not be read or salvaged.
-    pub is_incomplete: bool,
-    /// Whether the owner has somewhere else to get those from.
-    pub is_replaceable: bool,
+    pub doubts: Doubts,
+    /// How often those have become fewer.
+    pub doubts_lifted: u64,
 }
 
 impl Quarantine {
-    /// Takes in the files that have been put in quarantine since the last call.
-    pub fn list(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
+    /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.
+    pub fn list(&mut self, folder: &Folder, shared: &Shared, mut known: Option<(String, Reach)>) -> io::Result<()> {
         let listed = folder.quarantined()?;
         self.files.retain(|file| listed.iter().any(|(_, name)| *name == file.name));
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
                 let (file, checksum) = (folder.open_quarantined(&name)?, folder.checksum(number));
                 let size = file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32;
-                self.files.push(Quarantined { name, file, checksum, size, end: None, pass: Pass::default() });
+                let mut doubt = Doubt::new(known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach));
+                doubt.read_directory(&*file, checksum, size);
+                self.files.push(Quarantined { name, file, checksum, size, end: None, pass: Pass::default(), doubt });
             }
         }
         self.report(shared);
@@ -103,10 +107,13 @@ impl Quarantine {
     }
 
     /// Returns whether a file is being read.
-    fn report(&self, shared: &Shared) -> bool {
+    fn report(&mut self, shared: &Shared) -> bool {
+        let mut doubts = Doubts::default();
+        self.files.iter_mut().for_each(|file| doubts.add(&mut file.doubt, shared));
         let mut catalog = shared.catalog();
         catalog.set_quarantined_bytes(self.files.iter().map(|file| u64::from(file.size)).sum());
-        catalog.salvage.is_incomplete = self.files.iter().any(|file| !file.pass.is_complete());
+        catalog.salvage.doubts_lifted += u64::from(!doubts.include(&catalog.salvage.doubts));
+        catalog.salvage.doubts = doubts;
         catalog.salvage.is_under_way = self.files.iter().any(|file| !file.pass.is_over);
         catalog.salvage.is_under_way
     }
@@ -120,18 +127,16 @@ fn has_owner_finished(shared: &Shared) -> bool {
     is_taken && last.is_none_or(|last| shared.hasten_sync_of(last))
 }
 
-impl Pass {
-    fn is_complete(&self) -> bool {
-        self.is_over && !self.has_failed && self.unreadable.is_empty()
-    }
-}
-
 impl Quarantined {
     fn step(&mut self, shared: &Shared) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
         if pass.offset >= self.size {
             pass.is_over = true;
+            match pass.has_failed || !pass.unreadable.is_empty() {
+                true => self.doubt.read_directory(&*self.file, self.checksum, self.size),
+                false => self.doubt.narrow_to(&pass.hidden),
+            }
             return;
         }
         let (mut records, step_end) = (Vec::new(), pass.offset + STEP_BYTES);
@@ -141,7 +146,7 @@ impl Quarantined {
             && let Some((_, record)) = scanner.next()
         {
             match record.transaction.id().slice() {
-                slice if slice < floor => pass.last_hidden = pass.last_hidden.max(Some(slice)),
+                slice if slice < floor => _ = pass.hidden.insert(slice),
                 _ => records.push(record),
             }
         }
@@ -163,11 +168,15 @@ impl Quarantined {
             let lifetime = shared.config.lifetime.span_ms().div_ceil(Slice::MS);
             self.end.get_or_insert(Slice(catalog.end().0.max(catalog.floor().0 + lifetime) + lifetime));
         }
-        if pass.is_over && pass.last_hidden >= Some(catalog.floor()) {
+        if pass.is_over && pass.hidden.last() >= Some(&catalog.floor()) {
             *pass = Pass::default();
         }
-        let is_salvaged = pass.is_complete() && pass.last_hidden < Some(kept_from);
-        pass.is_over && (is_salvaged || self.end.is_some_and(|end| end <= kept_from))
+        drop(catalog);
+        if pass.is_over {
+            self.doubt.review(shared, &*self.file, self.checksum);
+        }
+        // Also in the middle of a pass, which a full disk may hold up until this very file has gone.
+        self.doubt.is_settled(kept_from) || self.end.is_some_and(|end| end <= kept_from)
     }
 
     fn remove(&self, folder: &Folder, shared: &Shared) -> io::Result<()> {

@@ -6,8 +6,12 @@
 //!
 //! Only the cursor of a record, in a folder that has never lost one, carries the tag of the run that wrote it instead. Its
 //! follower has had all that came before that record in any copy.
+//!
+//! A copy that was taken during a run keeps what that run loses later. So each finding of damage moves the run's tag on
+//! by one, and the new tag gets a file like the first.
 
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::Disk;
 use crate::record::Position;
@@ -28,13 +32,17 @@ pub(crate) struct Runs {
     runs: Vec<Run>,
     /// For what is older than all of them.
     pool_tag: u32,
+    /// The damage that was found before the present run gave out any cursor.
+    pub damage_at_start: u64,
+    /// How many of its later tags have their file.
+    recorded: AtomicU32,
 }
 
 impl Runs {
     pub fn list(disk: &dyn Disk, pool_tag: u32) -> io::Result<Self> {
         let mut runs: Vec<_> = disk.list()?.iter().filter_map(|name| Run::from_name(name)).collect();
         runs.sort_unstable();
-        Ok(Self { runs, pool_tag })
+        Ok(Self { runs, pool_tag, damage_at_start: 0, recorded: 0.into() })
     }
 
     /// The segment that the last run began with.
@@ -53,9 +61,19 @@ impl Runs {
         self.runs.last().map_or(Ok(()), |run| disk.create(&run.name()).map(drop))
     }
 
-    /// That of the present run.
-    pub fn tag(&self) -> u32 {
-        self.runs.last().map_or(self.pool_tag, |run| run.tag)
+    /// The same for the tags that damage has given it since. For one thread at a time.
+    pub fn record_later_tags(&self, disk: &dyn Disk, damage_found: u64) -> io::Result<()> {
+        let Some(run) = self.runs.last() else { return Ok(()) };
+        for step in self.recorded.load(Ordering::Relaxed) + 1..=self.steps(damage_found) {
+            disk.create(&Run { tag: run.tag.wrapping_add(step), ..*run }.name())?;
+            self.recorded.store(step, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// That of the present run, now that so much damage has been found.
+    pub fn tag(&self, damage_found: u64) -> u32 {
+        self.runs.last().map_or(self.pool_tag, |run| run.tag).wrapping_add(self.steps(damage_found))
     }
 
     /// That of the run that wrote the record at a position.
@@ -65,9 +83,16 @@ impl Runs {
     }
 
     /// Whether the run with this tag was one of the folder's, and this position had come by the end of it.
-    pub fn had_reached(&self, tag: u32, position: Position) -> bool {
-        let over = self.runs.iter().filter(|run| run.first_segment <= position.segment()).count();
-        (over == 0 && tag == self.pool_tag) || self.runs[over.saturating_sub(1)..].iter().any(|run| run.tag == tag)
+    pub fn had_reached(&self, tag: u32, position: Position, damage_found: u64) -> bool {
+        let start = self.runs.iter().map(|run| run.first_segment).rfind(|&first| first <= position.segment());
+        let is_present = self.tag(damage_found).wrapping_sub(tag) <= self.steps(damage_found);
+        is_present
+            || (start.is_none() && tag == self.pool_tag)
+            || self.runs.iter().any(|run| run.tag == tag && Some(run.first_segment) >= start)
+    }
+
+    fn steps(&self, damage_found: u64) -> u32 {
+        (damage_found - self.damage_at_start) as u32
     }
 }
 

@@ -62,7 +62,7 @@ impl Unreadable {
         self.0.is_empty()
     }
 
-    /// Succeeds if every sector still fails, each between two good reads of a `reference` that has just been synced.
+    /// Succeeds if every sector still fails, each between two good reads of a `reference` that is synced.
     pub fn confirm(&self, file: &dyn File, reference: &dyn File) -> io::Result<()> {
         let read_reference = || {
             // A read from the system's cache would say nothing of the device.

@@ -63,6 +63,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         progress(found.bytes, total);
     }
     found.check_for_duplicates(&holders);
+    found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));
     Ok(found)
 }
 

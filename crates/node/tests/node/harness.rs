@@ -52,8 +52,8 @@ impl TestNode {
         config: Config,
         faults: Arc<Faults>,
     ) -> Self {
-        let disk = Faulty(Directory::lock(&folder.path().join("pool")).unwrap(), faults.clone(), true);
-        let node = Node::start_behind(interceptor, config.clone(), Box::new(disk), faults.clone()).unwrap();
+        let node =
+            Node::start_behind(interceptor, config.clone(), faults.disk_in(folder.path()), faults.clone()).unwrap();
         Self { node, faults, config, folder }
     }
 
@@ -204,7 +204,7 @@ pub enum Health {
     SyncsFail,
     Full,
     ReadsFail,
-    /// Only in the files of earlier runs.
+    /// Only in the numbered files of earlier runs.
     OldReadsFail,
 }
 
@@ -216,6 +216,10 @@ pub struct Faults {
 }
 
 impl Faults {
+    pub fn disk_in(self: &Arc<Self>, data_dir: &std::path::Path) -> Box<dyn Disk> {
+        Box::new(Faulty(Directory::lock(&data_dir.join("pool")).unwrap(), self.clone(), true))
+    }
+
     pub fn set_disk(&self, health: Health) {
         *self.disk.lock().unwrap() = health;
         self.changed.notify_all();
@@ -228,7 +232,7 @@ impl WallClock for Faults {
     }
 }
 
-/// The flag says whether it was there before it was opened.
+/// The flag says whether it is a numbered file that was there before it was opened.
 struct Faulty<T>(T, Arc<Faults>, bool);
 
 impl Disk for Faulty<Directory> {
@@ -237,7 +241,7 @@ impl Disk for Faulty<Directory> {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Faulty(self.0.open(name)?, self.1.clone(), true)))
+        Ok(Arc::new(Faulty(self.0.open(name)?, self.1.clone(), name.contains('.'))))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

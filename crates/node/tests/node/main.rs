@@ -12,6 +12,7 @@ mod feeds;
 mod harness;
 mod operating;
 mod overload;
+mod quarantine;
 mod relayed;
 mod secrets;
 mod stopping;

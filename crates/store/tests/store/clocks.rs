@@ -96,3 +96,16 @@ fn what_is_hidden_is_kept_for_peers_alone_until_it_is_dead() {
     store.expire_before(slice.next());
     assert_eq!((store.kept().count(slice), store.reader().read(&entries)), (0, Vec::new()));
 }
+
+#[test]
+fn a_stream_that_starts_anew_for_what_was_hidden_is_not_skipped_past_it() {
+    let mut store = open(&SimulatedDisk::default(), START_MS);
+    let mut held = fill(&mut store, START_MS, 10, 200);
+    held.extend(fill(&mut store, START_MS + 5_000, 10, 200));
+    store.hide_before(floor_at(START_MS + SPAN_MS + 1_000));
+    let mut stream = store.reader().admissions(None, std::num::NonZeroU64::MIN);
+    assert_eq!(drain(&mut stream).len(), 10);
+    store.hide_before(floor_at(START_MS));
+    assert!(!stream.skip_to(store.reader().end()));
+    assert!(drain(&mut stream).into_iter().map(|line| line.transaction).eq(held));
+}

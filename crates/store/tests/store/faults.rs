@@ -13,6 +13,7 @@ mod outages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
+use std::time::Instant;
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -72,6 +73,7 @@ struct World {
     follower: Admissions,
     cursor: Option<Cursor>,
     outages: Outages,
+    opened_at: Instant,
 }
 
 struct Known {
@@ -147,6 +149,7 @@ impl World {
             may_open_slowly: true,
             cursor: None,
             outages: Outages::default(),
+            opened_at: Instant::now(),
         }
     }
 
@@ -293,6 +296,7 @@ impl World {
     }
 
     fn reopen(&mut self, disk: SimulatedDisk) {
+        self.opened_at = Instant::now();
         let store = Store::open_on(Box::new(disk.clone()), CONFIG, self.clock_ms()).unwrap_or_else(|_| {
             disk.set_faults(Faults::default());
             open(&disk, self.clock_ms())
@@ -327,6 +331,7 @@ impl World {
     }
 
     fn ask(&mut self) {
+        self.ask_for_the_unreadable();
         let reader = self.store.reader();
         let listing: Result<BTreeSet<_>, _> = reader.ids(0..u64::MAX).collect();
         for (id, known) in self.known.iter().filter(|(id, _)| self.is_owed(id) && !self.is_hidden(id)) {

@@ -2,12 +2,13 @@
 
 use std::num::NonZeroU64;
 
-use tidewire_store::{Disk, Progress, Store};
+use tidewire_store::{Disk, Flaw, Progress, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
 use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
+use crate::verify::findings;
 
 fn quarantined(disk: &SimulatedDisk) -> usize {
     disk.list().unwrap().iter().filter(|name| name.ends_with(".quarantined")).count()
@@ -169,4 +170,152 @@ fn a_salvaged_child_is_not_given_before_a_parent_that_is_still_lost() {
     assert!(restarted.tidy().is_ok() && !restarted.reader().has_all_ancestors());
     store.insert(&parent, START_MS);
     assert!(drain(&mut follower).into_iter().map(|line| line.transaction).eq([parent, child]));
+}
+
+/// A sector that holds parts of the records 9 to 11, which are all in the first slice.
+fn fail_sector(disk: &SimulatedDisk, name: &str) {
+    let inode = disk.inode(name);
+    disk.change_faults(|faults| faults.unreadable = Some((inode, 2048..2560)));
+}
+
+fn is_in_doubt(store: &Store, transaction: &Transaction) -> bool {
+    let created_ms = transaction.id().created_ms;
+    store.reader().is_in_doubt(created_ms..created_ms + 1)
+}
+
+#[test]
+fn a_bad_sector_leaves_only_its_slices_in_doubt_and_only_until_peers_have_made_up_for_it() {
+    for restarts in [false, true] {
+        let (disk, name, held) = closed_pool(true);
+        let disk = disk.recording();
+        let mut store = open(&disk, START_MS);
+        fail_sector(&disk, &name);
+        assert!(store.reader().get(held[10].id()).is_err());
+        store.tidy().unwrap();
+        if restarts {
+            drop(store);
+            store = open(&disk, START_MS);
+        }
+        // Another in the same slice makes up for nothing.
+        for refetched in [&held[9], &held[10], &transaction(START_MS, 100, 200)] {
+            store.insert(refetched, START_MS);
+            store.tidy().unwrap();
+            assert!(is_in_doubt(&store, &held[11]) && !is_in_doubt(&store, &held[99]) && store.has_unread_files());
+        }
+        assert_eq!(findings(&disk).1, [Flaw::Quarantined]);
+
+        let revision = store.reader().revision();
+        store.insert(&held[11], START_MS);
+        eventually("the file has gone", || quarantined(&disk) == 0 && !store.may_have_more());
+        assert!(!store.reader().is_in_doubt(0..u64::MAX) && store.reader().revision() > revision);
+        for (image, seed) in disk.history().iter().zip(0..) {
+            let store = open(&SimulatedDisk::holding(image.after_power_loss(0.5, &mut seeded(seed))), START_MS);
+            assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)), "moment {seed}");
+        }
+    }
+}
+
+#[test]
+fn so_does_a_file_of_which_not_even_the_index_can_be_read() {
+    let (disk, mut store, held) = robbed_by_reads();
+    assert!(!store.reader().is_in_doubt(0..START_MS) && !store.reader().is_in_doubt(START_MS + 128..u64::MAX));
+    for refetched in held[1..].iter().chain([&transaction(START_MS, 100, 200)]) {
+        store.insert(refetched, START_MS);
+    }
+    store.tidy().unwrap();
+    assert!(is_in_doubt(&store, &held[0]) && !is_in_doubt(&store, &held[99]) && quarantined(&disk) == 1);
+
+    let (disk, mut store, held) = robbed_by_reads();
+    held.iter().for_each(|refetched| _ = store.insert(refetched, START_MS));
+    salvage(&mut store, &disk, START_MS);
+}
+
+#[test]
+fn a_file_that_cannot_tell_its_slices_leaves_all_in_doubt_that_a_client_could_have_used() {
+    let (disk, store, _) = robbed_by_reads();
+    drop(store);
+    // As a node does, which has yet to settle on the time.
+    let mut store = open(&disk, 0);
+    store.hide_before(floor_at(START_MS));
+    let latest_ms = START_MS + CONFIG.lifetime.max_clock_error_ms;
+    assert!(
+        store.reader().is_in_doubt(START_MS - SPAN_MS / 2..u64::MAX)
+            && !store.reader().is_in_doubt(latest_ms + 500..u64::MAX)
+    );
+    for now_ms in [START_MS, START_MS + 2 * SPAN_MS - 1_000] {
+        store.expire_before(floor_at(now_ms));
+        store.tidy().unwrap();
+        assert_eq!(quarantined(&disk), 1);
+    }
+    salvage(&mut store, &disk, START_MS + 3 * SPAN_MS);
+}
+
+#[test]
+fn a_bad_sector_in_a_directory_leaves_nothing_in_doubt() {
+    let (disk, name, held) = closed_pool(true);
+    let last_sector = (disk.bytes(&name).len() - 1) / 512 * 512;
+    disk.set_faults(Faults { unreadable: Some((disk.inode(&name), last_sector..usize::MAX)), ..Faults::default() });
+    let store = open(&disk, START_MS);
+    assert!(!store.may_have_more());
+    eventually("it is mended", || store.tidy().is_ok() && store.reader().ids(0..u64::MAX).all(|id| id.is_ok()));
+    assert!(!store.may_have_more());
+    assert_holds(&store, &held);
+}
+
+#[test]
+fn a_full_disk_does_not_keep_a_file_in_quarantine_for_ever() {
+    let (disk, mut store, _) = robbed_by_reads();
+    store.expire_before(floor_at(START_MS));
+    store.tidy().unwrap();
+    disk.set_faults(Faults { capacity: Some(disk.size()), ..Faults::default() });
+    eventually("the salvage is stuck", || {
+        store.expire_before(floor_at(START_MS));
+        store.tidy().is_err()
+    });
+    eventually("the file has gone", || {
+        store.expire_before(floor_at(START_MS + 4 * SPAN_MS));
+        quarantined(&disk) == 0
+    });
+}
+
+#[test]
+fn bad_sectors_do_not_take_a_full_pool_beyond_its_size() {
+    let disk = SimulatedDisk::default();
+    let (mut store, mut held) = (open(&disk, START_MS), Vec::new());
+    while store.room() != Room::Full(Shortage::PoolFull) {
+        held.push(transaction(START_MS, held.len(), 4_000));
+        store.insert(&held[held.len() - 1], START_MS);
+    }
+    store.close().unwrap();
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    let entries = all_entries(&store);
+    for name in &disk.segments()[..8] {
+        fail_sector(&disk, name);
+        let first = entries.iter().find(|entry| *name == format!("{:012}.segment", entry.position >> 26)).unwrap();
+        assert!(store.reader().get(&first.id).is_err());
+        if store.tidy().is_err() {
+            break;
+        }
+        // The next sector takes the place of this one, so the file is made to fail as a whole.
+        let kept = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".quarantined"));
+        let inodes = kept.map(|name| disk.inode(&name)).collect();
+        disk.change_faults(|faults| faults.unreadable_files = inodes);
+    }
+    assert!(disk.size_peak() as u64 <= CONFIG.max_size, "{}", disk.size_peak());
+    disk.set_faults(Faults::default());
+    salvage(&mut store, &disk, START_MS);
+    assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+}
+
+#[test]
+fn a_store_opens_on_a_disk_that_is_full_and_has_a_bad_sector() {
+    let (disk, name, held) = closed_pool(false);
+    disk.set_faults(Faults { capacity: Some(disk.size()), ..Faults::default() });
+    fail_sector(&disk, &name);
+    let mut store = open(&disk, START_MS);
+    assert!(is_in_doubt(&store, &transaction(START_MS - SPAN_MS / 2, 0, 200)));
+    disk.set_faults(Faults::default());
+    salvage(&mut store, &disk, START_MS);
+    assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
 }

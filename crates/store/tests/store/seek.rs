@@ -92,3 +92,19 @@ fn a_search_after_a_restart_reads_no_segment_through() {
     store.reader().before_time(START_MS + 4900).unwrap();
     assert!(disk.reads() - before <= disk.segments().len() + 8, "{}", disk.reads() - before);
 }
+
+#[test]
+fn a_large_segment_whose_times_fall_is_not_bisected() {
+    let (disk, config) = (SimulatedDisk::default(), Config { max_size: 1 << 30, lifetime: Lifetime::default() });
+    let open = || Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    let mut store = open();
+    for (serial, time) in (1_000..1_100).chain(0..1_000).enumerate() {
+        store.insert(&transaction(START_MS, serial, 2_000), START_MS + time);
+    }
+    store.close().unwrap();
+    for _ in 0..2 {
+        let store = open();
+        assert_eq!(admissions(&store, Some(store.reader().before_time(START_MS + 1_050).unwrap())).len(), 1_050);
+        store.tidy().unwrap();
+    }
+}

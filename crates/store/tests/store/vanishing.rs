@@ -227,3 +227,22 @@ fn a_follower_is_given_what_comes_back_with_the_whole_of_a_file_that_was_cut_sho
     disk.tamper(&name, |bytes| *bytes = whole);
     assert!(admitted(&open(&disk, START_MS), Some(cursor)).ends_with(&held[60..]));
 }
+
+#[test]
+fn a_cursor_that_passed_damage_in_the_run_that_was_cloned_skips_nothing_at_the_clone() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let held = fill(&mut store, START_MS, 1_000, 200);
+    store.tidy().unwrap();
+    let clone = open(&SimulatedDisk::holding(disk.image()), START_MS);
+    disk.tamper(&disk.segments()[0], |bytes| bytes.truncate(19 * RECORD_SIZE));
+    store.tidy().unwrap();
+    let lines = admissions(&store, None);
+    assert!(lines.iter().all(|line| line.transaction != held[19]));
+
+    let restarted = open(&SimulatedDisk::holding(disk.image()), START_MS);
+    for cursor in [lines[lines.len() - 1].cursor, store.reader().end()] {
+        assert!(admitted(&clone, Some(cursor)).contains(&held[19]), "{cursor}");
+        assert!(admitted(&store, Some(cursor)).is_empty() && admitted(&restarted, Some(cursor)).is_empty());
+    }
+}

@@ -1,7 +1,7 @@
 //! Faults that destroy nothing: reads that fail under the system's cache, and files that are away for a while.
 //!
 //! An outage lasts for any number of steps, and `tidy` acts as if it had lasted for ever. While the whole device fails, the
-//! store may deny nothing. While one file does, it may lack what is in that. Afterwards it holds all again, with no peer.
+//! store may deny nothing. While one file does, it may lack what is in that, but must know it for doubtful. Afterwards it holds all again, with no peer.
 
 use std::collections::BTreeSet;
 
@@ -109,6 +109,19 @@ impl World {
         self.known.keys().for_each(|id| _ = self.store.reader().get(id));
         if self.random.random() {
             self.tidy();
+        }
+    }
+
+    /// What the store lacks because it could not read it must be in doubt, unless a file has been away.
+    pub(super) fn ask_for_the_unreadable(&self) {
+        let reader = self.store.reader();
+        for id in self.known.keys().filter(|id| self.outages.away.is_empty() && self.is_kept(id) && !self.is_hidden(id))
+        {
+            let revision = reader.revision();
+            let is_denied = reader.get(id) == Ok(None) && !reader.is_in_doubt(id.created_ms..id.created_ms + 1);
+            // Only clients' stamps are covered in every case. The store measures how long it has had a file in real time.
+            let is_early = id.created_ms + self.opened_at.elapsed().as_millis() as u64 <= self.clock_ms();
+            assert!(!(is_denied && is_early && reader.revision() == revision), "{id:?} is neither held nor in doubt");
         }
     }
 

@@ -1,0 +1,155 @@
+//! A file that cannot be read may hold the only copy of a payment, whatever peers say.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+use tidewire_node::{Config, Interceptor, POOL_FOLDER, StartError, SystemClock, WallClock};
+use tidewire_protocol::wire::HandoverStep;
+use tidewire_protocol::{Input, Message, Now, Output};
+use tidewire_store::Store;
+use tidewire_transaction::Transaction;
+
+use crate::disk::{dial, status_of};
+use crate::harness::{Health, TestNode, eventually, forward, payment};
+
+/// Too old to be taken anew.
+fn old_payment() -> Transaction {
+    Transaction::new(SystemClock.unix_ms() - 600_000, &[], b"old").unwrap()
+}
+
+/// A node that has given up reading its copy of a payment, and can reach a peer only once the port is forwarded.
+fn robbed_of(held: &Transaction, log: &Log) -> (TestNode, TcpListener) {
+    let detour = TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = TestNode::start_behind(Some(log.listener()), |config| {
+        let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+        let mut pool = Store::open(&config.data_dir.join(POOL_FOLDER), limits, 0).unwrap();
+        pool.insert(held, held.id().created_ms);
+        pool.close().unwrap();
+        config.seeds = vec![detour.local_addr().unwrap().into()];
+    });
+    node.faults.set_disk(Health::OldReadsFail);
+    eventually("it is given up", || {
+        assert_eq!(status_of(&node, held), 503);
+        node.json("GET", "/v1/status", b"")["transactions"] == 0
+    });
+    (node, detour)
+}
+
+#[test]
+fn a_node_that_has_caught_up_denies_all_but_what_its_unread_file_may_hold() {
+    let (peer, held) = (TestNode::start(|_| {}), old_payment());
+    let (node, detour) = robbed_of(&held, &Log::default());
+    forward(detour, peer.node.listen_address().unwrap());
+    let (stamp_ms, status) = (held.id().created_ms, |path: &str| node.request("GET", path, b"").0);
+    let older = Transaction::new(stamp_ms - 1_000, &[], b"").unwrap();
+    eventually("it denies the rest", || {
+        assert_eq!((status_of(&node, &held), node.submit(&held)), (503, "busy".into()));
+        assert_eq!(["/v1/digest", "/v1/admissions?follow=false"].map(status), [503, 503]);
+        let digests = [format!("to_ms={}", stamp_ms - 1_000), format!("from_ms={}", stamp_ms + 1_000)];
+        digests.iter().all(|range| status(&format!("/v1/digest?{range}")) == 200)
+            && (status_of(&node, &payment(100)), node.submit(&older)) == (404, "clock".into())
+    });
+    assert_eq!(status_of(&node, &held), 503);
+
+    node.faults.set_disk(Health::Sound);
+    peer.wait_for(&held);
+    eventually("it sums up its pool", || node.json("GET", "/v1/digest", b"")["count"] == 1);
+}
+
+#[test]
+fn a_file_that_stays_unreadable_is_done_without_once_a_peer_has_made_up_for_it() {
+    let (held, log) = (Transaction::new(SystemClock.unix_ms() - 10_000, &[], b"").unwrap(), Log::default());
+    let peer = TestNode::start(|_| {});
+    peer.accept(&held);
+    let (node, detour) = robbed_of(&held, &log);
+    forward(detour, peer.node.listen_address().unwrap());
+    eventually("it sums up its pool", || node.json("GET", "/v1/digest", b"")["count"] == 1);
+    assert!(!log.of_stop(node).contains("could not be read, and so"));
+}
+
+#[test]
+fn a_node_with_an_unread_file_neither_promises_to_keep_a_pool_nor_gives_its_own_the_all_clear() {
+    let (peer, log, leavers_log) = (TestNode::start(|_| {}), Log::default(), Log::default());
+    let (node, detour) = robbed_of(&old_payment(), &log);
+    forward(detour, peer.node.listen_address().unwrap());
+    let leaver = TestNode::start_behind(Some(leavers_log.listener()), |config: &mut Config| {
+        dial(config, &node);
+        (config.listen, config.relay.discovers) = (None, false);
+    });
+    let new = payment(100);
+    leaver.accept(&new);
+    peer.wait_for(&new);
+    // For a while after damage, no node promises anything.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!leavers_log.of_stop(leaver).contains(KEPT));
+
+    let words = log.of_stop(node);
+    assert!(words.contains("do not remove it") && !words.contains("may be removed"), "{words}");
+}
+
+#[test]
+fn nor_does_its_pool_pass_for_an_empty_one_that_takes_any_settings() {
+    let (node, _) = robbed_of(&old_payment(), &Log::default());
+    let faults = node.faults.clone();
+    node.restart(|config| {
+        let mut other = config.clone();
+        other.relay.lifetime.ttl_ms /= 2;
+        let outcome = tidewire_node::Node::start_behind(None, other, faults.disk_in(&config.data_dir), faults.clone());
+        assert!(matches!(outcome, Err(StartError::OtherNetwork(..))));
+        faults.set_disk(Health::Sound);
+    });
+}
+
+const KEPT: &str = "a peer has promised";
+
+/// What one node's protocol thread logs, and a line for each promise that it gets.
+#[derive(Clone, Default)]
+struct Log(Arc<Mutex<String>>);
+
+thread_local!(static LOG: OnceCell<Log> = const { OnceCell::new() });
+
+impl Log {
+    fn listener(&self) -> Box<dyn Interceptor> {
+        let _ = tracing_subscriber::fmt().with_writer(|| ThisThread).try_init();
+        Box::new(Listener(self.clone(), VecDeque::new()))
+    }
+
+    fn of_stop(&self, node: TestNode) -> String {
+        // Another test may have met the same lines before there was a subscriber.
+        tracing::callsite::rebuild_interest_cache();
+        node.node.stop().unwrap();
+        self.0.lock().unwrap().clone()
+    }
+}
+
+struct Listener(Log, VecDeque<Output>);
+
+impl Interceptor for Listener {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        LOG.with(|log| _ = log.get_or_init(|| self.0.clone()));
+        if let Input::Received { message: Message::Handover(HandoverStep::Kept(_)), .. } = input {
+            writeln!(ThisThread, "{KEPT}").unwrap();
+        }
+        self.1.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.1.pop_front()
+    }
+}
+
+struct ThisThread;
+
+impl Write for ThisThread {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let _ =
+            LOG.try_with(|log| log.get().map(|log| log.0.lock().unwrap().push_str(&String::from_utf8_lossy(bytes))));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
