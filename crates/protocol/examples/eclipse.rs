@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
-use tidewire_protocol::wire::{ADDRESSES_MAX, Hello, Naming};
+use tidewire_protocol::wire::{ADDRESSES_MAX, Echo, Hello, Naming, Parts, Probe, Report};
 use tidewire_protocol::*;
 
 const LISTENERS: usize = 18_000;
@@ -140,6 +140,7 @@ impl Trial {
             match output {
                 Output::Dial(address) => self.dial(&address),
                 Output::Close { link, .. } => drop(self.outbound.remove(&link)),
+                Output::Send { link, message: Message::Probe(probe) } => self.echo(link, &probe),
                 _ => {}
             }
         }
@@ -161,6 +162,7 @@ impl Trial {
             match output {
                 Output::Dial(address) => self.dial(&address),
                 Output::Send { message: Message::Hello(hello), .. } => greeting = Some(hello),
+                Output::Send { link, message: Message::Probe(probe) } => self.echo(link, &probe),
                 _ => {}
             }
         }
@@ -176,6 +178,13 @@ impl Trial {
         }
         self.outbound.insert(link, listener);
         self.relay.handle(self.now, received(link, hello(None)));
+    }
+
+    /// A node whose probes went unanswered would take itself for cut off, and replace its peers with the first to answer.
+    fn echo(&mut self, link: LinkId, probe: &Probe) {
+        let echo =
+            Echo { unix_ms: probe.unix_ms, report: Report::default(), zones: vec![Parts::Same; probe.zones.len()] };
+        self.relay.handle(self.now, received(link, Message::Echo(echo)));
     }
 
     fn intrude(&mut self) {
