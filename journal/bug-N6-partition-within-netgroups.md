@@ -7,4 +7,4 @@
 - **Test:** `protocol: partitions.rs`.
 - **Cost:** While a node finds fewer than four netgroups, one of them may have up to four of its links. Each further link displaces one of those.
 - **Failed attempts:** With the floor alone, nodes that were restarted during the cut filled it with their four anchors, all on their own side.
-- **Attacked:** Three liars in one netgroup outvoted an honest seed, and made a node `busy` for its clock. Links that are drawn from one netgroup now share one vote (`the_links_into_one_netgroup_share_one_vote`).
+- **Attacked:** Three liars in one netgroup outvoted an honest seed, and made a node `busy` for its clock. Links that are drawn from one netgroup now share one vote (`the_links_into_one_netgroup_share_one_vote`). The exception does not ease an eclipse: at 8 links the `eclipse` example counted the same before and after it. But those counts were worse than the table's (3 in 1,000 for a tenth of the addresses), since its listeners answered no probe, and the node replaced them with the first to answer. They do now, and the 20 rows for a new node are within a point or so of the table's shares. The columns for a book that is a day old were not measured again.
