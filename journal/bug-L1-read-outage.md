@@ -5,7 +5,7 @@
 - **Cause:** The proof that the rest of the disk worked read a file that had just been written, from the cache. All segments shared one timer. And what was given up was overwritten, as it also was by cutting, sealing or deleting a segment after a start.
 - **Fix:** The proof drops its file from the cache first, and each segment has its own 5 s. Since some file systems ignore that advice, and an outage can take only some files, the original is also kept in [quarantine](../docs/store.md#quarantine), and salvaged once it can be read.
 - **Test:** `store: quarantine.rs`, `node: disk.rs`, and the outages in `faults.rs`.
-- **Cost:** A file with a sector that stays bad takes its room in the pool, and a failed read every 5 s, until peers have made up for it, or else for up to three lifetimes. Meanwhile a stop gives no all-clear. A start that meets one appends all of that segment anew, so followers get repeats. Its slices get 503 in place of 404, and so does a whole digest. If a start cannot read an index of it, peers cannot make up for it, and that lasts until all from before the start has expired. A pool with no room for the copy takes nothing until it has.
+- **Cost:** A file with a sector that stays bad takes its room in the pool, and a failed read every 5 s, until peers have made up for it, or else for up to three lifetimes. Meanwhile a stop gives no all-clear. A start that meets one appends all of that segment anew, so followers get repeats. Its slices get 503 in place of 404, and so does a whole digest. If a start is the first to meet it, and finds no directory, every stamp up to then is in doubt, peers cannot make up for it, and that lasts until all from before the start has expired. A pool with no room for the copy takes nothing until it has.
 - **Failed attempts:** A plain rename into quarantine could leave the file with no name after a simulated loss of power. It is now linked first.
 - **Attacked:** Losses of power at every step of quarantine, salvage and removal lost nothing. These holes were found and closed, each with a test in `store: quarantine.rs`, `node: quarantine.rs` or `protocol: parents.rs`:
   - A node that had caught up answered 404 or `clock`, and gave a whole digest, though its unread file had the only copy. Now [the file's slices are in doubt](../docs/store.md#quarantine), and only those.

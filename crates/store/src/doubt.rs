@@ -2,12 +2,13 @@
 //!
 //! That peers lack a transaction does not show that it was never accepted, so nothing with such a stamp may be denied.
 //! A slice is cleared once the pool is known to have on its disk all that the file has of it, whether by salvage or from
-//! peers. If neither memory nor the file's directory tells its slices, all are in doubt that a client could have used.
+//! peers. If neither a note of them nor the file's directory tells its slices, all are in doubt that a client could have used.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
 
+use bytes::{Buf, BufMut};
 use tidewire_transaction::{Lifetime, Slice, Summary, TransactionId};
 
 use crate::File;
@@ -20,11 +21,35 @@ use crate::table::Table;
 /// The slices that a file reaches into, each with a summary of the whole slice from when the pool had that file.
 pub(crate) type Reach = Vec<(Slice, Option<Summary>)>;
 
+/// A slice, and the count and digest of its summary. A count of zero stands for none.
+const REACH_ROW_SIZE: usize = 48;
+
+pub(crate) fn encode_reach(reach: &Reach, checksum: Checksum) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    checksum.append(0, &mut bytes, |fields| {
+        for (slice, summary) in reach {
+            fields.put_u64(slice.0);
+            fields.put_u64(summary.map_or(0, |it| it.count));
+            fields.put_slice(&summary.map_or([0; 32], |it| it.digest));
+        }
+    });
+    bytes
+}
+
+pub(crate) fn decode_reach(bytes: &[u8], checksum: Checksum) -> Option<Reach> {
+    let (rows, []) = checksum.verify(0, bytes)?.as_chunks::<REACH_ROW_SIZE>() else { return None };
+    let decode = |mut fields: &[u8]| {
+        let (slice, count) = (Slice(fields.get_u64()), fields.get_u64());
+        Some((slice, (count > 0).then_some(Summary { count, digest: fields.try_into().ok()? })))
+    };
+    rows.iter().map(|row| decode(row)).collect()
+}
+
 /// What one file leaves in doubt.
 pub(crate) struct Doubt {
     /// `None` while they are not known.
     slices: Option<BTreeMap<Slice, Evidence>>,
-    /// Whether the file has told them, and not only memory.
+    /// Whether the file has told them, and not only a note of them.
     is_from_file: bool,
     table: Option<Table>,
     bound: Bound,

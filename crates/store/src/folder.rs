@@ -27,6 +27,8 @@ const GAP_SUFFIX: &str = ".gap";
 /// What the last of those becomes once it is closed.
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
+/// Follows the whole name of a file in quarantine.
+const REACH_SUFFIX: &str = ".reach";
 
 /// Two random numbers that a pool keeps for life.
 #[derive(Debug, Clone, Copy)]
@@ -222,6 +224,22 @@ impl Folder {
 
     pub fn remove_quarantined(&self, name: &str) -> io::Result<()> {
         unless_gone(self.disk.remove(name))
+    }
+
+    /// Notes what a file in quarantine holds. Without that, the next run only has more in doubt, so it need not succeed.
+    pub fn save_reach(&self, name: &str, bytes: &[u8]) {
+        let file = self.disk.create(&format!("{name}{REACH_SUFFIX}"));
+        let _ = file.and_then(|file| file.write(0, bytes).and_then(|()| file.sync()));
+    }
+
+    pub fn saved_reach(&self, name: &str) -> Option<Vec<u8>> {
+        let file = self.disk.open(&format!("{name}{REACH_SUFFIX}")).ok()?;
+        let mut bytes = vec![0; file.size().ok()?.min(Position::ORIGIN_LIMIT) as usize];
+        file.read(0, &mut bytes).ok().map(|()| bytes)
+    }
+
+    pub fn forget_reach(&self, name: &str) {
+        let _ = self.disk.remove(&format!("{name}{REACH_SUFFIX}"));
     }
 
     pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tidewire_transaction::{Slice, TransactionId};
 
 use crate::File;
-use crate::doubt::{Doubt, Doubts, Reach};
+use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::shared::Shared;
@@ -70,12 +70,16 @@ impl Quarantine {
     /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.
     pub fn list(&mut self, folder: &Folder, shared: &Shared, mut known: Option<(String, Reach)>) -> io::Result<()> {
         let listed = folder.quarantined()?;
-        self.files.retain(|file| listed.iter().any(|(_, name)| *name == file.name));
+        for gone in self.files.extract_if(.., |file| listed.iter().all(|(_, name)| *name != file.name)) {
+            folder.forget_reach(&gone.name);
+        }
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
                 let (file, checksum) = (folder.open_quarantined(&name)?, folder.checksum(number));
                 let size = file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32;
-                let mut doubt = Doubt::new(known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach));
+                let reach = known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach);
+                let reach = reach.inspect(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
+                let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
                 doubt.read_directory(&*file, checksum, size);
                 self.files.push(Quarantined { name, file, checksum, size, end: None, pass: Pass::default(), doubt });
             }
@@ -185,6 +189,7 @@ impl Quarantined {
         for segment in gaps {
             folder.record_gap(segment).map_err(|error| io::Error::other(shared.note_failure(error)))?;
         }
+        folder.forget_reach(&self.name);
         folder.remove_quarantined(&self.name)?;
         tracing::info!(file = self.name, "removed a file from quarantine, since it holds nothing that the pool lacks");
         Ok(())

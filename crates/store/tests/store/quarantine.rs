@@ -234,6 +234,7 @@ fn so_does_a_file_of_which_not_even_the_index_can_be_read() {
 fn a_file_that_cannot_tell_its_slices_leaves_all_in_doubt_that_a_client_could_have_used() {
     let (disk, store, _) = robbed_by_reads();
     drop(store);
+    notes(&disk).iter().for_each(|name| disk.tamper(name, |bytes| bytes[10] ^= 1));
     // As a node does, which has yet to settle on the time.
     let mut store = open(&disk, 0);
     store.hide_before(floor_at(START_MS));
@@ -318,4 +319,19 @@ fn a_store_opens_on_a_disk_that_is_full_and_has_a_bad_sector() {
     disk.set_faults(Faults::default());
     salvage(&mut store, &disk, START_MS);
     assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+}
+
+#[test]
+fn a_restart_does_not_forget_the_slices_of_a_file_that_cannot_be_read_at_all() {
+    let (disk, store, held) = robbed_by_reads();
+    drop(store);
+    let mut store = open(&disk, START_MS);
+    assert!(is_in_doubt(&store, &held[0]) && !store.reader().is_in_doubt(0..START_MS));
+    held.iter().for_each(|refetched| _ = store.insert(refetched, START_MS));
+    salvage(&mut store, &disk, START_MS);
+    eventually("its note has gone too", || notes(&disk).is_empty());
+}
+
+fn notes(disk: &SimulatedDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(".reach")).collect()
 }
