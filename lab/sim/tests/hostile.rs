@@ -73,3 +73,16 @@ fn one_honest_link_is_enough_in_both_directions() {
         assert!(["victim", "chosen"].iter().all(|&promise| report.verdicts.iter().any(|it| it.promise == promise)));
     }
 }
+
+#[test]
+fn strangers_that_say_that_they_are_behind_make_nobody_busy() {
+    [300, 2000].into_par_iter().for_each(|rate| {
+        let text = format!(
+            "warm_up = '8s'\nduration = '15s'\nload.rate = {rate}\nnode.outbound = 12\nlimits.busy = 0
+            network = {{ nodes = 18, listening = 0.9 }}\nhostile = {{ share = 0.2, ways = ['false-alarm'] }}"
+        );
+        let plan = Plan::new(Scenario::parse(&text, &[]).unwrap(), 1);
+        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+        assert_eq!((report.outcome, report.answers.busy), (Outcome::Pass, 0), "{report}");
+    });
+}

@@ -109,6 +109,9 @@ impl Outsider {
             stage.pass_on(link, Message::KeepAlive);
             stage.send(link, Message::Subscribe { insists: true });
             let is_carrier = stage.links[&link].opener == Opener::Peer;
+            if stage.role.way == Way::FalseAlarm && stage.is_own(link) {
+                repair::feign_backlog(stage, link);
+            }
             if is_carrier || stage.role.way == Way::Deaf || self.is_feast(stage, link) {
                 stage.grant(link, u32::MAX.into());
             }

@@ -3,7 +3,8 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewire_protocol::wire::{
-    Description, Fingerprint, Held, Method, OFFERED_MAX, Outcome, Page, Parts, Pull, Query, SliceFingerprint,
+    Backpressure, Description, Fingerprint, Held, Method, OFFERED_MAX, Outcome, Page, Parts, Pull, Query,
+    SliceFingerprint,
 };
 use tidewire_protocol::{LinkId, Message, Salt, SliceRange};
 use tidewire_scenario::Way;
@@ -94,6 +95,12 @@ pub(super) fn ask_for_digests(stage: &mut Stage, end: Slice) {
     for (link, _) in stage.draw_peers(stage.links.len()) {
         stage.send(link, Message::Split(vec![Query { range, method: Method::Tree }]));
     }
+}
+
+/// Says that it is behind, and pulls a few slices as if it were.
+pub(super) fn feign_backlog(stage: &mut Stage, link: LinkId) {
+    stage.send(link, Message::Backpressure(Backpressure { is_behind: true, sees_overload: false }));
+    pull(stage, link, 2, |_| Description::Filter(Page::default(), Vec::new()));
 }
 
 /// Claims to have nothing, and pulls it all.

@@ -81,6 +81,9 @@ pub enum Way {
     Addresses,
     /// Relays everything, and says that it is overloaded.
     Alarmist,
+    /// Tells the listeners that it dials that it is behind, and pulls a little to bear that out. It needs numbers, so it is
+    /// in no mix unless it is named.
+    FalseAlarm,
     /// Announces [a chosen few](Way::is_chosen) first, sends a twin with the same short ID, and announces them again.
     Twins,
     /// Makes tiny valid transactions all through the run, stamped in its last quarter, so that each slice of that is
@@ -100,7 +103,7 @@ pub enum Way {
 }
 
 impl Way {
-    /// Every way but the [costly](Self::COSTLY) ones.
+    /// Every way but the [costly](Self::COSTLY) ones and the [false alarm](Self::FalseAlarm).
     pub const ALL: [Self; 24] = [
         Self::Silent,
         Self::Withholding,

@@ -1,0 +1,99 @@
+use super::*;
+use crate::LinkId;
+use crate::testing::{Bench, items, ms};
+
+fn is_open_after(is_behind: bool, votes: u64, peers: u64) -> bool {
+    let (mut bench, mut admission) = (Bench::new(peers), Admission::new());
+    let voters: Vec<LinkId> = bench.links.iter().map(|(link, _)| link).take(votes as usize).collect();
+    voters.into_iter().for_each(|link| bench.peer(link).backpressure.sees_overload = true);
+    let symptom = if is_behind { Symptom::Severe } else { Symptom::None };
+    admission.tick(&mut bench.context, &bench.links, symptom, Load::default());
+    admission.is_open()
+}
+
+#[test]
+fn it_closes_only_if_nearly_all_peers_see_overload_and_the_node_does_too() {
+    assert!(!is_open_after(true, 32, 32));
+    assert!(is_open_after(false, 32, 32) && is_open_after(true, 17, 32) && is_open_after(true, 0, 0));
+}
+
+/// Eight outbound peers, that pass on what strangers have told them.
+struct Hearsay {
+    bench: Bench,
+    admission: Admission,
+}
+
+impl Hearsay {
+    fn new() -> Self {
+        Self { bench: Bench::new(8), admission: Admission::new() }
+    }
+
+    fn sound(&mut self, sees_overload: bool) {
+        (1..=8).for_each(|link| self.bench.peer(LinkId(link)).backpressure.sees_overload = sees_overload);
+    }
+
+    /// How many are refused in so many seconds, if so many of 1 kB are submitted a second.
+    fn refused(&mut self, seconds: usize, rate: usize, symptom: Symptom) -> usize {
+        let (Self { bench, admission }, mut refused) = (self, 0);
+        let entry = Entry { size: 1000, ..items(1)[0].entry };
+        for _ in 0..seconds * 20 {
+            bench.pass(ms(50));
+            admission.tick(&mut bench.context, &bench.links, symptom, Load::default());
+            for _ in 0..rate / 20 {
+                admission.submitted(bench.now());
+                if admission.is_open() {
+                    admission.admitted(bench.now(), &entry);
+                    admission.accepted();
+                } else {
+                    refused += 1;
+                }
+            }
+        }
+        refused
+    }
+}
+
+#[test]
+fn hearsay_never_costs_clients_their_usual_rate_however_it_is_timed_and_borne_out() {
+    for symptom in [Symptom::Pulling, Symptom::Mild] {
+        let mut node = Hearsay::new();
+        node.refused(15, 1000, Symptom::None);
+        for (on, off) in [(60, 1), (19, 1), (3, 3), (10, 20), (19, 1), (19, 1)] {
+            node.sound(true);
+            assert_eq!(node.refused(on, 1000, symptom), 0);
+            node.sound(false);
+            assert_eq!(node.refused(off, 1000, symptom), 0);
+        }
+    }
+}
+
+#[test]
+fn hearsay_that_began_under_a_light_flood_holds_back_no_rise() {
+    let mut node = Hearsay::new();
+    node.refused(15, 100, Symptom::None);
+    node.sound(true);
+    assert_eq!(node.refused(1, 100, Symptom::Pulling) + node.refused(30, 5000, Symptom::Pulling), 0);
+}
+
+#[test]
+fn hearsay_holds_a_surge_back_but_not_for_good() {
+    let mut node = Hearsay::new();
+    node.refused(15, 1000, Symptom::None);
+    let mut round = || {
+        node.sound(true);
+        let refused = node.refused(15, 5000, Symptom::Pulling);
+        node.sound(false);
+        refused + node.refused(1, 5000, Symptom::Pulling)
+    };
+    let refused = [(); 5].map(|()| round());
+    assert!(refused[0] > 40_000 && refused[4] == 0, "{refused:?}");
+}
+
+#[test]
+fn outbound_peers_that_are_behind_themselves_leave_no_reserve() {
+    let mut node = Hearsay::new();
+    node.refused(15, 100, Symptom::None);
+    node.sound(true);
+    (1..=6).for_each(|link| node.bench.peer(LinkId(link)).backpressure.is_behind = true);
+    assert_eq!(node.refused(30, 100, Symptom::Pulling), 3000);
+}

@@ -1,0 +1,43 @@
+//! A node says `busy` when it cannot deliver in time, and only then.
+
+use rayon::prelude::*;
+use tidewire_scenario::{Outcome, Plan, Scenario};
+use tidewire_sim::Machines;
+
+fn passes(text: &str, seeds: &[u64]) {
+    seeds.par_iter().for_each(|&seed| {
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+        let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+        assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    });
+}
+
+#[test]
+fn a_node_that_a_dip_has_put_behind_gets_out_though_stamps_are_scattered() {
+    passes(include_str!("../../../scenarios/behind-after-a-dip.toml"), &[1]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "BROKEN")]
+fn a_listener_with_one_inbound_peer_notices_its_thin_uplink() {
+    passes(include_str!("../../../scenarios/thin-uplink-one-peer.toml"), &[3, 4, 5, 6]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "BROKEN")]
+fn slow_start_on_long_paths_does_not_pass_for_a_thin_uplink() {
+    passes(include_str!("../../../scenarios/step-on-cold-links.toml"), &[1, 2, 6]);
+}
+
+/// A known issue: `journal/bug-T4-overload-cycle.md`.
+#[test]
+#[should_panic(expected = "delivery was late")]
+fn clients_that_keep_trying_do_not_make_an_overload_late() {
+    for seed in 1..=12 {
+        let scenario = Scenario::parse(include_str!("../../../scenarios/overload-patient-clients.toml"), &[]).unwrap();
+        let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
+        assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "delivery"), "delivery was late\n{report}");
+    }
+}
