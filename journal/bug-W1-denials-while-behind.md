@@ -20,6 +20,7 @@
   What a liar can do follows from the rules, and [the threat model](../docs/threat-model.md) lists it. An outbound peer that claims and delivers nothing makes each return last 30 s for `/readyz`, and stops denials of
   older stamps for a `ttl`, even if it leaves. With one valid old transaction in 30 s it holds `/readyz` as long. An inbound peer that delivers nothing changes no answer of a node that has caught up.
 - **Failed attempts:**
+  - Knowing a backlog by counts alone. After an even split both sides hold as many, and real nodes stayed ready through a heal of 300,000. A thousand old ones a second from one peer now count too.
   - One list of open ranges for pauses and absences. A hundred simulated nodes that stood still for 250 ms every few seconds never became whole.
   - Believing any peer that doubles a node's history. One stranger could then have taken a young network out of service.
   - Comparing every second while a backlog is still coming. On a line of 160 kbit/s that doubled the fingerprints, and a heal took 760 to 870 s in place of 620.

@@ -2,7 +2,7 @@
 //!
 //! Words are free, so what follows depends on whose they are:
 //!
-//! - If most outbound peers have shown something that is *overdue*, the node's proof lapses.
+//! - If most outbound peers have shown something that is *overdue*, or one is *pouring* in a backlog, the node's proof lapses.
 //! - If one has, and *bears that out* by delivering, the node denies nothing meanwhile, and stays fit for use. An inbound
 //!   peer has to deliver a large backlog for that, unless there is no outbound one, or it has doubled the node's history.
 
@@ -13,6 +13,7 @@ use tidewire_transaction::Slice;
 use super::Shown;
 use super::absence::TIMEOUT;
 use crate::holdings::Holdings;
+use crate::measure::Rate;
 use crate::repair::cover::touches;
 use crate::repair::zones::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
 use crate::{Instant, Pool, SliceRange};
@@ -25,13 +26,24 @@ const SHOWN_MAX: usize = 512;
 /// What is pulled from so far before the end of the flood's slices is not just one of its usual misses.
 const OLD_FROM: Duration = LEAD_TIME.saturating_add(FLOOD_TIME).saturating_add(OVERDUE);
 
-#[derive(Default)]
+/// So many old ones in this time are a backlog, even if no count shows it, as after an even split.
+const POURING_FROM: f64 = 250.0;
+const POURING_MEMORY: Duration = Duration::from_millis(250);
+
 pub(super) struct Lag {
     /// When it showed how many in which range, oldest first. The first has not come.
     shown: VecDeque<(Instant, SliceRange, u64)>,
     /// Something was forgotten that had not come, and is given until then to be shown again.
     overdue_until: Instant,
     delivering_until: Instant,
+    delivered: Rate,
+}
+
+impl Default for Lag {
+    fn default() -> Self {
+        let (shown, overdue_until, delivering_until) = Default::default();
+        Self { shown, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
+    }
 }
 
 impl Lag {
@@ -50,6 +62,7 @@ impl Lag {
     pub fn delivered(&mut self, now: Instant, slice: Slice, present: Slice) {
         if slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS {
             self.delivering_until = now + LIFE;
+            self.delivered.add(now, 1);
         }
     }
 
@@ -78,6 +91,10 @@ impl Lag {
 
     pub fn is_delivering(&self, now: Instant) -> bool {
         now < self.delivering_until
+    }
+
+    pub fn is_pouring(&self, now: Instant) -> bool {
+        self.delivered.count(now) > POURING_FROM
     }
 
     pub fn is_borne_out(&self, now: Instant) -> bool {
