@@ -9,3 +9,4 @@
   With a clock that is 119.9 s behind, at 1,000 tx/s on a line of 100 Mbit/s, it is ready in 16 s.
 - **Cost.** Two minutes more on the disk: 1.6% with the defaults. A newcomer whose clock is behind holds what its peers have just let expire, as it would had it never been away.
 - **Failed attempts.** Keeping the orphans alone. That takes the clock's error times the traffic, so at the peak it failed from 5 s on.
+- **Attacked.** With real nodes, what had just expired was in no answer by ID, listing, page, digest, count or metric, before or after a restart. A new peer and one of the old release showed none of it, and it left the disk. Newcomers with clocks 20 s wrong either way caught up on diamonds and on chains of 64 KiB. With 64 parents they were slow, which was [H3](bug-H3-orphans-hang-the-relay.md)'s limit.

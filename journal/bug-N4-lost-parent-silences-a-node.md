@@ -7,3 +7,4 @@
 - **Test.** `chains::the_descendants_of_a_lost_parent_hold_up_nothing_else`, `history_is_pulled_past_more_descendants_*` (160,000, each fetched once), `orphan_attacks::children_of_a_parent_that_has_just_expired_*`.
 - **Cost.** A node that starts beside a lost parent is not caught up with that peer. The descendants are fetched again every three minutes, when the orphans have grown old.
 - **Failed attempts.** Stopping the repair at the first ID that was forgotten: 23 of 40 unrelated payments came.
+- **Attacked.** A stranger that filled the room and the IDs with 60,000 forgeries, over 1 to 600 slices, hid nothing for good. See [N1](bug-N1-heal-starved-by-chains.md) for the delay. Three that sent 270,000 added 54 MB to a real node.

@@ -122,3 +122,26 @@ fn parents_that_many_orphans_share_cannot_stop_the_node() {
     assert!(most < 100_000, "{most} parents were looked up in a tenth of a second");
     assert!(network.holds_all(ALICE, &children));
 }
+
+/// Bob is cut off from Alice, and misses twenty of her payments in one slice. A stranger fills that with orphans.
+#[test]
+fn forged_orphans_hide_no_payment_in_their_slice() {
+    let mut network = Network::line(2);
+    let mut feeder = Feeder::new(&mut network, BOB);
+    let stamp = network.now_ms() - 60_000;
+    network.cut_off([ALICE]);
+    let payments: Vec<_> = (0..120).map(|_| network.stamped(stamp, &[])).collect();
+    payments.iter().for_each(|payment| network.accept(ALICE, payment));
+    payments[20..].iter().for_each(|payment| network.accept(BOB, payment));
+    let parents = [TransactionId { created_ms: stamp, hash: [0; 32] }];
+    let forge = |number: u64| Transaction::new(stamp, &parents, &number.to_le_bytes()).unwrap();
+    feeder.stock = (0..60_000).map(forge).collect();
+    for _ in 0..400 {
+        feeder.act(&mut network);
+        network.run_for(milliseconds(100));
+    }
+    assert_eq!(network.events(BOB, Event::Orphaned), 60_000);
+    network.heal();
+    network.run_for(seconds(7));
+    assert!(network.holds_all(BOB, &payments));
+}
