@@ -292,3 +292,13 @@ By a reviewer who wrote none of it, but for the last two rows.
 | `simulated.rs` | It only adds faults and `link` |
 | `faults.rs`: `ask` also demands that what could not be read is in doubt | It only adds, and draws nothing |
 | The node's `OldReadsFail` spares `format`, `synced` and `roll` | They are read only at a start, and no earlier test started under it |
+
+## Correctness: parents in the repair, and what links cost
+
+By a reviewer who wrote none of it.
+
+| Change | As strict? |
+|---|---|
+| The stories' driver serves bodies with `get_for_peer` | Yes. It does what the real driver does, and `holds` still leaves out what has expired |
+| `a_peer_is_heard_only_until_its_link_is_closed` moved, has an inbox of 32 in place of 1, and passes over `Receiving` | Yes. A message that was heard after the close would still come before `Closed`, and fail it |
+| `light_messages_do_not_each_wait…` has 64 strangers and 1,000 messages, where it had 8 and 300 | Stricter |

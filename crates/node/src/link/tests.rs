@@ -137,3 +137,21 @@ async fn strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_
     }
     assert!(links.contains_key(&LinkId(0)) && links.len() * 4000 * 128 < 18 << 20, "{} are left", links.len());
 }
+
+#[tokio::test]
+async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_message() {
+    let (bench, mut links) = (Bench::new(), std::collections::BTreeMap::new());
+    let push = |outbox: &Outbox, size| assert!(outbox.push(Outgoing::Encoded(vec![0; size])).is_ok());
+    links.insert(LinkId(0), bench.link(0, false).await);
+    for number in 1..120 {
+        let (peer, outbox) = bench.link(number, false).await;
+        socket2::SockRef::from(&peer.socket).set_recv_buffer_size(4096).unwrap();
+        while !outbox.is_backed_up() {
+            push(&outbox, 32 << 10);
+            tokio::task::yield_now().await;
+        }
+        links.insert(LinkId(number), (peer, outbox));
+    }
+    links.iter().for_each(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 512 << 10 } else { 150 << 10 }));
+    assert!(deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))).is_some_and(|link| link.0 != 0));
+}

@@ -7,6 +7,8 @@
 //!
 //! Anyone can make inbound links, so they have their own queue and their own room. However many they are, outbound
 //! links keep theirs. A new link starts with no savings, so reconnecting gains nothing.
+//!
+//! A 120th of the thread would not carry one wallet's node at the peak. So what brings new transactions is refunded.
 
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -85,6 +87,11 @@ impl Account {
     pub fn charge(&self, time: Duration) {
         self.used.fetch_add((time.as_nanos() as u64).min(self.queue.turn_max), Relaxed);
     }
+
+    /// No more of it can be saved up than of any other time.
+    pub fn refund(&self, time: Duration) {
+        let _ = self.used.fetch_update(Relaxed, Relaxed, |used| Some(used.saturating_sub(time.as_nanos() as u64)));
+    }
 }
 
 impl Queue {
@@ -161,6 +168,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_outbound_link_does_not_wait_for_inbound_ones() {
         assert!(share(true, false, HEAVY).await > 0.99);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_whose_turns_are_refunded_does_not_wait_for_a_round_of_others() {
+        let turns = Turns::new(1, 2 * HEAVY);
+        for account in [(); 100].map(|()| turns.open_account(false)) {
+            tokio::spawn(timeout(RUN, async move {
+                loop {
+                    work(&account, LIGHT, LIGHT).await;
+                }
+            }));
+        }
+        let (account, began) = (turns.open_account(false), tokio::time::Instant::now());
+        for _ in 0..100 {
+            work(&account, HEAVY, LIGHT).await;
+            account.refund(2 * HEAVY);
+        }
+        assert!(began.elapsed() < 200 * HEAVY, "{:?}", began.elapsed());
     }
 
     #[tokio::test]
