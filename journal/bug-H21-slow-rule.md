@@ -11,3 +11,4 @@
 - **Test:** `neither_end_closes_a_link_whose_message_waits_for_the_rule_for_longer_than_a_peer_may_be_silent`, and those of
   `node/src/validator.rs`. The same catch-up took 44 s, with 20,000 checks and no link closed.
 - **Cost:** 2 MB, on a node with a rule. The copies are still downloaded.
+- **Attacked:** By reading only, which found nothing.

@@ -13,3 +13,4 @@
   so, but go at its own pace.
 - **Failed attempts:** At first the budget grew with the rate of admissions, as the others do. The attacker makes that rate,
   and the test had 286 rehashes in 400 rounds.
+- **Attacked:** Under a smaller form of the attack (512,000), a new node that dialled in was ready in 11 s, against 12 s on the old release, and kept its link.
