@@ -103,6 +103,27 @@ fn a_jumped_clock_must_not_take_an_accepted_transaction_with_it() {
 }
 
 #[test]
+fn a_clock_that_has_jumped_ahead_excuses_no_child_before_its_parent() {
+    let run = Run::new("fault = [{ kind = 'clock-jump', lasting = '9s', share = 0.25, degree = 10800 }]");
+    let child = run.accepted.iter().find(|it| it.transaction.parents().len() > 0).unwrap();
+    run.checker.admitted(10 * SECOND, 0, [*child.transaction.id()]);
+    assert!(run.broken().contains(&"order".into()));
+}
+
+#[test]
+fn a_clock_that_is_behind_excuses_a_second_fetch_only_within_the_allowed_error() {
+    for (degree, at, is_broken) in [(-10, 27, false), (-1, 27, true), (-10800, 33, true)] {
+        let fault = format!("{{ kind = 'clock-jump', lasting = '29s', share = 0.25, degree = {degree} }}");
+        let text = "load.families = 0\nnode = { ttl = '5s', max_clock_error = '10s' }";
+        let run = Run::new(&format!("{text}\nfault = [{fault}]"));
+        run.relay_soundly();
+        run.checker.restarted(at * SECOND, 0, FaultKind::Wipe, []);
+        run.checker.admitted(at * SECOND, 0, run.ids().take(1));
+        assert_eq!(run.broken().contains(&"order".into()), is_broken, "{degree} s");
+    }
+}
+
+#[test]
 fn only_a_node_whose_clock_is_wrong_may_refuse_a_good_stamp() {
     for (node, broken) in [(0, &[][..]), (1, &["answers"])] {
         let text = "load.families = 0\nfault = [{ kind = 'clock-jump', lasting = '9s', share = 0.25, degree = -600 }]";
