@@ -9,7 +9,7 @@ import math
 import random
 
 from node import NO_ANSWER, parse_lines
-from record import check, log, now, sleep
+from record import check, log, now, sleep, until
 from transactions import digest, id_of, make, parents_of, stamp
 
 
@@ -106,23 +106,39 @@ def reader(network, node):
                 status, body = node.request("/v1/transactions/" + id)
                 if status == 200:
                     check("bodies match their IDs", id_of(body) == id, (node, id))
-                elif status == 503 and asked_at < node.unreadable_until:
+                elif status == 503 and (asked_at < node.unreadable_until or is_last_word(node, json.loads(body))):
                     continue
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
-                    check("what was accepted is served until it expires", status == 200, (node, id, status))
+                    check("what was accepted is served until it expires", status == 200, (node, id, status, body[:200]))
                 elif history.expiry(id) > now() and confirmed is node.confirmed:
                     check("a damaged node denies nothing that it accepted", status != 404, (node, id))
                 if history.expiry(id) + 5 < asked_at:
                     judge_gone(asked_at, status == 404 or is_unsure(status, body), (id, status))
+                    if is_unsure(status, body) and history.calm_from() < now():
+                        expect_denial(history, node, id)
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
-            if asked_at > node.unreadable_until:
+            if asked_at > node.unreadable_until and not is_last_word(node, expired):
                 judge_gone(asked_at, expired == digest([]), expired)
+
+
+def is_last_word(node, answer):
+    """Whether a stopping node says `busy` in place of hanging up. It may do so only in its last second, and what it takes to exit."""
+    process, is_refusal = node.process, answer.get("code") == "busy" and "stopping" in answer["detail"]
+    return is_refusal and node.is_stopping() and until(lambda: process.poll() is not None, 3)
 
 
 def is_unsure(status, body):
     """Whether this is the refusal that stands for a 404 whenever a node has to catch up."""
     return status == 503 and json.loads(body)["code"] == "not_ready"
+
+
+def expect_denial(history, node, id, must_wait=False):
+    """With no fault near, only a stall of the machine can make a node unsure, and that is soon made good."""
+    seconds = max(3, history.calm_from() - now()) if must_wait else 3
+    is_denied = until(lambda: node.code_of("/v1/transactions/" + id) == "not_found", seconds)
+    if must_wait or history.calm_from() < now():
+        check("a node that no fault troubles says what is absent", is_denied, (node, id))
 
 
 def survey(history, node, is_still):

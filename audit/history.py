@@ -46,6 +46,9 @@ class History:
                 deadline = max(deadline or 0, fault.ended + HEAL_S)
         return deadline
 
+    def calm_from(self):
+        return max((fault.ended + HEAL_S for fault in self.faults), default=0)
+
     def first_heard(self):
         """By node and ID."""
         return {node: {id: at for at, _, id, _ in stream[::-1]} for node, stream in list(self.streams.items())}

@@ -9,7 +9,7 @@ import clients
 from history import DELIVERY_S, HEAL_S, Fault, History
 from node import PEER_PORT, PROXY_PORT, Node, command
 from record import Trial, check, log, now, sleep, spawn, until
-from transactions import make
+from transactions import id_of, make
 from wires import Wires
 
 
@@ -26,16 +26,21 @@ class Member(Node):
 
 
 class Network:
-    def __init__(self, count, rate, ttl_s=7200, clock_error_s=120, size=400, diallers=1, seeds=None, flags=None):
-        """The last `diallers` do not listen. The first `seeds` are the seeds: by default, all that listen."""
+    def __init__(self, count, rate, ttl_s=7200, clock_error_s=120, size=400, diallers=1, seeds=None, flags=None, address=None):
+        """The last `diallers` do not listen. The first `seeds` are the seeds: by default, all that listen.
+
+        `address` gives each listener a public address to advertise, which only the wires know the way to.
+        """
         self.nodes = [Member() for _ in range(count)]
-        self.history, self.wires = History(ttl_s, clock_error_s), Wires(self.nodes)
+        hosts = {node: address(node) if address else node.ip for node in self.nodes}
+        self.history, self.wires = History(ttl_s, clock_error_s), Wires(hosts)
         self.rate, self.size, self.is_loaded = rate, size, True
         listeners = self.nodes[:-diallers]
         for node in self.nodes:
             node.flags = [f"--ttl={ttl_s}s", f"--max-clock-error={clock_error_s}s", f"--proxy={node.ip}:{PROXY_PORT}"]
-            node.flags += [f"--seed={seed.ip}:{PEER_PORT}" for seed in listeners[:seeds]]
+            node.flags += [f"--seed={hosts[seed]}:{PEER_PORT}" for seed in listeners[:seeds]]
             node.flags += [f"--listen={node.ip}:{PEER_PORT}"] if node in listeners else []
+            node.flags += [f"--advertise={hosts[node]}:{PEER_PORT}"] if address and node in listeners else []
             node.flags += flags(node) if flags else []
             spawn(clients.follower, self.history, node.start())
         check("a linked node becomes ready", until(lambda: all(node.is_ready() for node in self.nodes), 20))
@@ -151,7 +156,7 @@ class Network:
         history, began = self.history, now()
         old = [(id, at, origins) for id, (at, origins) in list(history.accepted.items()) if at < began - DELIVERY_S]
         if check("a linked node becomes ready", until(node.is_ready, HEAL_S), node) and not node.is_damaged:
-            held = set(node.ids())
+            held = set(node.ids("&partial=true"))  # What it holds now, and not once it is sure.
             absent = (entry for entry in old if entry[0] not in held)
             due = (id for id, at, origins in absent if (history.excused_until(origins, at) or 0) <= began)
             lacking = history.unexpired(due, margin_s=1)
@@ -166,6 +171,7 @@ class Network:
         until(lambda: all(set(node.ids()).issuperset(history.unexpired(owed, 1)) for node in self.nodes), HEAL_S)
         sleep(1.5)
         for node in self.nodes:
+            clients.expect_denial(history, node, id_of(make()), must_wait=True)
             held = clients.survey(history, node, is_still=True)
             for id in history.unexpired(owed, margin_s=1):
                 check("every accepted transaction is on every node in the end", id in held, (node, id))

@@ -50,8 +50,8 @@ class Node:
         self.folder = Trial.folder / str(self.number)
         self.flags, self.headers, self.process = [], {"Content-Type": "application/octet-stream"}, None
         with open(self.folder.with_suffix(".dials"), "w+b") as file:
-            file.truncate(40)
-            self.dials = mmap.mmap(file.fileno(), 40)
+            file.truncate(48)
+            self.dials = mmap.mmap(file.fileno(), 48)
         self.afflict()
 
     def __repr__(self):
@@ -89,10 +89,10 @@ class Node:
     def said(self):
         return self.folder.with_suffix(".log").read_text()
 
-    def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False, relay_stalls=False):
-        """Sets the dials of shim.c."""
-        dials = clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync", relay_stalls
-        self.dials[:] = struct.pack("5q", *dials)
+    def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False, relay_stalls=False, cache_lost_at=0):
+        """Sets the dials of shim.c. With `cache_lost_at`, only files that have been written since then can be read."""
+        dials = clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync", relay_stalls, int(cache_lost_at)
+        self.dials[:] = struct.pack("6q", *dials)
         log("afflicted", self.number, *dials)
 
     # Its folder.

@@ -5,6 +5,7 @@ import json
 import math
 import random
 
+from clients import is_last_word
 from history import DELIVERY_S
 from network import Network
 from node import NO_ANSWER
@@ -157,7 +158,7 @@ def waiter(network):
             log("waited", node.number, id_of(body), status, now() - began)
             if status == 200:
                 check("a waiter gets the bytes that it asked for", reply == body, node)
-            else:
+            elif not is_last_word(node, json.loads(reply)):
                 check("a waiter waits out its time", now() - began >= 2, (node, reply))
                 heard = (at for at, _, id, _ in network.history.streams[node][-5000:] if id == id_of(body))
                 check("no waiter misses an admission", min(heard, default=math.inf) > began + 1.9, (node, id_of(body)))

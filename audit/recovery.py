@@ -199,7 +199,7 @@ def fail_reads(network, node, old, seconds):
         while now() < deadline:
             codes = node.code_of("/v1/transactions/" + random.choice(old)), node.submit(history.sent[old[0]])["code"]
             answer = node.json(path)
-            is_true = {*codes} <= {200, "accepted", "busy"} and (answer == whole or answer.get("code") == "busy")
+            is_true = {*codes} <= {200, "accepted", "busy"} and (answer == whole or answer.get("code") in ("busy", "not_ready"))
             check("a node that cannot read gives no wrong answer", is_true, (node, codes, answer))
             refusals += "busy" in codes
             # Stamps of a few seconds ago have every node look into its sealed segments.

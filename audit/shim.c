@@ -16,7 +16,7 @@
 #include <unistd.h>
 
 // Shared with the recorder, which changes it while the node runs.
-static volatile struct { long clock_ahead_s, disk_is_full, reads_fail, syncs_fall_short, relay_stalls; } *dials;
+static volatile struct { long clock_ahead_s, disk_is_full, reads_fail, syncs_fall_short, relay_stalls, cache_lost_at; } *dials;
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 
 __attribute__((constructor)) static void attach(void) {
@@ -42,7 +42,9 @@ ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t offset) {
 }
 
 ssize_t pread64(int file, void *bytes, size_t size, off64_t offset) {
+    struct stat about;
     if (dials->reads_fail) return errno = EIO, -1;
+    if (dials->cache_lost_at && !fstat(file, &about) && about.st_mtime < dials->cache_lost_at) return errno = EIO, -1;
     return syscall(SYS_pread64, file, bytes, size, offset);
 }
 

@@ -17,8 +17,9 @@ class Wires:
     They are carried by a process of their own, so that no link waits while the recorder judges a listing.
     """
 
-    def __init__(self, nodes):
-        self.nodes = {node.ip: node for node in nodes}
+    def __init__(self, hosts):
+        """`hosts` has, for each node, the address at which it is dialled."""
+        nodes, self.nodes = list(hosts), {host: node for node, host in hosts.items()}
         self.sides, self.isolated = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
         self.slowed = mmap.mmap(-1, len(nodes))
         servers = [socket.create_server((node.ip, PROXY_PORT)) for node in nodes]
@@ -54,7 +55,7 @@ class Wires:
             ends = dialler, self.nodes[host]
             if not until(lambda: not self.are_apart(*ends), 3):
                 return
-            with socket.create_connection((host, port)) as far:
+            with socket.create_connection((ends[1].ip, port)) as far:
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 near.sendall(b"\5\0\0\1" + bytes(6))

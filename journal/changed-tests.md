@@ -302,3 +302,25 @@ By a reviewer who wrote none of it.
 | The stories' driver serves bodies with `get_for_peer` | Yes. It does what the real driver does, and `holds` still leaves out what has expired |
 | `a_peer_is_heard_only_until_its_link_is_closed` moved, has an inbox of 32 in place of 1, and passes over `Receiving` | Yes. A message that was heard after the close would still come before `Closed`, and fail it |
 | `light_messages_do_not_each_wait…` has 64 strangers and 1,000 messages, where it had 8 and 300 | Stricter |
+
+## Correctness: judges
+
+By a reviewer who wrote none of the node, and none of the changes in the first table.
+
+| Change | As strict? |
+|---|---|
+| `d8ec5d4`: the checker let a child precede a parent that had expired by the node's own clock | No, and it is undone. The old rule already went by the fastest steady clock, so that error counted twice. And a clock that had jumped by hours excused every order, which is [W10](bug-W10-child-before-parent.md). With the old rule, `wallets-wipe.toml` and `clock-jumps.toml` pass on 10 nodes, and so do the search's 52 seeds that the tests run |
+| `d8ec5d4`: the checker lets a restarted node fetch again what is alive by its own clock | The old rule was wrong: by the contract a node trusts a clock that nothing refutes, and waits for a parent that has not expired. But the new one excused any error, and now excuses `max-clock-error` at most |
+| The simulator's pool hides and expires in two steps | Yes. That is what the store does. The twin test still compares every answer, and the size once both steps are done |
+| The test network lists a node that has just been ready with `partial=true` | Yes. What it holds is judged at the same moment. The contract no longer says that a node stays ready |
+| The audit takes `not_ready` in place of a 404 at any time | The old rule required [W1](bug-W1-denials-while-behind.md). But the new one would pass a node that never denies. Now a node must say 404 within 3 s if no fault is within 30 s, and at the end of each trial |
+| The audit waits up to 35 s for a whole listing | Not for "a ready node has caught up", which then judged what the node held later. That lists at once again, with `partial=true` |
+| `.ci/api/hooks.py` | It only adds extreme values |
+| Thirteen new scenarios | None was changed. The eight that are reproducers have the same settings and limits as before |
+
+These are the reviewer's own, and nobody else has checked them yet.
+
+| Change | Why |
+|---|---|
+| The audit's readers and waiters take `busy` from a node that says that it is stopping, if it got SIGTERM and exits within 3 s | Such a request used to get no answer, which was never judged. [H14](bug-H14-submissions-unanswered.md) made it an answer |
+| `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The contract asks for 503, and a node that takes nothing from its peers is behind. Its 3 s to work again are unchanged: see [T11](bug-T11-slow-after-failed-reads.md) |
