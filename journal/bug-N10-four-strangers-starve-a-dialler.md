@@ -7,3 +7,4 @@
 - **Test.** `fairness::four_strangers_do_not_starve_a_peer_that_only_dials`, `fairness::an_inbound_peer_is_enough_beside_four_strangers`.
 - **Cost.** That of the sweeps.
 - **Failed attempts.** Dropping the rule of four suppliers: a heal on slow processors then took 26 s, with 48% `busy`.
+- **Attacked.** Strangers that hold a parent's slice and bring its children did not delay a dialler's backlog beyond 30 s. Others could, after a short cut: see [N12](bug-N12-large-transactions-on-a-thin-line.md).

@@ -6,3 +6,4 @@
 - **Fix.** The sweeps. It now takes 11 s. A pull takes up to 16 times as many slices if the last ones brought less than expected, and slices are spread only while some outbound peer's answers queue. The sixteen seeds now take 9 to 24 s.
 - **Test.** `a_thin_backlog_from_a_long_cut_is_found_among_wrong_clocks`, with `thin-backlog.toml`, and `slices_that_bring_less_than_expected_do_not_come_one_in_each_round_trip`.
 - **Cost.** That of the sweeps. A peer can have the node describe 16 slices for each transaction that it sends.
+- **Attacked.** 199 fresh seeds of the wider search passed.

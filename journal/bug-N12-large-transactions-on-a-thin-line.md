@@ -7,3 +7,4 @@
 - **Test.** `protocol: thin_lines.rs`.
 - **Cost.** The window for large transactions takes a few more round trips to open. Strangers that pretend to owe much can slow the pulls from an honest peer up to ninefold, if that is slow already. At 160 kbit/s the backlog takes 1.8 times what the line needs downwards, and 4 times upwards.
 - **Failed attempts.** Resting alone, with the usual timeouts: 97 of the 120 came twice.
+- **Attacked.** One answer that a cut of 6 s had held up passed for a thin line, and two strangers then kept a payment from the node for 69 s by taking turns at owing its slice. Time in which nothing came no longer counts, and the patience belongs to the claim (`one_answer_that_a_short_cut_held_up…`). By reading, trickling bytes earns a peer nothing that a KeepAlive did not.

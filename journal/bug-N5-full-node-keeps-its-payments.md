@@ -6,3 +6,4 @@
 - **Fix.** Its peers [sweep](bug-N9-old-stamps-hide-a-backlog.md) it, whoever dialled, and a full node answers as any other does.
 - **Test.** `fairness::the_payments_of_a_node_that_a_heal_fills_get_out`.
 - **Cost.** That of the sweeps.
+- **Attacked.** A node that had held half of each slice for ten minutes kept a payment for 253 s, since its peer went through all those slices first, and it never learnt that its payments had got out. A full node now gives those another first hop (up to 16,384 of them), and a sweep that brings nothing *skims* the newest stamps for what is sure (`protocol: sweeps.rs`). After a restart, a payment in a slice that the peer also has more of still waits for the whole sweep.

@@ -7,3 +7,4 @@
 - **Test.** `sim: heals.rs`, with `few-holders.toml` and `sole-holder-restarted.toml`.
 - **Cost.** Half of a node's outbound peers can stage it. A peer that does not read is kept for 60 s meanwhile, in place of 10.
 - **Failed attempts.** Keeping the downstream peers: the restarted holder then took 35 s.
+- **Attacked.** 199 fresh seeds of the wider search passed.

@@ -324,3 +324,10 @@ These are the reviewer's own, and nobody else has checked them yet.
 |---|---|
 | The audit's readers and waiters take `busy` from a node that says that it is stopping, if it got SIGTERM and exits within 3 s | Such a request used to get no answer, which was never judged. [H14](bug-H14-submissions-unanswered.md) made it an answer |
 | `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The contract asks for 503, and a node that takes nothing from its peers is behind. Its 3 s to work again are unchanged: see [T11](bug-T11-slow-after-failed-reads.md) |
+## Correctness: sweeps and thin lines
+
+| Change | As strict? |
+|---|---|
+| The log in `lab/sim/src/network/tests.rs` skips `Input::Receiving` | Yes. That input is new, and no assertion changed |
+| The stories' lines and the simulator report `Receiving`, and stories may set a `send_buffer` | Yes. The node's own driver reports it too, and the buffer is 0 unless a story sets it |
+| `MemoryPool` caches its counts | Yes. No test changed with it |

@@ -48,7 +48,10 @@ impl Default for Downlink {
 
 impl LastAnswer {
     pub fn new(now: Instant, peer: &Peer, asked_at: Instant, bytes: usize) -> Self {
-        let queued = Some(queued(peer, now - asked_at)).filter(|&queued| queued >= SLOW_FROM).unwrap_or_default();
+        // A thin line keeps bringing something. One that was cut for a moment says nothing of the next answer.
+        let silence = peer.last_silence.end.max(asked_at) - peer.last_silence.start.max(asked_at);
+        let queued = queued(peer, (now - asked_at).saturating_sub(silence));
+        let queued = if queued >= SLOW_FROM { queued } else { Duration::ZERO };
         Self { bytes, at: now, queued: queued.min(QUEUED_MAX) }
     }
 
@@ -68,13 +71,15 @@ impl Pulls {
 
     /// The slices that a peer is to leave to others, in order.
     pub(super) fn left_to_others(&self, now: Instant, link: LinkId) -> Vec<Slice> {
-        let Some(Source { last_answer, .. }) = self.sources.get(&link) else { return Vec::new() };
+        let Some(Source { last_answer, claims, .. }) = self.sources.get(&link) else { return Vec::new() };
         let patience = last_answer.queued * PATIENCE_FACTOR;
         if now >= last_answer.rests_until() + patience {
             return Vec::new();
         }
         let open = self.sources.values().flat_map(|source| &source.open).filter(|open| now - open.asked_at < patience);
         let mut slices: Vec<_> = open.flat_map(|open| &open.claims).map(|(slice, _)| *slice).collect();
+        // Others could take turns at owing it.
+        slices.retain(|slice| claims.get(slice).is_some_and(|claim| claim.waited < patience));
         slices.sort_unstable();
         slices
     }

@@ -21,6 +21,8 @@ const BATCH_MIN: usize = 16;
 
 pub(in crate::repair) struct Listing {
     from: Slice,
+    /// It claims only the slices in which the peer surely has more.
+    is_skim: bool,
     /// The parts that differ and have yet to be split, by their first slice.
     pending: BTreeMap<Slice, Part>,
     /// Those that are given time for what was in flight to land, each with the peer's fingerprint. They need no splitting
@@ -39,12 +41,12 @@ pub(in crate::repair) struct Part {
 }
 
 impl Listing {
-    pub fn new(zones: Vec<Query>, from: Slice) -> Self {
+    pub fn new(zones: Vec<Query>, from: Slice, is_skim: bool) -> Self {
         let rest = SliceRange { start: from, end: SliceRange::END_MAX };
         let queries = zones.into_iter().map(|zone| Query { range: zone.range.within(rest), ..zone });
         let whole = |query: Query| (query.range.start, Part { query, weight: query.range.width() as usize });
         let pending = queries.filter(|query| query.range.width() > 0).map(whole).collect();
-        Self { from, pending, doubts: VecDeque::new(), batch: BATCH_MIN, owed: 0 }
+        Self { from, is_skim, pending, doubts: VecDeque::new(), batch: BATCH_MIN, owed: 0 }
     }
 
     pub fn is_done(&self) -> bool {
@@ -115,7 +117,8 @@ impl Listing {
             Parts::Same => Ok(()),
             Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                 query.range.slices().zip(slices).try_for_each(|(slice, theirs)| {
-                    if may_have_more(holdings, salt, slice, theirs)? {
+                    let has_more = if self.is_skim { surely_has_more } else { may_have_more };
+                    if has_more(holdings, salt, slice, theirs)? {
                         claims.push((slice, theirs));
                         self.owed += weight(theirs.whole.count.saturating_sub(holdings.pool.count(slice)));
                     }
@@ -171,5 +174,20 @@ fn may_have_more(
             holdings.add_work(price::NO_SUBSET);
             true
         }
+    })
+}
+
+/// Whether its count or its sample shows that it has.
+fn surely_has_more(
+    holdings: &mut Holdings<impl Pool>,
+    salt: &Salt,
+    slice: Slice,
+    theirs: SliceFingerprint,
+) -> Result<bool, Unreadable> {
+    Ok(match theirs.whole.count {
+        0 => false,
+        count if count > holdings.pool.count(slice) => true,
+        _ if holdings.is_stuffed(slice) => false,
+        _ => holdings.hashes(slice, salt)?.iter().all(|&hash| hash as u16 != theirs.sample),
     })
 }
