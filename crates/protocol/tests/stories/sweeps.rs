@@ -129,6 +129,5 @@ fn after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed() {
     network.restart(BOB);
     network.heal();
     let took = wait_for(&mut network, ALICE, &payments[1..], |_| {});
-    println!("SKIM {took:?}");
     assert!(took.is_some_and(|took| took < 30), "{took:?}");
 }

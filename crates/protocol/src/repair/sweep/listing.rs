@@ -1,18 +1,16 @@
 //! The parts in which a peer differs, and that a sweep has yet to split down to slices.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use crate::context::Violation;
 use crate::holdings::{self, Holdings};
 use crate::range::BUCKET;
+use crate::repair::landed::LANDING_TIME;
 use crate::wire::{Fingerprint, Method, Parts, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, Pool, Salt, SliceRange, Unreadable};
 
-/// What was in flight when the peer answered has mostly come after so long.
-const LANDING_TIME: Duration = Duration::from_millis(750);
 /// The [weight] of the claims that a peer may owe, and the parts that may wait to be split.
 const OWED_MAX: usize = 1024;
 const PENDING_MAX: usize = 2048;

@@ -1,0 +1,57 @@
+//! While late stamps are in flight, the newest zone is compared by buckets. That saves bytes, and costs no time.
+
+use tidewire_protocol::{Config, Traffic};
+
+use crate::interceptors::{never_announce, withhold_bodies};
+use crate::network::Network;
+use crate::{milliseconds, seconds};
+
+fn node_with_32_peers() -> (Network, usize, Vec<usize>) {
+    let (mut network, peers) = (Network::mesh(32, |_, config| config.outbound = 4), Vec::from_iter(0..32));
+    let node = network.join(Config { discovers: false, ..Config::default() }, &peers);
+    network.run_for(seconds(5));
+    (network, node, peers)
+}
+
+/// For a tenth of a second, clients whose clocks are up to 20 s behind submit to these nodes.
+fn load_late(network: &mut Network, nodes: &[usize], turn: &mut u64) {
+    network.load_with(nodes, 400, milliseconds(100), |network| {
+        *turn += 1;
+        network.stamped(network.now_ms() - *turn * 7919 % 20_000, &[])
+    });
+}
+
+#[test]
+fn looks_at_32_peers_cost_little_while_late_stamps_are_in_flight() {
+    let ((mut network, node, peers), mut turn) = (node_with_32_peers(), 0);
+    (0..30).for_each(|_| load_late(&mut network, &peers, &mut turn));
+    let before = network.received(node, Traffic::Probes);
+    (0..100).for_each(|_| load_late(&mut network, &peers, &mut turn));
+    let per_second = (network.received(node, Traffic::Probes) - before) / 10;
+    assert!(per_second < 3000, "{per_second} B a second");
+}
+
+/// So few are withheld that they could pass for being in flight.
+#[test]
+fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
+    let ((mut network, victim, peers), mut turn) = (node_with_32_peers(), 0);
+    (0..30).for_each(|_| load_late(&mut network, &[victim], &mut turn));
+    let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
+    for &peer in &peers {
+        let interceptor = if peer == honest { never_announce } else { withhold_bodies };
+        network.intercept(peer, move |to, message| if to == victim { interceptor(to, message) } else { Some(message) });
+    }
+    let mut waiting = Vec::new();
+    let mut worst = 0;
+    for tenth in 0..250_usize {
+        if tenth % 7 == 0 {
+            let payment = network.transaction();
+            network.accept(honest, &payment);
+            waiting.push((tenth, payment));
+        }
+        load_late(&mut network, &[victim], &mut turn);
+        waiting.retain(|(_, payment)| !network.holds(victim, payment));
+        worst = worst.max(waiting.first().map_or(0, |it| tenth - it.0));
+    }
+    assert!(worst < 78, "one took {worst} tenths of a second");
+}
