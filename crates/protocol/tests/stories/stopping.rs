@@ -275,6 +275,24 @@ fn so_does_what_a_clock_hides_that_only_half_of_the_peers_share() {
 }
 
 #[test]
+fn so_does_what_a_clock_hides_that_all_but_one_of_its_inbound_peers_share() {
+    for (others, honest_after_ms) in [(2, 0), (5, 0), (1, 300), (2, 3000)] {
+        let mut network = Network::new(&vec![&[][..]; 2 + others], |_, _| {});
+        let accepted = network.load(&[BOB], 20, seconds(1));
+        for node in BOB..2 + others {
+            network.set_clock_error(node, HOURS_3);
+            network.restart(node);
+        }
+        (CAROL..2 + others).for_each(|node| network.introduce(node, BOB));
+        network.run_for(milliseconds(honest_after_ms));
+        network.introduce(ALICE, BOB);
+        network.run_for(milliseconds(300));
+        let is_complete = stop(&mut network, BOB, Network::run_for).is_complete();
+        assert!(!is_complete || network.holds_all(ALICE, &accepted), "{others} others, {honest_after_ms} ms");
+    }
+}
+
+#[test]
 fn what_has_expired_in_a_downtime_does_not_once_peers_confirm_the_time() {
     for dials in [true, false] {
         let mut network = Network::new(&[&[], &[]], |_, config| config.lifetime.ttl_ms = 150_000);
