@@ -13,3 +13,4 @@
 - **Attacked:** `config` against a real start, on 23 sets of flags. It passed `listen` and `api` on one port, and now does not.
   It still passes a key file that is missing and cannot be made, as in a read-only folder or behind a dangling link, since only
   making it would show that.
+- **Attacked again:** `config` still passed `[::]` beside an address of IPv4 on the same port, though the node's socket takes both. Now it does not.

@@ -1,7 +1,7 @@
 //! What an operator chooses.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -98,8 +98,9 @@ impl Config {
     }
 }
 
-/// Whether they cannot both be listened on.
+/// Whether they cannot both be listened on. A socket of IPv6 takes IPv4 too.
 fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
-    let covers = |one: SocketAddr, other: SocketAddr| one.ip().is_unspecified() && one.is_ipv4() == other.is_ipv4();
-    one.port() != 0 && one.port() == other.port() && (one == other || covers(one, other) || covers(other, one))
+    let covers = |wide: IpAddr, ip: IpAddr| wide == ip || wide.is_unspecified() && (wide.is_ipv6() || ip.is_ipv4());
+    let (ip, other_ip) = (one.ip().to_canonical(), other.ip().to_canonical());
+    one.port() != 0 && one.port() == other.port() && (covers(ip, other_ip) || covers(other_ip, ip))
 }

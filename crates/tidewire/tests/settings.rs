@@ -103,6 +103,8 @@ fn settings_that_a_node_would_refuse_do_not_pass() {
         ("data-dir = 'node.toml'", "not a directory"),
         ("api = '127.0.0.1:7400'\nlisten = '127.0.0.1:7400'", "cannot listen on"),
         ("listen = '0.0.0.0:7401'", "cannot listen on"),
+        ("listen = '[::]:7401'", "cannot listen on"),
+        ("listen = '[::ffff:127.0.0.1]:7401'", "cannot listen on"),
         ("proxy = '127.0.0.1:1'\ndial-from = '127.0.0.1'", "`dial-from` cannot be used with `proxy`"),
         (&format!("peer = {pins:?}"), "at most 64 peers"),
     ] {
