@@ -11,3 +11,4 @@
   cannot keep out one with less to send than it has left.
 - **Attacked:** an upload whose connection ends early, as a proxy's may, was told `invalid`, which is final. It is now told
   `busy`: `an_upload_that_is_cut_short_may_be_sent_again`.
+- **Attacked again:** Held. Uploads were cut at 68 places, with a length and in chunks, and each got a 503.

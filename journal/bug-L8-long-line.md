@@ -10,3 +10,4 @@
 - **Attacked:** lines of twelve lengths and endings around the limit were all answered. But with `--whole`, one stale
   transaction still ended the input without a word: 66 answers to 1,000 lines. A line that fails for its own stamp or parents
   now costs only itself, and giving up names the last line: `a_transaction_that_no_node_takes_costs_only_itself`.
+- **Attacked again:** Held. With ten stale lines and an orphan among 1,000, `--whole` answered every line and took the other 989.

@@ -6,3 +6,4 @@
 - **Fix:** After such an answer the pages go on. If they bring more orphans, the peer sends the whole slice in its order.
 - **Test:** `orphans_in_such_a_slice_do_not_hold_up_the_rest_of_it`. The seed that took 280 s took 20 s.
 - **Cost:** In the last case, what both held comes a second time.
+- **Attacked:** Held. In 86 random stories of up to 80,000 transactions in a slice, with chains and lost parents, both ends had everything within 20 s. Five seeds of the hostile network that still take 60 to 100 s were traced. In each an operator's drop had left a node without links, for the minute or more that a drop lasts.

@@ -6,3 +6,4 @@
 - **Fix:** The span moves back with the time, before any input is handled. While [inbound peers' word waits](bug-W11-stranger-revives.md), a parent that it would bring back is waited for.
 - **Test:** `a_new_node_whose_clock_is_refuted_admits_no_child_before_its_parent`, and the story after it.
 - **Cost:** A division for each input.
+- **Attacked:** Held. A chain of 20 came in order in 96 stories: four errors of the clock, one or three peers, inbound or outbound.
