@@ -331,3 +331,11 @@ These are the reviewer's own, and nobody else has checked them yet.
 | The log in `lab/sim/src/network/tests.rs` skips `Input::Receiving` | Yes. That input is new, and no assertion changed |
 | The stories' lines and the simulator report `Receiving`, and stories may set a `send_buffer` | Yes. The node's own driver reports it too, and the buffer is 0 unless a story sets it |
 | `MemoryPool` caches its counts | Yes. No test changed with it |
+
+## Correctness: a second look at the API's tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer` | The quiet client asks before the others connect | Stricter: it is now the one that has been idle longest |
+| The cases' `Node.timeout_s`, and three that need an answer to each batch | Shorter limits, and silence no longer passes | Stricter |
+| `settings_that_a_node_would_refuse_do_not_pass` | More rows | Stricter |
