@@ -8,5 +8,6 @@
   off. Those of a token that stays go on.
 - **Test:** `what_a_token_has_opened_ends_when_it_is_replaced`.
 - **Cost:** none.
-- **Attacked:** by reading, and by taking the fix out, which fails its test. An upload that has begun under the old token may
-  still end, within its minute.
+- **Attacked:** by reading, and by taking the fix out, which fails its test. An upload that had begun under the old token could
+  still be taken, within its minute. The token is now checked again once the body has come:
+  `an_upload_is_not_taken_if_its_token_is_replaced_before_it_ends`.

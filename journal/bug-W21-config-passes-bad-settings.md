@@ -11,6 +11,6 @@
 - **Test:** `settings_that_a_node_would_refuse_do_not_pass`, `a_closed_standard_error_changes_no_exit_status`.
 - **Cost:** a node whose file has both `proxy` and `dial-from` no longer starts.
 - **Attacked:** `config` against a real start, on 23 sets of flags. It passed `listen` and `api` on one port, and now does not.
-  It still passes a key file that is missing and cannot be made, as in a read-only folder or behind a dangling link, since only
-  making it would show that.
+  It also passed a key file that is missing and cannot be made, in a read-only folder or behind a dangling link, and now
+  does not: `a_key_file_that_cannot_be_made_does_not_pass`. It judges by the rights of whoever runs it, and cannot foresee a full disk.
 - **Attacked again:** `config` still passed `[::]` beside an address of IPv4 on the same port, though the node's socket takes both. Now it does not.

@@ -4,6 +4,7 @@
 //! image was copied. A node that others are to pin by its key keeps it in a file that its operator names.
 
 use data_encoding::HEXLOWER_PERMISSIVE as HEX;
+use rustix::fs::Access;
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use std::io;
@@ -44,8 +45,9 @@ pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> 
         let (folder, data_dir) = (path::absolute(key_file)?.with_file_name(""), path::absolute(data_dir)?);
         match small_file::read(key_file)? {
             Some(text) => parse(&text).map(drop),
-            None if data_dir.starts_with(&folder) => Ok(()),
-            None => folder.metadata().map(drop),
+            None if key_file.is_symlink() => Err(io::Error::other("it is a link to nothing")),
+            None if data_dir.starts_with(&folder) && !folder.exists() => Ok(()),
+            None => Ok(rustix::fs::access(&folder, Access::WRITE_OK | Access::EXEC_OK)?),
         }
     };
     check().map_err(|error| StartError::Key(key_file.into(), error))

@@ -116,6 +116,18 @@ fn settings_that_a_node_would_refuse_do_not_pass() {
     }
 }
 
+/// Not even root may make a file in `/proc/sys`.
+#[test]
+fn a_key_file_that_cannot_be_made_does_not_pass() {
+    let folder = tempfile::tempdir().unwrap();
+    let dangling = folder.path().join("key");
+    std::os::unix::fs::symlink("nowhere", &dangling).unwrap();
+    for path in [dangling.to_str().unwrap(), "/proc/sys/key"] {
+        let error = config(&format!("key-file = '{path}'"), &[], &[]).expect_err(path);
+        assert!(error.contains("cannot use the key file"), "{error}");
+    }
+}
+
 #[test]
 fn a_closed_standard_error_changes_no_exit_status() {
     let get = format!("get {} --api 127.0.0.1:1 --patience 0s", "0".repeat(80));

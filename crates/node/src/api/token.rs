@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::answer::{Code, Problem};
 use crate::Config;
 
+const REPLACED: &str = "the token has been replaced";
 /// Nothing slows down a guesser, so the token must be beyond guessing.
 const LENGTH_MIN: usize = 16;
 
@@ -88,7 +89,14 @@ impl SharedTokens {
     /// Waits until this one is in force no longer, and gives the answer for those who showed it.
     pub(super) async fn revocation(&self, shown: ApiToken) -> Response {
         let _ = self.0.subscribe().wait_for(|tokens| !tokens.include(shown)).await;
-        refuse("the token has been replaced")
+        refuse(REPLACED)
+    }
+
+    /// Checks again a request that was let in, since its body may have been long in coming.
+    pub(super) fn confirm(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let tokens = self.get();
+        let is_good = tokens.api.is_none() || matches!(bearer(headers), Some(Ok(shown)) if tokens.include(shown));
+        is_good.then_some(()).ok_or_else(|| unauthorized(REPLACED))
     }
 }
 
@@ -109,8 +117,11 @@ pub(super) async fn require(State(tokens): State<SharedTokens>, request: Request
 }
 
 fn refuse(detail: &str) -> Response {
-    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
-    (headers, Problem::new(Code::Unauthorized, StatusCode::UNAUTHORIZED, detail)).into_response()
+    ([(header::CONNECTION, "close")], unauthorized(detail)).into_response()
+}
+
+fn unauthorized(detail: &str) -> Problem {
+    Problem::new(Code::Unauthorized, StatusCode::UNAUTHORIZED, detail)
 }
 
 /// What a request shows as its token, if anything.

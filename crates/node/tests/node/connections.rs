@@ -169,6 +169,25 @@ fn what_a_token_has_opened_ends_when_it_is_replaced() {
     assert_eq!(answer(waiter).unwrap().0, 401);
 }
 
+#[test]
+fn an_upload_is_not_taken_if_its_token_is_replaced_before_it_ends() {
+    let payment = payment(100);
+    let batch = [&(payment.size() as u32).to_be_bytes()[..], payment.bytes()].concat();
+    for (path, body) in [("transactions", &payment.bytes()[..]), ("batches", &batch)] {
+        let node = TestNode::start(|it| it.api_token = TOKEN.parse().ok());
+        let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Length: {}\r\nExpect: 100-continue", body.len());
+        let mut client = send(&node.node, &format!("POST /v1/{path} HTTP/1.1\r\nHost: localhost\r\n{head}\r\n\r\n"));
+        // The node asks for the body only once it has let the request in.
+        let mut invitation = *b"HTTP/1.1 100 Continue\r\n\r\n";
+        client.read_exact(&mut invitation).unwrap();
+        assert!(invitation.starts_with(b"HTTP/1.1 100"));
+        let api_token = "a-token-that-has-not-leaked".parse().ok();
+        node.node.reload(&Config { api_token, ..node.config.clone() }).unwrap();
+        client.write_all(body).unwrap();
+        assert_eq!(BufReader::new(client).lines().next().unwrap().unwrap(), "HTTP/1.1 401 Unauthorized");
+    }
+}
+
 /// Holds the API's thread up whenever that reads the time, from one meeting at the barrier to the next.
 struct Stalling(Barrier);
 

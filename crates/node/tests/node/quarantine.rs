@@ -102,6 +102,21 @@ fn nor_does_its_pool_pass_for_an_empty_one_that_takes_any_settings() {
     });
 }
 
+/// The file may hold what the new settings forbid, and would bring that back unchecked.
+#[test]
+fn new_settings_are_not_adopted_until_a_file_in_quarantine_has_been_read() {
+    let (node, _) = robbed_of(&old_payment(), &Log::default());
+    let faults = node.faults.clone();
+    node.restart(|config| {
+        config.relay.lifetime.ttl_ms /= 2;
+        let record = || std::fs::read(config.data_dir.join("network")).unwrap();
+        let (before, adopt) = (record(), || tidewire_node::adopt_on(config, faults.disk_in(&config.data_dir)));
+        assert!(matches!(adopt(), Err(StartError::Unread(_))) && record() == before);
+        faults.set_disk(Health::Sound);
+        assert_eq!(adopt().unwrap().kept, 1);
+    });
+}
+
 const KEPT: &str = "a peer has promised";
 
 /// What one node's protocol thread logs, and a line for each promise that it gets.
