@@ -199,3 +199,17 @@ async fn a_payment_is_wrapped_anew_if_its_only_envelope_is_about_to_expire() {
     let lasts = |transaction: &Transaction| transaction.id().created_ms >= time_ms;
     assert!(pool.iter().any(|transaction| transaction.payload() == payment.bytes() && lasts(transaction)));
 }
+
+/// A known issue: `journal/bug-L12-bridge-parent-ahead.md`.
+#[tokio::test]
+#[should_panic(expected = "it is held for only half as long")]
+async fn an_attacker_who_is_first_to_wrap_a_payment_does_not_shorten_its_life() {
+    let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
+    let [payment, later] = [b"1", b"2"].map(|terms| Payment::new(time_ms, &[], terms).unwrap());
+    networks.plant(0, &[Transaction::new(time_ms - 60 * MINUTE_MS, &[], payment.bytes()).unwrap()]).await;
+    networks.pay_on_legacy(0, &[payment.clone(), later.clone()]).await;
+    networks.bridges[0].start();
+    let pool = networks.pool_with(0, &[later.id()]).await;
+    let lasts = |it: &Transaction| it.payload() == payment.bytes() && it.id().created_ms >= time_ms;
+    assert!(pool.iter().any(lasts), "it is held for only half as long");
+}

@@ -1,0 +1,34 @@
+# T9: the other broken promises of time, bytes and memory
+
+- **State.** Open. None of these lost a transaction in the runs below.
+- **How it showed.** They are the parts of [what is broken](../docs/promises.md#what-is-broken) that have no file of their own. [The threat model](../docs/threat-model.md#what-is-not-defended) lists more, which no attacker has played.
+- **Cause.** One for each part. Those pages give what is known.
+- **Fix.** None.
+- **Test.** These, in `lab/sim/tests/known_issues.rs`, are expected to fail. The figures are of each one's first seed.
+
+| Part | Measured | Limit | Test |
+|---|---|---|---|
+| The bound under siege, with 900 ms more of round trip | 21.9 s at p99 | 10 s | `one_honest_link_is_enough_though_it_is_long` |
+| `busy` without cause, among 8 honest nodes at 2,000 tx/s, of which half are 600 ms further away | 55% of answers | 0.1% | `distant_peers_do_not_make_a_small_network_busy` |
+| `busy` without cause, among few nodes | 52% of answers | 0.1% | `a_small_network_is_not_busy_without_cause` |
+| Slow nodes delay the others | p99 from 0.59 s to 1.43 | A fifth more | `nodes_that_are_short_of_processor_time_do_not_slow_the_others` |
+| The bytes of an uneven heal | 1.8 for each gained | 1.1 | `an_uneven_heal_costs_little_more_than_it_gains` |
+| Overhead among hostile listeners | 78 B | 32 B | `listeners_that_trickle_cost_honest_ones_little` |
+
+The `busy` among distant peers has not been traced, and may be [T3](bug-T3-busy-with-an-idle-uplink.md). But it lasts: a third of the answers were `busy` after a minute. There was none at 500 tx/s, and 0.5% among 30 nodes.
+`4d7d72a` has it too, with 31 to 41%.
+
+These have no test.
+
+| Part | Why not |
+|---|---|
+| Memory under siege, and with a slice that is stuffed with millions; the time that such a slice takes | It was measured on real processes, at sizes that no quick test reaches |
+| The processor time that clients' wrong clocks cost | It was measured on a hundred real nodes, and breaks an aim only |
+| Faults that follow each other for minutes | It showed in 4 of 100 long runs, by at most 4 s, and has not been looked for again |
+| `busy`, by peers that give no receipts | Of the small sieges that were tried, only those showed it whose network is `busy` without attackers too |
+| The bound under siege for a client with a wrong clock | Two small sieges with such clients kept the limit |
+| The bound under siege over an inbound link; `busy` staged by three in four outbound peers | They were found by reading, and no scenario plays them |
+| A heal with a crippled flood | [The recorded seeds now pass](bug-N11-thin-backlog-heals-late.md), and no other is known |
+| Overhead at 70 tx/s | It compares two designs on real nodes, and breaks no limit |
+
+- **Cost.** None.
