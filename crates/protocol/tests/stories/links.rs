@@ -59,6 +59,36 @@ fn an_address_that_once_led_to_the_node_itself_or_to_a_peer_is_dialled_again() {
     }
 }
 
+/// Their only seed pairs them off at first, and then leads to each in turn. Returns whether a payment crosses.
+fn pairs_behind_a_balancer_meet(discovers: bool) -> bool {
+    let mut network = Network::new(&[&[] as &[usize]; 5], |node, config| {
+        (config.discovers, config.advertised) = (discovers, Some(address_of(node)));
+    });
+    let balancer = 4;
+    for (node, partner) in [(0, 1), (1, 0), (2, 3), (3, 2)] {
+        network.balance(balancer, &[partner]);
+        network.introduce(node, balancer);
+        network.run_for(milliseconds(500));
+    }
+    assert_eq!([0, 2].map(|node| network.peers(node, |_| true)), [[1].into(), [3].into()]);
+    network.balance(balancer, &[0, 1, 2, 3]);
+    let payments = network.load(&[0, 2], 2, seconds(1));
+    network.run_for(seconds(900));
+    (0..4).all(|node| network.holds_all(node, &payments))
+}
+
+#[test]
+fn pairs_that_a_load_balancer_has_made_meet_by_discovery() {
+    assert!(pairs_behind_a_balancer_meet(true));
+}
+
+/// An address gives one link, and is not dialled again while that lasts.
+#[test]
+#[should_panic(expected = "they are still two pairs")]
+fn pairs_that_a_load_balancer_has_made_meet_without_discovery() {
+    assert!(pairs_behind_a_balancer_meet(false), "they are still two pairs");
+}
+
 #[test]
 fn two_listeners_may_each_dial_the_other() {
     let network = Network::mesh(2, |_, _| {});

@@ -35,6 +35,42 @@ fn the_links_into_one_netgroup_share_one_vote() {
     assert_eq!(network.status(victim).busy, None);
 }
 
+/// A node dials Alice, who is its seed, and three that it draws from one netgroup. A stranger dials it.
+/// Alice and the stranger, or else the three and the node itself, are an hour behind. Returns why the node is busy.
+fn one_netgroup_against_a_seed_and_a_stranger(is_netgroup_right: bool) -> Option<Busy> {
+    let listener = |node| Config { listens: true, advertised: Some(address_of(node)), ..Config::default() };
+    let mut network = Network::default();
+    network.join(listener(ALICE), &[]);
+    for node in 1..=3 {
+        network.join(Config { advertised: "0.0.0.0:7400".parse().ok(), ..listener(node) }, &[ALICE]);
+        network.move_beside(node, 200);
+    }
+    network.run_for(seconds(10));
+    let stranger = network.join(Config { discovers: false, ..Config::default() }, &[]);
+    let victim = network.join(Config { advertised: None, ..listener(0) }, &[ALICE]);
+    let behind = if is_netgroup_right { vec![ALICE, stranger] } else { vec![1, 2, 3, victim] };
+    behind.into_iter().for_each(|node| network.set_clock_error(node, -3_600_000));
+    network.restart(victim);
+    network.run_for(seconds(60));
+    network.introduce(stranger, victim);
+    network.run_for(seconds(20));
+    assert_eq!(network.peers(victim, |peer| peer.dialled.is_some()), [0, 1, 2, 3].into());
+    assert_eq!(network.peers(victim, |peer| peer.dialled.is_none()), [stranger].into());
+    network.status(victim).busy
+}
+
+#[test]
+#[should_panic(expected = "it has been outvoted")]
+fn one_outbound_peer_and_a_stranger_do_not_outvote_three_in_one_netgroup() {
+    assert_eq!(one_netgroup_against_a_seed_and_a_stranger(true), None, "it has been outvoted");
+}
+
+/// It hears just the same as above, and must not accept by this clock.
+#[test]
+fn one_netgroup_that_shares_a_wrong_clock_does_not_keep_the_others_from_refuting_it() {
+    assert_eq!(one_netgroup_against_a_seed_and_a_stranger(false), Some(Busy::ClockAstray));
+}
+
 /// Alice dials nobody, and has been down for so long that her payment has expired. Bob, who lies, has dialled her first.
 fn listener_with_a_liar() -> (Network, Transaction) {
     let mut network = Network::new(&[&[] as &[usize]; 4], |_, config| config.lifetime.ttl_ms = 150_000);
