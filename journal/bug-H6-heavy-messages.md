@@ -14,3 +14,4 @@
 - **Attacked:** Heavy messages no longer held up a dial-only node, but 115 strangers that sent only keep-alives did: at 2,000 tx/s each way, payments took over 10 s. Its share was a 120th of the thread, it paid for the flood that it was sent, and most of what a tiny message costs was not measured.
   Now each new transaction is refunded, the flood is free, and each message costs 2 µs more. The slowest took 0.1 s: `audit/cases/light_messages_starve_a_wallets_node.py`, and `a_link_whose_turns_are_refunded_does_not_wait_for_a_round_of_others`.
   With 119 honest inbound nodes at 1,000 tx/s, no link was closed and nobody was `busy`.
+- **Attacked again.** The refund went by all first copies less all orphans since the start, and that stopped at zero. Orphans in a message that breaks the rules are no first copies, so strangers could put a young node's total in debt, and no link was refunded until that was made up. Each message now counts by itself: `orphans_that_strangers_sent_earlier_cost_nobody_else_a_refund`.
