@@ -14,3 +14,4 @@
 - **Failed attempts.** Giving up on what is new after 1 MiB of orphans in a row, and not 4: one burst from wallets then held the rest up for 15 s. Asking a peer over its share for nothing new: with half the load in wallets, unrelated payments took 11.0 s at p99 during the heal, and now take 1.7 s. Refusing a limited peer's own submissions: without receipts it answers `busy`. Limiting pulls by the newest awaited parent: the flood drags that to the present. Finding dropped orphans again by comparison: the hole at the head closed late.
 - **Attacked.** Heals of 60 s on a line of 100 Mbit/s, with 64 parents, diamonds, chains of 64 KiB, two restarts on the way, and peers without feature 4. No child came early and no node was ready early. Chains of 64 KiB healed in 29 s, for 1.6 times their bytes.
   A stranger's 60,000 forged orphans in one slice kept twenty missed payments there back for 22 s, where 3 s is usual, since they counted as held. They no longer do where they outnumber the peer's claim: `forged_orphans_hide_no_payment_in_their_slice`. In a slice with nearly as many real ones they still count, and cost sketches that fail.
+- **Attacked again.** From 20 to 20,000 forged orphans, mostly few enough to count as held, in slices of 120 to 20,000 of which 1 to 500 had been missed. All came within 3.9 s of the heal, against 3 s without orphans.

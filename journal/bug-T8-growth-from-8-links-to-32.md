@@ -7,3 +7,4 @@
 - **Test.** `overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong`, which is expected to fail, and `protocol: glances.rs`.
 - **Cost.** While late stamps are in flight, a lone miss is found 750 ms and a round trip later.
 - **Failed attempts.** One pause for the whole node gave 1%, but a siege then took 18 s. By calculation, most of the rest would go if 32 links were swept every 16 s in place of 12, but that would lengthen the bound.
+- **Attacked.** A node that alone held a payment was stopped while it was glancing at 32 peers, and got no all-clear. By reading, a glance counts towards neither readiness nor a handover, and puts off no sweep.

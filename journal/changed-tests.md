@@ -339,3 +339,13 @@ These are the reviewer's own, and nobody else has checked them yet.
 | `strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer` | The quiet client asks before the others connect | Stricter: it is now the one that has been idle longest |
 | The cases' `Node.timeout_s`, and three that need an answer to each batch | Shorter limits, and silence no longer passes | Stricter |
 | `settings_that_a_node_would_refuse_do_not_pass` | More rows | Stricter |
+
+## Correctness: the follow-ups in the store and the sweeps
+
+By a reviewer who wrote none of it, but for the last row.
+
+| Change | As strict? |
+|---|---|
+| `faults.rs`: `ask` also demands that what could not be read is in doubt | Yes. It draws nothing, and real time only ever excuses more. But its `get` may now be the first to meet damage, so a seed can take another course |
+| The node's `OldReadsFail` spares `format`, `synced` and `roll` | Yes. A running store never reads those, and the one earlier test sets the fault after the start |
+| The siege in `glances.rs` takes the honest peer's lag | The earlier test has none, and the same limit |

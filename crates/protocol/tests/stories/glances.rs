@@ -31,9 +31,9 @@ fn looks_at_32_peers_cost_little_while_late_stamps_are_in_flight() {
     assert!(per_second < 3000, "{per_second} B a second");
 }
 
-/// So few are withheld that they could pass for being in flight.
-#[test]
-fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
+/// The most tenths of a second that a payment takes, while the one honest peer's lag grows to so much. So few
+/// are withheld that they could pass for being in flight.
+fn worst_under_siege(lag_ms: u64) -> usize {
     let ((mut network, victim, peers), mut turn) = (node_with_32_peers(), 0);
     (0..30).for_each(|_| load_late(&mut network, &[victim], &mut turn));
     let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
@@ -44,6 +44,7 @@ fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
     let mut waiting = Vec::new();
     let mut worst = 0;
     for tenth in 0..250_usize {
+        network.starve(honest, milliseconds(lag_ms * tenth as u64 / 250));
         if tenth % 7 == 0 {
             let payment = network.transaction();
             network.accept(honest, &payment);
@@ -53,5 +54,19 @@ fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
         waiting.retain(|(_, payment)| !network.holds(victim, payment));
         worst = worst.max(waiting.first().map_or(0, |it| tenth - it.0));
     }
+    worst
+}
+
+#[test]
+fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
+    let worst = worst_under_siege(0);
     assert!(worst < 78, "one took {worst} tenths of a second");
+}
+
+/// N15 is still open here. The limit allows for five more round trips at the greatest lag.
+#[test]
+#[should_panic(expected = "tenths of a second")]
+fn the_bound_under_siege_holds_while_the_honest_peers_answers_queue_too() {
+    let worst = worst_under_siege(300);
+    assert!(worst < 78 + 15, "one took {worst} tenths of a second");
 }

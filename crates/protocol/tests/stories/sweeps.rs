@@ -131,3 +131,14 @@ fn after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed() {
     let took = wait_for(&mut network, ALICE, &payments[1..], |_| {});
     assert!(took.is_some_and(|took| took < 30), "{took:?}");
 }
+
+/// N5 is still open here: the restart has forgotten which are Bob's own, and no skim is sure of that slice.
+#[test]
+#[should_panic(expected = "it waited for the whole sweep")]
+fn after_a_restart_one_that_shares_its_slice_gets_out_too() {
+    let (mut network, payments) = full_beside_a_busier_peer();
+    network.restart(BOB);
+    network.heal();
+    network.run_for(seconds(30));
+    assert!(network.holds_all(ALICE, &payments), "it waited for the whole sweep");
+}
