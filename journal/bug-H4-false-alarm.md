@@ -8,3 +8,4 @@
 - **Test.** The stories in `false_alarms.rs`, the tests of hearsay in `admission/tests.rs`, and the way `false-alarm` in `strangers_that_say_that_they_are_behind_make_nobody_busy`.
 - **Cost.** Strangers can still [slow a rise](../docs/threat-model.md#what-is-not-defended) in a heavy load. In a real overload of nodes that only dial, listeners go on taking their usual rate.
 - **Failed attempts.** Ignoring strangers altogether. Listeners have no symptom in `overload-mild-surge.toml`, so they took the whole load, and `busy` outlasted the surge by 19 s.
+- **Attacked:** on eight real listeners. `inbound_false_alarm.py` had all 3,070 accepted. So had all 3,001 with six strangers at each that all pulled, also claimed to see overload, and paused every 15 s, under 680 kB/s. With the fix undone, four tests fail.

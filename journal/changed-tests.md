@@ -349,3 +349,11 @@ By a reviewer who wrote none of it, but for the last row.
 | `faults.rs`: `ask` also demands that what could not be read is in doubt | Yes. It draws nothing, and real time only ever excuses more. But its `get` may now be the first to meet damage, so a seed can take another course |
 | The node's `OldReadsFail` spares `format`, `synced` and `roll` | Yes. A running store never reads those, and the one earlier test sets the fault after the start |
 | The siege in `glances.rs` takes the honest peer's lag | The earlier test has none, and the same limit |
+## Correctness: admission
+
+By a reviewer who wrote none of it, but for the added test.
+
+| Change | As strict? |
+|---|---|
+| The throttle's tests moved to `admission/throttle/tests.rs`, and submit through `submitted()` | Yes. The times, loads and assertions are the same |
+| `more_clients_get_no_more_in` passes if the share halves in 2.5 or 2.7 s, and not in 2.8 to 3.0 | It is unchanged, and that is rounding: 900 against 700 is three open ticks against seven. The added `nor_do_they_after_alarms_of_other_lengths` sums twenty alarms, and passes at all five |

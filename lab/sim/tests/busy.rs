@@ -41,3 +41,15 @@ fn clients_that_keep_trying_do_not_make_an_overload_late() {
         assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "delivery"), "delivery was late\n{report}");
     }
 }
+
+/// A known issue: `journal/bug-T12-overload-cpu-is-later.md`.
+#[test]
+#[should_panic(expected = "BROKEN")]
+fn a_surge_beyond_the_processors_keeps_its_limits() {
+    let shrunk = ["network.nodes=30", "node.outbound=8"].map(|change| change.parse().unwrap());
+    for seed in 1..=16 {
+        let scenario = Scenario::parse(include_str!("../../../scenarios/overload-cpu.toml"), &shrunk).unwrap();
+        let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
+        assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    }
+}

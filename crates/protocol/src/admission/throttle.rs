@@ -27,7 +27,7 @@ const LATER_DOUBLES_IN: Duration = Duration::from_secs(4);
 /// About how long an overload takes to raise the alarm.
 const ALARM_DELAY: Duration = Duration::from_secs(3);
 /// A backlog is worked off by pulls, which cost more than the flood. So the network carries so many times that rate.
-const FLOOD_GAIN: f64 = 1.2;
+const FLOOD_GAIN: f64 = 1.4;
 /// An alarm that returns sooner is the same one.
 const SAME_ALARM_WITHIN: Duration = Duration::from_secs(2);
 /// If an alarm comes while the node is still cautious, the usual rate is safe only up to this part of the present one.

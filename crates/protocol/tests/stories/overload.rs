@@ -20,7 +20,7 @@ fn network_with_follower() -> (Network, usize) {
 }
 
 /// A transaction of the usual 400 bytes.
-fn payment(network: &mut Network) -> Transaction {
+pub fn payment(network: &mut Network) -> Transaction {
     let payload = [&network.transaction().id().hash[..], &[0; 358]].concat();
     Transaction::new(network.now_ms(), &[], &payload).unwrap()
 }

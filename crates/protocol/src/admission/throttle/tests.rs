@@ -47,6 +47,14 @@ fn more_clients_get_no_more_in() {
     assert!(tripled < steady * 5 / 4, "{steady} and {tripled}");
 }
 
+/// One tick more or less is half of what the last test counts. Over many alarms that evens out.
+#[test]
+fn nor_do_they_after_alarms_of_other_lengths() {
+    let let_in = |each| (10..30).map(|seconds| each * reopening(seconds, each)[2..4].iter().sum::<usize>()).sum();
+    let [steady, tripled]: [usize; 2] = [100, 300].map(let_in);
+    assert!(tripled < steady * 5 / 4, "{steady} and {tripled}");
+}
+
 #[test]
 fn the_usual_load_is_back_in_6_s_after_10_s_shut_and_in_11_s_at_worst() {
     let [brief, long, endless] = [1, 10, 1000].map(|seconds| reopening(seconds, 100));
