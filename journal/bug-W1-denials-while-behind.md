@@ -1,6 +1,6 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
-- **State:** fixed.
+- **State:** fixed, but for one narrow case under *Attacked*.
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
 - **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs`: a node denies, and says that it is ready, only while it has [present proof](../docs/promises.md#what-ready-means) that it is whole. Nothing is latched.
@@ -24,3 +24,14 @@
   - One list of open ranges for pauses and absences. A hundred simulated nodes that stood still for 250 ms every few seconds never became whole.
   - Believing any peer that doubles a node's history. One stranger could then have taken a young network out of service.
   - Comparing every second while a backlog is still coming. On a line of 160 kbit/s that doubled the fingerprints, and a heal took 760 to 870 s in place of 620.
+- **Attacked:** with stories, and with the simulator under churn, long paths, wrong clocks and liars. Five holes were found and closed; `protocol: hearsay.rs` has their tests.
+  - A debt was a count, so other transactions met it. A wiped node denied what a holder from the smaller side of a partition had begun to deliver. A debt now also keeps up to 32 samples, which must all come.
+    **Still open:** if the peer leaves before it has described a slice that differs, other transactions still meet its counts. `nor_is_what_it_has_shown_only_by_a_count` is expected to fail.
+  - Nodes that waited for a holder through one peer took themselves for whole while that peer restarted. Its last doubt now counts for 10 s.
+    Doing that for every peer that left was tried first, and kept 400 nodes under churn in doubt for good.
+  - A first debt was recorded up to 500 ms late. It is now recorded at the next tick; a crash before the file is saved still loses it.
+  - A node whose only sources were full, or were fetching a backlog, went on denying. It now refuses to, once they deliver or have no slot to offer. Nodes further behind those still deny.
+  - With round trips of 1.3 s no node was ever ready. The lease now counts from when the answer left, and pings leave earlier. That is tested up to 1.5 s.
+  - Nothing flapped when idle, at 7,000 tx/s, with round trips of up to 900 ms, or with every client's clock wrong. 400 nodes that lost power together under churn were whole again in about 30 s.
+  - Costs that remain: one silent stranger at a moment when all nodes of a small network are catching up stops their digests until all has expired, and so does a lying outbound peer.
+    With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s.

@@ -357,3 +357,16 @@ By a reviewer who wrote none of it, but for the added test.
 |---|---|
 | The throttle's tests moved to `admission/throttle/tests.rs`, and submit through `submitted()` | Yes. The times, loads and assertions are the same |
 | `more_clients_get_no_more_in` passes if the share halves in 2.5 or 2.7 s, and not in 2.8 to 3.0 | It is unchanged, and that is rounding: 900 against 700 is three open ticks against seven. The added `nor_do_they_after_alarms_of_other_lengths` sums twenty alarms, and passes at all five |
+## Correctness: denials and readiness
+
+By a reviewer who wrote none of it.
+
+| Change | As strict? |
+|---|---|
+| `node/absence.rs`: a node that has lost its peers answers 503 and `busy`, where it had to answer 404 and `clock` | The old assertion required W1 itself. The 404 and `clock` are still demanded while it has a peer, and serving and accepting while it has none. Sound |
+| `stories/repair.rs`: the even split allows duplicates before the heal | It still allows none in the heal, and none at all in a second run without pushes and collisions. With the defaults it is looser before the heal: 100 kB in place of 0 |
+| `stories/readiness.rs` | Unchanged |
+| `readiness/tests.rs`: ten tests ported | Eight assert the same. A liar's wait is now renewed by any delivery of what is open, as the contract says. "Has heard nobody" is now shown by the lease, since the contract lets `/readyz` time out |
+| `lab/cli/tests/testnet.rs`: a jumped clock shows by `busy`, not `clock` | That line only checks that the fault took effect, and `clock` would now be a wrong answer. The promises that it judges are the same |
+| `audit/`: `not_ready` passes for a 404 of something expired at any time, and a listing or digest is asked for again for 35 s | Eased: it no longer catches a needless 503 on those reads. The old rule, never after the first `ready`, is against the contract. `healthy_nodes_under_load_do_not_flap` covers that, but not with real processes |
+| `lab/testnet`'s last listing is `partial` | It is judged for completeness all the same |

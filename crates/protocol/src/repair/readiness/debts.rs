@@ -1,26 +1,30 @@
 //! What peers had shown when they left.
 //!
-//! A debt ends when the node holds as many, or they have expired. It also ends when the same peer is back and has been
-//! covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
+//! A debt ends when the node holds as many and each [sample](super::sample), or they have expired. It also ends when the
+//! same peer is back and has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
 
 use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Shown;
 use super::absence::TIMEOUT;
-use super::witness::{SHOWN_MAX, Witness};
+use super::sample::{SAMPLES_MAX, Sample};
+use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
 use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 
 /// Those of outbound peers are kept first, and then those that were borne out.
 const DEBTS_MAX: usize = 64;
+/// Long enough for a peer to restart, and for the link to be made again.
+const RETURN_TIME: Duration = Duration::from_secs(10);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
 /// As text it is one line: the peer's key, its address or `-`, `delivered` or `claimed`, the slice at which the stamps
-/// that it may hold end, and for each range of slices `start:end:count`.
+/// that it may hold end, for each range of slices `start:end:count`, and for each sample `slice/salt/salt/hash`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) key: NodeKey,
@@ -30,6 +34,7 @@ pub struct Debt {
     pub(super) is_borne_out: bool,
     pub(super) end: Slice,
     pub(super) shown: Shown,
+    pub(super) samples: Vec<Sample>,
 }
 
 #[derive(Clone, Default)]
@@ -38,9 +43,15 @@ pub(super) struct Debts {
     /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
     inbound_unheard_until: Instant,
     outbound_unheard_until: Instant,
+    /// So may one that leaves while it waits for a holder. For each doubt, until when that still counts as its word.
+    last_doubts_until: [Instant; DOUBT_MAX as usize + 1],
 }
 
 impl Debt {
+    pub(super) fn is_empty(&self) -> bool {
+        self.shown.is_empty() && self.samples.is_empty()
+    }
+
     /// A wiped node has a new key.
     fn is_of(&self, witness: &Witness) -> bool {
         self.key == witness.key || self.dialled.is_some() && self.dialled == witness.dialled
@@ -64,6 +75,15 @@ impl Debts {
         *if is_outbound { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } = now + TIMEOUT;
     }
 
+    pub fn add_last_doubt(&mut self, now: Instant, doubt: u8) {
+        self.last_doubts_until[usize::from(doubt)] = now + RETURN_TIME;
+    }
+
+    /// The greatest doubt of the peers that have just left.
+    pub fn last_doubt(&self, now: Instant) -> u8 {
+        self.last_doubts_until.iter().rposition(|&until| now < until).unwrap_or(0) as u8
+    }
+
     /// Ends those that are met. `covered` are the peers that hold nothing more than the node.
     pub fn settle<'a>(
         &mut self,
@@ -76,13 +96,14 @@ impl Debts {
             self.list.retain(|debt| !keys.contains(&debt.key));
         }
         let alive_from = holdings.span().start;
-        // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
-        let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
-            range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
-        };
         self.list.retain_mut(|debt| {
+            // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
+            let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
+                range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
+            };
             while debt.shown.pop_if(&mut is_met).is_some() {}
-            !debt.shown.is_empty() && debt.end > alive_from
+            while debt.shown.is_empty() && debt.samples.pop_if(|sample| sample.is_met(holdings)).is_some() {}
+            !debt.is_empty() && debt.end > alive_from
         });
     }
 
@@ -126,7 +147,8 @@ impl fmt::Display for Debt {
         let dialled = self.dialled.as_ref().map_or("-".into(), Address::to_string);
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         write!(out, "{} {dialled} {kind} {}", self.key, self.end.0)?;
-        self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))
+        self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
+        self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))
     }
 }
 
@@ -145,8 +167,10 @@ impl FromStr for Debt {
             let (key, address) = (words.next()?.parse().ok()?, words.next()?);
             let dialled = if address == "-" { None } else { Some(address.parse().ok()?) };
             let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
-            let shown = words.by_ref().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
-            Some(Self { key, dialled, is_borne_out, end, shown })
+            let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
+            let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
+            let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
+            Some(Self { key, dialled, is_borne_out, end, shown, samples })
         };
         read().ok_or(MalformedDebt)
     }
