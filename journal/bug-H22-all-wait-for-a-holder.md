@@ -1,10 +1,15 @@
 # H22: nodes that hold the same stay unsure, after a holder that could not read is restarted
 
-- **State.** Open. It came with the fix of [W1](bug-W1-denials-while-behind.md) and its family: the case passes on `4d7d72a`.
+- **State.** Partly fixed: open for a holder that only dials. It came with the fix of [W1](bug-W1-denials-while-behind.md) and its family: the case passes on `4d7d72a`.
 - **How it showed.** In the audit's `doubt`, three wiped nodes had everything a second after the holder came back. None gave a digest in the next 30, 60 and 90 s, at which they were judged in turn,
   and one was not ready for two minutes, until it was wiped again. With three nodes and no load, all say `not_ready` for 30.5 s. No answer was wrong.
-- **Cause.** By reading, a link that ends before its peer has said what it holds starts a wait of 30 s (`Debts::add_unheard`), which that peer's return does not end.
-  Links came and went throughout the long stall, and probably started that wait anew.
-- **Fix.** None yet.
-- **Test.** `audit/cases/all_wait_for_a_holder_that_is_back.py`, which is expected to fail and shows the first 30 s. `audit/run --trial doubt` shows the rest.
-- **Cost.** None.
+- **Cause.** Two.
+  1. A link that ends before its peer has said what it holds starts a wait of 30 s, which that peer's return did not end.
+  2. A peer that delivers and will not say how much more it has leaves a debt that no count can meet. Only its return ends that, and it returns with a new key.
+     The debt of the link that *it* had dialled had no address, so nothing tied it to the peer that came back. Two nodes of that run ended with such a line in `debts.txt`.
+- **Fix.** The wait is kept for each peer, and ends like a debt: when that peer is back and has been covered. Both links of a peer know where it was dialled, and so do their debts.
+- **Still open.** A holder that was never dialled, and has no key file, cannot be known again. If it delivered, would not compare, and was then restarted, nodes that no whole peer vouches for
+  stay unsure until all that has expired, or `debts.txt` is removed. Ending that debt on another peer's word would let any stranger end it.
+- **Test.** `recovery::a_holder_that_left_unheard_is_waited_for_only_until_it_is_back` (22.8 s without the fix), `what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_new_key`,
+  `audit/cases/all_wait_for_a_holder_that_is_back.py` and the audit's `doubt`. `recovery::so_is_one_that_only_dials` is expected to fail.
+- **Cost.** The inbound link of a peer that the node also dials now leaves a debt that binds like an outbound one's.

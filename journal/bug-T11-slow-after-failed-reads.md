@@ -1,8 +1,12 @@
 # T11: after five seconds of failed reads, a node is unsure for over three more
 
-- **State.** Open.
+- **State.** Fixed.
 - **How it showed.** The audit's `disks` asks for a digest 3 s after reads work again, and got `not_ready`. In five more such outages the digest took 3.8, 3.5, 0.6, 3.2 and 3.6 s, on busy processors. No answer was wrong.
-- **Cause.** Not confirmed. In the four whose reasons were seen to the end, `/readyz` stopped naming a backlog within 1.6 s, and then said that the node was comparing its pool.
-- **Fix.** None yet.
-- **Test.** `audit/run --trial disks`, at "a node works once it can read again". It needs real processes, and does not fail on every run.
-- **Cost.** None.
+- **Cause.** A node that cannot read takes nothing, so it falls far behind, which counts as an absence. Its last pull came 1.1 to 1.5 s after it had room. It then gave that 2 s to spread before its last look,
+  though its peers had held it all along.
+- **Fix.** A node that fell behind only for want of room, while all its outbound peers stayed whole, covers its peers and takes no last look. One that was absent too still takes it,
+  but the 2 s for what lay waiting at whole peers run from its return. The two outages of one run of `disks` then took 1.4 and 2.3 s. What must be covered, and what is owed, are unchanged.
+- **Test.** `recovery::a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three`, `recovery::so_is_one_that_had_none_at_its_return_among_late_stamps`,
+  `a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted`, and the audit's `disks`.
+- **Cost.** At the end of such a catch-up, a peer that is still open is compared with every 0.2 s in place of every second.
+- **Failed attempts.** The first half alone left the outage at a heal at 3.7 s.

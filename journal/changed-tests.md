@@ -318,7 +318,7 @@ By a reviewer who wrote none of the node, and none of the changes in the first t
 | `.ci/api/hooks.py` | It only adds extreme values |
 | Thirteen new scenarios | None was changed. The eight that are reproducers have the same settings and limits as before |
 
-These are the reviewer's own, and nobody else has checked them yet.
+These are the reviewer's own. Someone else has [checked them](#correctness-the-audits-two-relaxations).
 
 | Change | Why |
 |---|---|
@@ -370,3 +370,11 @@ By a reviewer who wrote none of it.
 | `lab/cli/tests/testnet.rs`: a jumped clock shows by `busy`, not `clock` | That line only checks that the fault took effect, and `clock` would now be a wrong answer. The promises that it judges are the same |
 | `audit/`: `not_ready` passes for a 404 of something expired at any time, and a listing or digest is asked for again for 35 s | Eased: it no longer catches a needless 503 on those reads. The old rule, never after the first `ready`, is against the contract. `healthy_nodes_under_load_do_not_flap` covers that, but not with real processes |
 | `lab/testnet`'s last listing is `partial` | It is judged for completeness all the same |
+## Correctness: the audit's two relaxations
+
+By a reviewer who wrote neither.
+
+| Change | As strict? |
+|---|---|
+| Readers and waiters take `busy` from a node that says that it is stopping, got SIGTERM and exits within 3 s | Yes. It denies nothing, and stands for a lost connection, which was excused at any time. A 404, or that answer from a node that lives on, still fails. The 3 s would pass a node that stopped serving up to 2 s sooner than it should |
+| `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The old rule was wrong. The contract asks only for 503 from a node that cannot read, and for `not_ready` from one that knows that it is behind. A digest that is given must still be the whole, what is held may not get `not_ready`, and the 3 s stand |

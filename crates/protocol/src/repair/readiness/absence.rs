@@ -3,6 +3,7 @@
 //! 1. **The last look.** What the node missed may be new to its peers too, since a fault can keep it at its origin. So once
 //!    they are covered, all are compared with again, until their answers are fresh at one moment. If something old does
 //!    come, by a pull or by the flood, or is only announced, no answer is fresh until the rest has had time to spread.
+//!    A node that only had no room, beside peers that stayed whole, has missed nothing that is new to them, and needs none.
 //! 2. **The timeout** ends that, and makes the node fit for use. It is the node's and not its peers', so coming back
 //!    under a new key renews nothing. Only a delivery of what is open does.
 
@@ -25,6 +26,8 @@ const SETTLING_TIME: Duration = FLOOD_TIME.saturating_add(LEAD_TIME);
 
 pub(super) struct Absence {
     returned_at: Instant,
+    /// The node fell behind for want of room, and all its outbound peers have been whole since.
+    pub is_own_fault: bool,
     /// No look counts that began before what a pull brought, or what the flood did, has had time to spread.
     pulls_quiet_from: Instant,
     flood_quiet_from: Instant,
@@ -50,6 +53,7 @@ impl Absence {
         let times_out_at = now + TIMEOUT;
         Self {
             returned_at: now,
+            is_own_fault: false,
             pulls_quiet_from: now,
             flood_quiet_from: now,
             covered_at: None,
@@ -59,9 +63,12 @@ impl Absence {
         }
     }
 
-    /// A pull has brought something from before the node's return.
-    pub fn gained(&mut self, now: Instant) {
-        self.pulls_quiet_from = now + FLOOD_TIME;
+    /// A pull has brought something from before the node's return. If that lay at peers that are whole until the node had
+    /// room, its time to spread runs from the return. The last look still shows whether more is coming.
+    pub fn gained(&mut self, now: Instant, has_waited_for_room: bool) {
+        let spreads_from =
+            if has_waited_for_room && now - self.returned_at >= FLOOD_TIME { self.returned_at } else { now };
+        self.pulls_quiet_from = self.pulls_quiet_from.max(spreads_from + FLOOD_TIME);
     }
 
     /// The flood is carrying such a transaction. It may be the first of many that a fault held at their origin. Or a
@@ -75,8 +82,9 @@ impl Absence {
         (self.times_out_at, self.has_timed_out) = (now + TIMEOUT, false);
     }
 
-    pub fn tick(&mut self, now: Instant, is_covered: bool, has_claims: bool) {
+    pub fn tick(&mut self, now: Instant, is_covered: bool, has_claims: bool, are_peers_whole: bool) {
         self.has_claims = has_claims;
+        self.is_own_fault &= are_peers_whole;
         self.covered_at = self.covered_at.or(Some(now)).filter(|_| is_covered);
         self.has_timed_out |= now >= self.pulls_quiet_from.clamp(self.times_out_at, self.times_out_at + GRACE);
     }

@@ -4,6 +4,7 @@
 //! same peer is back and has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -28,7 +29,7 @@ const RETURN_TIME: Duration = Duration::from_secs(10);
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) key: NodeKey,
-    /// If it was an outbound peer.
+    /// If it was an outbound peer, on this link or another.
     pub(super) dialled: Option<Address>,
     /// Some of it had begun to come.
     pub(super) is_borne_out: bool,
@@ -37,13 +38,23 @@ pub struct Debt {
     pub(super) samples: Vec<Sample>,
 }
 
+/// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
+#[derive(Clone)]
+struct Unheard {
+    key: NodeKey,
+    dialled: Option<Address>,
+    until: Instant,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Debts {
     list: Vec<Debt>,
-    /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
+    /// Oldest first.
+    unheard: VecDeque<Unheard>,
+    /// Those that did not fit are waited for whether or not they are back.
     inbound_unheard_until: Instant,
     outbound_unheard_until: Instant,
-    /// So may one that leaves while it waits for a holder. For each doubt, until when that still counts as its word.
+    /// One that leaves while it waits for a holder may be restarting too. For each doubt, until when that still counts as its word.
     last_doubts_until: [Instant; DOUBT_MAX as usize + 1],
 }
 
@@ -52,9 +63,8 @@ impl Debt {
         self.shown.is_empty() && self.samples.is_empty()
     }
 
-    /// A wiped node has a new key.
     fn is_of(&self, witness: &Witness) -> bool {
-        self.key == witness.key || self.dialled.is_some() && self.dialled == witness.dialled
+        witness.is(self.key, self.dialled.as_ref())
     }
 }
 
@@ -71,8 +81,13 @@ impl Debts {
         self.list.truncate(DEBTS_MAX);
     }
 
-    pub fn add_unheard(&mut self, now: Instant, is_outbound: bool) {
-        *if is_outbound { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } = now + TIMEOUT;
+    pub fn add_unheard(&mut self, now: Instant, witness: &Witness) {
+        self.unheard.push_back(Unheard { key: witness.key, dialled: witness.dialled.clone(), until: now + TIMEOUT });
+        if self.unheard.len() > DEBTS_MAX
+            && let Some(Unheard { dialled, until, .. }) = self.unheard.pop_front()
+        {
+            *if dialled.is_some() { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } = until;
+        }
     }
 
     pub fn add_last_doubt(&mut self, now: Instant, doubt: u8) {
@@ -92,8 +107,11 @@ impl Debts {
         is_vouched: bool,
     ) {
         for witness in covered {
-            let keys: Vec<_> = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.key).collect();
+            let debtors = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.key);
+            let unheard = self.unheard.iter().filter(|it| witness.is(it.key, it.dialled.as_ref())).map(|it| it.key);
+            let keys: Vec<_> = debtors.chain(unheard).collect();
             self.list.retain(|debt| !keys.contains(&debt.key));
+            self.unheard.retain(|it| !keys.contains(&it.key));
         }
         let alive_from = holdings.span().start;
         self.list.retain_mut(|debt| {
@@ -112,6 +130,7 @@ impl Debts {
         let binds = |debt: &Debt| Some(debt.key) != except && (debt.dialled.is_some() || !is_vouched);
         now < self.outbound_unheard_until
             || now < self.inbound_unheard_until && !is_vouched
+            || self.unheard.iter().any(|it| now < it.until && (it.dialled.is_some() || !is_vouched))
             || self.list.iter().any(binds)
     }
 

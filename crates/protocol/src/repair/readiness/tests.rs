@@ -2,7 +2,7 @@ use super::absence::{ANSWER_LIFE, GRACE, TIMEOUT};
 use super::*;
 use crate::repair::zones::LEAD_TIME;
 use crate::testing::*;
-use crate::{Config, MemoryPool};
+use crate::{Config, MemoryPool, Room};
 
 const EVERYTHING: SliceRange = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
 
@@ -207,5 +207,44 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         "- claimed 18446744073709551615 1:2:3",
     ] {
         assert_eq!(format!("{key} {rest}").parse::<Debt>(), Err(MalformedDebt));
+    }
+}
+
+#[test]
+fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_new_key() {
+    // Alice dials the node too, on the link that is Bob's in other tests.
+    let (mut bench, mut node) = (Bench::new(3), Node::with(&[ALICE]));
+    let (key, dialled) = (bench.peer(ALICE).link.key, bench.peer(ALICE).link.dialled.clone());
+    (bench.peer(BOB).link.key, bench.peer(BOB).link.dialled) = (key, None);
+    node.readiness.link_up(at(0), BOB, bench.peer(BOB));
+    node.gain(at(0), BOB);
+    node.readiness.witness(BOB).unwrap().would_not_say();
+    [ALICE, BOB].into_iter().for_each(|link| node.readiness.link_down(at(0), link));
+    assert_eq!(node.readiness.debts().len(), 1);
+
+    bench.peer(CAROL).link.dialled = dialled;
+    node.readiness.link_up(at(1), CAROL, bench.peer(CAROL));
+    assert!(!node.is_ready(at(1), &[]) && node.readiness.debts().len() == 1);
+    node.cover(at(2), CAROL);
+    node.is_ready(at(2), &[]);
+    assert_eq!(node.readiness.debts(), []);
+}
+
+#[test]
+fn a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted() {
+    for (room, doubt) in [(Room::Full, 0), (Room::Full, 1), (Room::Plenty, 0)] {
+        let mut node = Node::covering(&[ALICE, BOB]);
+        node.look(at(0), at(0), &[ALICE, BOB], true);
+        assert!(node.is_ready(at(1), &[]));
+        node.holdings.pool.room = room;
+        node.is_ready(at(2), &[]);
+        node.is_far_behind = true;
+        assert!(!node.is_ready(at(3), &[]));
+        (node.holdings.pool.room, node.is_far_behind) = (Room::Plenty, false);
+        node.readiness.doubted(at(4), BOB, doubt);
+        assert!(!node.is_ready(at(4), &[]));
+        node.readiness.doubted(at(5), BOB, 0);
+        [ALICE, BOB].into_iter().for_each(|link| node.cover(at(5), link));
+        assert_eq!(node.is_ready(at(5), &[]), room == Room::Full && doubt == 0);
     }
 }

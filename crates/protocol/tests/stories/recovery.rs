@@ -1,0 +1,110 @@
+//! How soon a node says again what is absent, once a disk that could not be read is sound.
+
+use tidewire_protocol::wire::Parts;
+use tidewire_protocol::{Config, MemoryPool, Message, Room};
+use tidewire_transaction::Transaction;
+
+use crate::interceptors::behave;
+use crate::network::Network;
+use crate::*;
+
+fn refuse_to_compare(_to: usize, mut message: Message) -> Option<Message> {
+    match &mut message {
+        Message::Echo(echo) => echo.zones.fill(Parts::Refused),
+        Message::Parts(parts) => parts.fill(Parts::Refused),
+        _ => {}
+    }
+    Some(message)
+}
+
+/// Bob and Carol are wiped while Alice will not say what she holds. She is then away for 8 s, and comes back sound.
+fn lose_an_unreadable_holder(network: &mut Network) -> Vec<Transaction> {
+    let history = network.load(&[ALICE], 100, seconds(5));
+    network.run_for(seconds(10));
+    network.intercept(ALICE, refuse_to_compare);
+    for node in [BOB, CAROL] {
+        *network.pool(node) = MemoryPool::default();
+        network.restart_with_new_key(node);
+    }
+    network.run_for(seconds(6));
+    network.restart_with_new_key(ALICE);
+    network.cut_off([ALICE]);
+    for _ in 0..80 {
+        network.run_for(milliseconds(100));
+        assert!(!network.is_whole(BOB) && !network.is_whole(CAROL));
+    }
+    network.intercept(ALICE, behave);
+    network.heal();
+    history
+}
+
+#[test]
+fn a_holder_that_left_unheard_is_waited_for_only_until_it_is_back() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let history = lose_an_unreadable_holder(&mut network);
+    let tenths = network.tenths_until_whole(&[ALICE, BOB, CAROL]);
+    assert!(tenths <= 150, "{tenths} tenths of a second");
+    assert!(network.holds_all(BOB, &history) && network.holds_all(CAROL, &history));
+}
+
+/// H22, still open: nothing tells that it is the same node.
+#[test]
+#[should_panic(expected = "they are never whole")]
+fn so_is_one_that_only_dials() {
+    let only_dial = |node, config: &mut Config| config.listens = node != ALICE;
+    let mut network = Network::new(&[&[BOB, CAROL], &[CAROL], &[BOB]], only_dial);
+    lose_an_unreadable_holder(&mut network);
+    network.tenths_until_whole(&[ALICE, BOB, CAROL]);
+}
+
+#[test]
+fn a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three() {
+    for tenths in (30..=80).step_by(5) {
+        let mut network = Network::mesh(4, |_, _| {});
+        network.load(&[ALICE, CAROL], 360, seconds(10));
+        network.pool(BOB).room = Room::Full;
+        let missed = network.load(&[ALICE, CAROL], 360, milliseconds(100 * tenths));
+        network.pool(BOB).room = Room::Plenty;
+        for _ in 0..28 {
+            assert!(!network.denies_any(BOB, &missed));
+            network.load(&[ALICE, CAROL], 360, milliseconds(100));
+        }
+        assert!(network.is_whole(BOB), "after {tenths} tenths of a second");
+    }
+}
+
+#[test]
+fn so_is_one_that_had_none_at_its_return_among_late_stamps() {
+    let mut network = Network::mesh(4, |_, _| {});
+    let late_ms = network.now_ms();
+    let mut missed = network.load(&[ALICE, CAROL], 360, seconds(10));
+    network.restart(BOB);
+    network.pool(BOB).room = Room::Full;
+    for step in 0..60 {
+        missed.extend(network.load(&[ALICE, CAROL], 360, milliseconds(50)));
+        let late = network.stamped(late_ms + 64 * (step % 4), &[]);
+        network.accept(ALICE, &late);
+        missed.push(late);
+    }
+    network.pool(BOB).room = Room::Plenty;
+    for _ in 0..28 {
+        assert!(!network.denies_any(BOB, &missed));
+        network.load(&[ALICE, CAROL], 360, milliseconds(100));
+    }
+    assert!(network.is_whole(BOB));
+}
+
+#[test]
+fn what_peers_have_shown_to_a_node_without_room_stays_owed() {
+    let mut network = Network::new(&[&[], &[ALICE], &[]], |_, _| {});
+    network.pool(BOB).room = Room::Full;
+    let missed = network.load(&[ALICE], 360, seconds(10));
+    network.cut_off([ALICE]);
+    network.introduce(BOB, CAROL);
+    network.run_for(seconds(1));
+    network.pool(BOB).room = Room::Plenty;
+    for _ in 0..600 {
+        network.run_for(milliseconds(100));
+        assert!(!network.denies_any(BOB, &missed));
+    }
+}
