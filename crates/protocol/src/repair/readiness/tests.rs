@@ -248,3 +248,18 @@ fn a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted() {
         assert_eq!(node.is_ready(at(5), &[]), room == Room::Full && doubt == 0);
     }
 }
+
+#[test]
+fn what_has_waited_for_room_at_peers_that_are_whole_does_not_delay_the_last_look() {
+    for room in [Room::Full, Room::Plenty] {
+        let mut node = Node::covering(&[ALICE]);
+        node.holdings.pool.room = room;
+        assert!(!node.is_ready(at(2500), &[]));
+        node.holdings.pool.room = Room::Plenty;
+        node.gain(at(2600), ALICE);
+        node.cover(at(2600), ALICE);
+        assert!(!node.is_ready(at(2600), &[]));
+        node.look(at(2700), at(2700), &[ALICE], true);
+        assert_eq!(node.is_ready(at(2700), &[]), room == Room::Full);
+    }
+}
