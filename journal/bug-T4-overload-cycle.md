@@ -1,6 +1,7 @@
 # T4: admission reopened into the next collapse
 
 - **State.** Partly fixed. In `overload-patient-clients.toml` p99 was 33 to 42 s. With this rule, at settings near the final ones, it was 11 to 35 s, and over the limit of 15 on about half of the runs.
+  Real nodes under a quota of processor time took 42.6 s before, and 15.3 s and 42.9 s in two runs since, on different seeds. So no gain is shown there.
 - **How it showed.** After each alarm the share doubled every 1.7 s, to several times what the network carries.
 - **Cause.** The alarm takes 3 s, and nothing was remembered of the last one.
 - **Fix.** What was let in before an alarm, over the time that it took to work off, is the safe rate. The share doubles every 1.1 s up to that, and every 20 s beyond it (`admission/throttle.rs`).

@@ -1,0 +1,14 @@
+# What the fixes cost together
+
+Each [bug's file](README.md#bugs) has the cost of its own fix. This is `4d7d72a` beside `b78c7ed`, which has all but the last few fixes, on
+[Kestrel's rig](../results/rig.md): 120 real nodes at 7,000 tx/s, `rig tidewire --tmpfs`. The figures are medians of three runs each, made in turn on 32 idle cores. All twelve passed.
+
+| | 32 links, before | After | 8 links, before | After |
+|---|---|---|---|---|
+| Overhead | 4.90 B | 5.01 B | 4.80 B | 4.75 B |
+| At listeners | 9.39 B | 9.91 B | 9.50 B | 9.47 B |
+| p99 | 1.10 s | 1.13 s | 0.98 s | 0.92 s |
+| CPU for each transaction | 6.18 µs | 7.25 µs | 6.24 µs | 6.71 µs |
+| Memory | 39.5 MiB | 39.9 MiB | 38.8 MiB | 39.1 MiB |
+
+The CPU is up by 8 to 17% at the median, though the ranges overlap. The other cost is time in which a node [answers 503](bug-W1-denials-while-behind.md), where it used to deny.
