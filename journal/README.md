@@ -23,7 +23,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 ## Bugs
 
-Each file says how the bug showed, its cause, its fix and its test. Those in bold are [open](../README.md#known-issues), wholly or in part. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes. [Together the fixes cost](cost-of-the-fixes.md) up to a sixth more processor time.
+Each file says how the bug showed, its cause, its fix and its test. Those in bold are [open](../README.md#known-issues), wholly or in part. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes. [Together the fixes cost](cost-of-the-fixes.md) up to a sixth more processor time under a steady load, and nearly half more in a run with a heal.
 
 | Kind | Bugs |
 |---|---|

@@ -11,4 +11,15 @@ Each [bug's file](README.md#bugs) has the cost of its own fix. This is `4d7d72a`
 | CPU for each transaction | 6.18 µs | 7.25 µs | 6.24 µs | 6.71 µs |
 | Memory | 39.5 MiB | 39.9 MiB | 38.8 MiB | 39.1 MiB |
 
-The CPU is up by 8 to 17% at the median, though the ranges overlap. The other cost is time in which a node [answers 503](bug-W1-denials-while-behind.md), where it used to deny.
+The CPU is up by 8 to 17% at the median, though the ranges overlap.
+
+A heal costs clearly more. With `--nodes 60 --outbound 8 --partition 5,90,0.5`, where all six runs passed too:
+
+| | Before | After |
+|---|---|---|
+| The median node heals in | 9.7 s | 14.8 s |
+| The last one, of 30 s allowed | 18.0 s | 21.7 s |
+| Overhead | 7.41 B | 10.80 B |
+| CPU for each transaction | 10.4 µs | 15.0 µs |
+
+The other cost is time in which a node [answers 503](bug-W1-denials-while-behind.md), where it used to deny.
