@@ -38,7 +38,7 @@ impl Shared {
     }
 
     /// The size of the file that has a segment's name, which need not be the one that is open.
-    fn size_in_folder(&self, segment: &Segment) -> u64 {
+    pub fn size_in_folder(&self, segment: &Segment) -> u64 {
         let Some(folder) = self.folder.upgrade() else { return 0 };
         match folder.open_segment(segment.number()).and_then(|file| file.size()) {
             Ok(size) => size,

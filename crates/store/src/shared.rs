@@ -141,12 +141,13 @@ impl Shared {
         Ok(ids)
     }
 
-    /// Whether a segment before this one has an intact copy of the transaction.
+    /// Whether a segment before this one has an intact copy of the transaction, in a file that the next run would find.
     pub fn is_held_before(&self, segment: u64, id: &TransactionId) -> Result<bool, ReadError> {
         let candidates = self.catalog().candidates(id);
         for older in candidates.iter().filter(|candidate| candidate.number() < segment) {
             if let Some(place) = self.ask(older, |older| older.find(id))?
                 && self.read(older, id, place)?.is_some()
+                && self.size_in_folder(older) >= place.end().into()
             {
                 return Ok(true);
             }

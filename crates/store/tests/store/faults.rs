@@ -79,6 +79,8 @@ struct World {
 struct Known {
     transaction: Transaction,
     segment: u64,
+    /// The injured segments that it was in before. A repair that was under way may have saved that copy after all.
+    earlier_segments: Vec<u64>,
     is_acknowledged: bool,
     was_followed: bool,
     /// Whether a copy was in a file that an outage has met, so that the store may move it to another segment.
@@ -193,7 +195,10 @@ impl World {
         let may_move = self.known.get(&id).is_some_and(|known| self.outages.has_met(known));
         // The copy that is out of reach has to stay until this one is synced.
         let is_acknowledged = self.is_kept(&id);
-        self.known.insert(id, Known { transaction, segment, is_acknowledged, was_followed, may_move });
+        let earlier = self.known.remove(&id).map(|known| [known.earlier_segments, vec![known.segment]].concat());
+        let earlier_segments = earlier.unwrap_or_default();
+        self.known
+            .insert(id, Known { transaction, segment, earlier_segments, is_acknowledged, was_followed, may_move });
     }
 
     fn acknowledge(&mut self) {
@@ -287,11 +292,24 @@ impl World {
         let at = |bytes: &[u8]| (bytes.len() as f64 * place) as usize;
         let flip = |bytes: &mut Vec<u8>| _ = (at(bytes)..bytes.len()).next().map(|at| bytes[at] ^= 1);
         self.note_injury(number);
-        match self.random.random_range(0..4) {
-            0 => disk.remove(&name).ok().and(Some(number)),
-            1 => disk.try_tamper(&name, Vec::clear).and(Some(number)),
-            2 => disk.try_tamper(&name, |bytes| bytes.truncate(at(bytes))).and(None),
-            _ => disk.try_tamper(&name, flip).and(None),
+        let kind = self.random.random_range(0..4);
+        let before = match kind {
+            0 => disk.try_remove(&name),
+            1 => disk.try_tamper(&name, Vec::clear),
+            2 => disk.try_tamper(&name, |bytes| bytes.truncate(at(bytes))),
+            _ => disk.try_tamper(&name, flip),
+        }?;
+        self.note_older_copies(number, &before);
+        (kind < 2).then_some(number)
+    }
+
+    /// Of two intact copies the store keeps the older, so an injury to the file that has that may be to the only one.
+    fn note_older_copies(&mut self, segment: u64, file: &[u8]) {
+        for known in self.known.values_mut().filter(|known| known.earlier_segments.contains(&segment)) {
+            let bytes = known.transaction.bytes();
+            if file.windows(bytes.len()).any(|window| window == bytes) {
+                known.earlier_segments.push(std::mem::replace(&mut known.segment, segment));
+            }
         }
     }
 

@@ -187,13 +187,19 @@ impl SimulatedDisk {
         self.try_tamper(name, change).expect("there is such a file");
     }
 
-    /// The same, for a file that the compactor may just have deleted.
-    pub fn try_tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+    /// The same, for a file that the compactor may just have deleted. Returns what it held before.
+    pub fn try_tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Option<Vec<u8>> {
         let Image { inodes, names, .. } = &mut self.state().image;
         let inode = Arc::make_mut(&mut inodes[*names.get(name)?]);
+        let before = inode.cached.clone();
         change(&mut inode.cached);
         inode.durable = inode.cached.clone();
-        Some(())
+        Some(before)
+    }
+
+    /// Removes a file, and returns what it held.
+    pub fn try_remove(&self, name: &str) -> Option<Vec<u8>> {
+        self.change(|image, _| Ok(image.names.remove(name).map(|inode| image.inodes[inode].cached.clone()))).unwrap()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -127,6 +127,29 @@ fn a_file_that_comes_back_after_its_loss_was_made_good_leaves_nothing_stored_twi
 }
 
 #[test]
+fn a_second_copy_is_not_dropped_for_a_first_whose_file_has_been_removed() {
+    let (disk, name, held) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    // The file is empty just while peers offer what it held, and whole again before it is repaired.
+    disk.change_faults(|faults| faults.frozen = true);
+    let whole = disk.try_tamper(&name, Vec::clear).unwrap();
+    assert_eq!(store.contains(held[0].id()), Ok(false));
+    store.insert(&held[0], START_MS);
+    disk.tamper(&name, |bytes| *bytes = whole);
+    disk.change_faults(|faults| faults.frozen = false);
+    store.tidy().unwrap();
+
+    disk.remove(&name).unwrap();
+    store.reader().ids(0..u64::MAX).for_each(drop);
+    eventually("the second copy has been judged", || {
+        store.expire_before(floor_at(START_MS));
+        !store.is_mending()
+    });
+    assert_eq!(open(&SimulatedDisk::holding(disk.image()), START_MS).contains(held[0].id()), Ok(true));
+}
+
+#[test]
 fn a_position_is_not_used_again_even_if_no_trace_of_its_segment_is_left() {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);
