@@ -18,7 +18,7 @@ use std::time::Instant;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tidewire_store::{Admissions, Cursor, Disk, Flaw, Progress, Room, Store, verify};
+use tidewire_store::{Admissions, Cursor, Flaw, Progress, Room, Store, verify};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::simulated::{Faults, SimulatedDisk};
