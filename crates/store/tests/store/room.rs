@@ -199,3 +199,33 @@ fn a_store_opens_serves_and_deletes_on_a_disk_where_no_file_can_be_made() {
     assert!(store.reader().owns(cursor) && store.reader().stats().damage_found == 0);
     assert_holds(&store, &later);
 }
+
+/// What a kill leaves once a sync of the second ten has failed or, with `None`, has not been asked for.
+fn killed_with_an_unsynced_end(syncs_until_failure: Option<usize>) -> (SimulatedDisk, Vec<Transaction>) {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let mut held = fill(&mut store, START_MS, 10, 400);
+    sync(&store).unwrap();
+    disk.set_faults(Faults { syncs_until_failure, ..Faults::default() });
+    held.extend(fill(&mut store, START_MS + 10, 10, 400));
+    assert!(syncs_until_failure.is_none() || sync(&store).is_err());
+    eventually("they are written", || store.reader().stats().unwritten_bytes == 0);
+    let disk = SimulatedDisk::holding(disk.image());
+    disk.set_faults(Faults { takes_no_writes: true, ..Faults::default() });
+    (disk, held)
+}
+
+#[test]
+fn a_store_opens_after_a_kill_on_a_full_disk_that_cannot_even_overwrite() {
+    let (disk, held) = killed_with_an_unsynced_end(None);
+    assert_holds(&open(&disk, START_MS), &held);
+    let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(1)));
+    assert_holds(&open(&disk, START_MS), &held);
+}
+
+#[test]
+fn such_a_disk_does_not_pass_off_as_synced_what_a_failed_sync_has_lost() {
+    let (disk, held) = killed_with_an_unsynced_end(Some(0));
+    assert!(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS).is_err());
+    assert_holds(&open(&disk, START_MS), &held[..10]);
+}

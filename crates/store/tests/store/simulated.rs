@@ -69,6 +69,8 @@ pub struct Faults {
     pub capacity: Option<usize>,
     /// No file can be made.
     pub has_no_inodes: bool,
+    /// It is full and copies on write, so not even overwriting works. Uncaching then shows what a failed sync has lost.
+    pub takes_no_writes: bool,
     /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
     pub syncs_until_failure: Option<usize>,
     /// Offsets that cannot be read in one file, until another takes its name.
@@ -318,6 +320,9 @@ impl File for SimulatedFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.disk.state().in_cache.insert(self.inode);
         self.disk.change(|image, faults| {
+            if faults.takes_no_writes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let free = faults.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(image.size()));
             let (inode, start) = (Arc::make_mut(&mut image.inodes[self.inode]), offset as usize);
             let end = (start + bytes.len()).min(inode.cached.len().saturating_add(free)).max(start);
@@ -349,6 +354,10 @@ impl File for SimulatedFile {
         let mut state = self.disk.state();
         if state.image.inodes[self.inode].dirty_sectors.is_empty() {
             state.in_cache.remove(&self.inode);
+            if state.faults.takes_no_writes {
+                let inode = Arc::make_mut(&mut state.image.inodes[self.inode]);
+                inode.cached = inode.durable.clone();
+            }
         }
     }
 }
