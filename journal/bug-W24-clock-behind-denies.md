@@ -1,0 +1,8 @@
+# W24: a node whose clock was behind told a wallet to pay again
+
+- **State:** fixed.
+- **How it showed:** Three hours behind, and refuted by its peers, it answered `clock` to a repeat that all others had held for 11 s, with its wrong time to stamp anew by.
+- **Cause:** Only a stamp that looked too old counted as a possible repeat. By such a clock every repeat looks too new.
+- **Fix:** While its clock is refuted, a node answers `busy` where it would have answered `clock`.
+- **Test:** `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat`.
+- **Cost:** None. A new folder that has yet to meet a peer has no evidence, and still trusts its clock.
