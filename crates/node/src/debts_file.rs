@@ -4,7 +4,10 @@ use std::path::Path;
 use tidewire_protocol::Debt;
 use tracing::warn;
 
-use crate::small_file::{self, Mirror};
+use crate::small_file::{self, Mirror, Reserved};
+
+/// Four of the longest lines, or hundreds of usual ones. The debts that matter most come first.
+const ROOM: usize = 64 << 10;
 
 pub(crate) struct DebtsFile {
     pub debts: Vec<Debt>,
@@ -20,10 +23,10 @@ impl DebtsFile {
         });
         let text = text.unwrap_or_default();
         let debts: Vec<_> = text.lines().filter_map(|line| line.parse().ok()).collect();
-        if debts.len() < text.lines().count() {
+        if debts.len() < text.trim_end().lines().count() {
             warn!(path = %path.display(), "skipped damage in the list of what peers have shown");
         }
-        Self { debts, file: Mirror::new(path, text) }
+        Self { debts, file: Mirror::new(Reserved::new(path, ROOM), text) }
     }
 
     /// Saves in the background, if they have changed.

@@ -1,20 +1,21 @@
 //! That peers have refuted the wall clock, kept between runs. The file exists only for as long as they do.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 use tidewire_protocol::Refutation;
 use tokio::task::JoinHandle;
 use tracing::warn;
 
-use crate::small_file;
+use crate::small_file::{self, Reserved};
 
 /// How often the file is brought up to date while the clock stays wrong.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Three numbers.
+const ROOM: usize = 64;
 
 /// Without the file a node trusts its clock until it has a peer, so no trouble with it stops the node.
 pub(crate) struct RefutationFile {
-    path: PathBuf,
+    file: Reserved,
     pub refutation: Option<Refutation>,
     saved: Option<Refutation>,
     due_at: Instant,
@@ -25,16 +26,16 @@ impl RefutationFile {
     pub fn load(data_dir: &Path) -> Self {
         let path = data_dir.join("wrong-clock");
         let refutation = small_file::read(&path).ok().flatten().and_then(|text| parse(&text));
-        Self { path, refutation, saved: refutation, due_at: Instant::now(), saving: None }
+        Self { file: Reserved::new(path, ROOM), refutation, saved: refutation, due_at: Instant::now(), saving: None }
     }
 
     /// Saves in the background, if the file is stale.
     pub fn save_if_due(&mut self) {
         let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
         if self.saved != self.refutation && is_idle && Instant::now() >= self.due_at {
-            let (path, refutation) = (self.path.clone(), self.refutation);
+            let (file, refutation) = (self.file.clone(), self.refutation);
             (self.saved, self.due_at) = (refutation, Instant::now() + SAVE_INTERVAL);
-            self.saving = Some(tokio::task::spawn_blocking(move || save(&path, refutation)));
+            self.saving = Some(tokio::task::spawn_blocking(move || save(&file, refutation)));
         }
     }
 
@@ -44,7 +45,7 @@ impl RefutationFile {
             let _ = saving.await;
         }
         if self.saved != self.refutation {
-            save(&self.path, self.refutation);
+            save(&self.file, self.refutation);
         }
     }
 }
@@ -58,13 +59,13 @@ fn parse(text: &str) -> Option<Refutation> {
     })
 }
 
-fn save(path: &Path, refutation: Option<Refutation>) {
+fn save(file: &Reserved, refutation: Option<Refutation>) {
     let outcome = match refutation {
-        Some(it) => small_file::replace(path, &format!("{} {} {}\n", it.wall_ms, it.ahead_ms, it.lasts_ms)),
-        None => fs::remove_file(path).or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) }),
+        Some(it) => file.save(&format!("{} {} {}\n", it.wall_ms, it.ahead_ms, it.lasts_ms)),
+        None => file.remove(),
     };
     if let Err(error) = outcome {
-        warn!(path = %path.display(), "cannot record what peers say of the clock: {error}");
+        warn!(path = %file.path.display(), "cannot record what peers say of the clock: {error}");
     }
 }
 

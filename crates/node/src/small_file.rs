@@ -21,7 +21,7 @@ pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
     sync_folder_of(path)
 }
 
-/// Puts a text of a few bytes in the place of one as long. That needs no room, and a sector is written whole or not at all.
+/// Puts a text in the place of one as long. That needs no room, and each sector is written whole or not at all.
 pub(crate) fn overwrite(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
     if file.metadata()?.len() != text.len() as u64 {
@@ -47,9 +47,61 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
+/// A file that has to be saved even when the disk is full, since that is when a node lacks what its peers show.
+///
+/// Room is set aside beside it, in a spare file of blanks. If no draft can be made, the spare becomes the file, and is
+/// overwritten in place from then on. So its reader must ignore blanks at the end.
+#[derive(Clone)]
+pub(crate) struct Reserved {
+    pub path: PathBuf,
+    room: usize,
+}
+
+impl Reserved {
+    pub fn new(path: PathBuf, room: usize) -> Self {
+        let reserved = Self { path, room };
+        reserved.set_room_aside();
+        reserved
+    }
+
+    /// As [`replace`]. A full disk gets the first lines, as many as there is room for.
+    pub fn save(&self, text: &str) -> io::Result<()> {
+        let replaced = replace(&self.path, text).inspect(|()| self.set_room_aside());
+        replaced.or_else(|error| self.save_in_place(text).or(Err(error)))
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        let removed = fs::remove_file(&self.path);
+        self.set_room_aside();
+        removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    fn save_in_place(&self, text: &str) -> io::Result<()> {
+        let ends = text.match_indices('\n').map(|(at, _)| at + 1);
+        let lines = &text[..ends.take_while(|&end| end <= self.room).last().unwrap_or(0)];
+        let padded = lines.to_owned() + &" ".repeat(self.room - lines.len());
+        if overwrite(&self.spare(), &padded).is_err() {
+            return overwrite(&self.path, &padded);
+        }
+        fs::rename(self.spare(), &self.path)?;
+        sync_folder_of(&self.path)
+    }
+
+    /// If that fails, the next save tries again.
+    fn set_room_aside(&self) {
+        if !fs::metadata(self.spare()).is_ok_and(|spare| spare.len() == self.room as u64) {
+            let _ = fs::write(self.spare(), " ".repeat(self.room));
+        }
+    }
+
+    fn spare(&self) -> PathBuf {
+        self.path.with_extension("spare")
+    }
+}
+
 /// A file that is kept in step with a text, in the background.
 pub(crate) struct Mirror {
-    path: PathBuf,
+    file: Reserved,
     state: Arc<Mutex<Saved>>,
     saving: Option<JoinHandle<()>>,
 }
@@ -61,21 +113,21 @@ struct Saved {
 
 impl Mirror {
     /// The file has this text now. One that is not there counts as empty.
-    pub fn new(path: PathBuf, text: String) -> Self {
-        Self { path, state: Arc::new(Mutex::new(Saved { text, is_failing: false })), saving: None }
+    pub fn new(file: Reserved, text: String) -> Self {
+        Self { file, state: Arc::new(Mutex::new(Saved { text, is_failing: false })), saving: None }
     }
 
     /// Does nothing while an earlier save is under way, so call it again and again. That also repeats one that failed.
     pub fn save(&mut self, text: String) {
         let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
         if is_idle && self.state.lock().expect("panics abort").text != text {
-            let (path, state) = (self.path.clone(), self.state.clone());
+            let (file, state) = (self.file.clone(), self.state.clone());
             self.saving = Some(tokio::task::spawn_blocking(move || {
                 let mut saved = state.lock().expect("panics abort");
-                match replace(&path, &text) {
+                match file.save(&text) {
                     Ok(()) => *saved = Saved { text, is_failing: false },
                     Err(_) if std::mem::replace(&mut saved.is_failing, true) => {}
-                    Err(error) => warn!(path = %path.display(), "cannot save: {error}"),
+                    Err(error) => warn!(path = %file.path.display(), "cannot save: {error}"),
                 }
             }));
         }
@@ -98,6 +150,21 @@ impl Mirror {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reserved_file_is_saved_again_and_again_while_no_file_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, draft) = (Reserved::new(folder.path().join("list.txt"), 12), folder.path().join("list.new"));
+        let saved = |text| file.save(text).map(|()| fs::read_to_string(&file.path).unwrap()).unwrap();
+        for _ in 0..2 {
+            fs::create_dir(&draft).unwrap();
+            assert_eq!(saved("one\ntwo\n"), "one\ntwo\n    ");
+            assert_eq!(saved("three\nfour\nfive\n"), "three\nfour\n ");
+            assert_eq!(saved("").trim(), "");
+            fs::remove_dir(&draft).unwrap();
+            assert_eq!(saved("three\nfour\nfive\n"), "three\nfour\nfive\n");
+        }
+    }
 
     #[test]
     fn a_file_that_cannot_be_filled_does_not_stay() {

@@ -101,6 +101,10 @@ impl Lag {
         self.is_delivering(now) && self.is_overdue(now)
     }
 
+    pub fn has_outstanding(&self) -> bool {
+        !self.shown.is_empty()
+    }
+
     pub fn outstanding(&self) -> Shown {
         self.shown.iter().map(|&(_, range, count)| (range, count)).collect()
     }
