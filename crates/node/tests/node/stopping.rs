@@ -8,7 +8,7 @@ use std::time::Instant;
 use tidewire_node::{Config, SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Tap, TestNode, answer, eventually, forward, framed, payment, request};
+use crate::harness::{Health, Tap, TestNode, answer, eventually, forward, framed, payment, request};
 
 #[test]
 fn all_that_was_accepted_up_to_a_stop_reaches_a_peer() {
@@ -126,4 +126,16 @@ fn a_stop_answers_everyone_who_has_asked() {
     // On a busy machine the sync may be overdue, and the child's own wait over.
     assert!(status == 200 && results[0]["code"].is_string() && results[1]["code"] != "accepted", "{results}");
     assert_eq!([uploader, waiter].map(|client| answer(client).map(|(status, _)| status)), [Some(503); 2]);
+}
+
+#[test]
+fn a_full_disk_does_not_make_a_stop_fail() {
+    let (node, saved) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&saved);
+    node.faults.set_disk(Health::Full);
+    eventually("something waits to be written", || {
+        assert_eq!(node.submit(&payment(100)), "busy");
+        node.json("GET", "/v1/status", b"")["transactions"] != 1
+    });
+    node.restart(|_| {}).wait_for(&saved);
 }
