@@ -11,3 +11,5 @@
 - **Attacked:** 300 each of pages and listings after another node's cursor, from a time, and streams, on a slice of 200,000.
   Memory rose by 8 MB at most. A short digest waited 7 s behind 300 of that slice, since one slice is one step; submissions did
   not wait.
+  Long digests now queue among themselves first, so one of up to 8,192 transactions waits for one step: 0.02 s where it was 7.7 s.
+  Its test is `a_short_digest_does_not_queue_behind_long_ones`.

@@ -7,7 +7,7 @@ use tidewire_node::{Config, SystemClock, WallClock};
 use tidewire_protocol::{NodeKey, STATUS_LIFE};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::harness::{Tap, TestNode, eventually, forward, payment};
+use crate::harness::{Tap, TestNode, answer, eventually, forward, payment};
 
 /// So short that a test can wait for a stamp to grow too old.
 const CLOCK_ERROR_MS: u64 = 2000;
@@ -102,6 +102,22 @@ fn a_node_whose_relay_stands_still_denies_nothing() {
         assert_ne!(status, 404);
         status == 200
     });
+}
+
+#[test]
+fn a_page_that_has_waited_says_if_the_node_was_cut_off_meanwhile() {
+    let holder = TestNode::start(|_| {});
+    let node = holder.start_dialler(None);
+    eventually("it has caught up", || node.request("GET", "/v1/digest", b"").0 == 200);
+    let waiter = node.begin("GET", "/v1/admissions/page?wait=5m", 0);
+    // The API has one thread, so by its answer to a later client it has seen what this one did.
+    node.request("GET", "/healthz", b"");
+    drop(holder);
+    eventually("it knows", || node.request("GET", "/v1/digest", b"").0 == 503);
+    eventually("it is alone", || node.json("GET", "/v1/status", b"")["peers"]["outbound"] == 0);
+    accept_one(&node);
+    let page: serde_json::Value = serde_json::from_slice(&answer(waiter).unwrap().1).unwrap();
+    assert_eq!(page["partial"], true);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
+use tidewire_node::{SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{Tap, TestNode, answer, eventually, framed, payment};
@@ -80,4 +81,19 @@ fn uploads_that_do_not_fit_together_are_all_answered_and_some_get_in() {
     let is_judged =
         |(status, body): &(u16, Vec<u8>)| *status == 200 || !String::from_utf8_lossy(body).contains("too many");
     assert!(answers.iter().all(|(status, _)| [200, 503].contains(status)) && answers.iter().any(is_judged));
+}
+
+#[test]
+fn a_short_digest_does_not_queue_behind_long_ones() {
+    let (node, crowded_ms) = (TestNode::start(|config| config.listen = None), SystemClock.unix_ms() + 60_000);
+    let make = |serial: u64| Transaction::new(crowded_ms, &[], &serial.to_be_bytes()).unwrap();
+    crate::feeds::accept_all(&node, &(0..30_000).map(make).collect::<Vec<_>>());
+    // A starved test may be slow to look, so it has several tries.
+    eventually("it overtakes most of them", || {
+        let long: Vec<_> = (0..200).map(|_| node.begin("GET", "/v1/digest", 0)).collect();
+        assert_eq!(node.json("GET", &format!("/v1/digest?to_ms={}", crowded_ms - 1000), b"")["count"], 0);
+        let is_waiting =
+            |client: &&TcpStream| client.set_nonblocking(true).and_then(|()| client.peek(&mut [0])).is_err();
+        long.iter().filter(is_waiting).count() > long.len() / 2
+    });
 }

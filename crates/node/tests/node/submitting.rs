@@ -77,3 +77,21 @@ fn while_syncs_hang_the_saved_members_of_a_batch_are_still_confirmed() {
     });
     node.faults.set_disk(Health::Sound);
 }
+
+#[test]
+fn so_are_those_of_the_batch_that_first_meets_the_trouble() {
+    for trouble in [Health::SyncsHang, Health::Full] {
+        let (node, saved) = (TestNode::start(|_| {}), payment(100));
+        // A starved node may refuse a whole batch, or fail to read a repeat back in time.
+        eventually("a repeat is accepted beside the first that is refused", || {
+            node.accept(&payment(100));
+            node.accept(&saved);
+            node.faults.set_disk(trouble);
+            let batch = [framed(&saved), framed(&payment(100))].concat();
+            let results = node.json("POST", "/v1/batches", &batch)["results"].take();
+            node.faults.set_disk(Health::Sound);
+            assert_ne!(results[1]["code"], "accepted");
+            results[0]["code"] == "accepted"
+        });
+    }
+}
