@@ -6,3 +6,4 @@
 - **Fix:** While its clock is refuted, a node answers `busy` where it would have answered `clock`.
 - **Test:** `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat`.
 - **Cost:** None. A new folder that has yet to meet a peer has no evidence, and still trusts its clock.
+- **Failed attempts:** The same rule inside the protocol failed a test of the simulator, which counts those verdicts. The driver applies it, as the API does the one for old stamps.

@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use tidewire_node::{Config, SystemClock, WallClock};
 use tidewire_protocol::{NodeKey, STATUS_LIFE};
@@ -118,6 +119,18 @@ fn a_page_that_has_waited_says_if_the_node_was_cut_off_meanwhile() {
     accept_one(&node);
     let page: serde_json::Value = serde_json::from_slice(&answer(waiter).unwrap().1).unwrap();
     assert_eq!(page["partial"], true);
+}
+
+#[test]
+fn a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat() {
+    // Its clock is the one that is right, so the node's is three hours behind.
+    let holder = TestNode::start(|_| {});
+    holder.faults.clock_ahead_ms.store(3 * 3_600_000, SeqCst);
+    let payment = Transaction::new(holder.faults.unix_ms(), &[], b"a payment").unwrap();
+    holder.accept(&payment);
+    let node = holder.start_dialler(None);
+    eventually("it is refuted", || node.json("GET", "/v1/status", b"")["busy"].to_string().contains("clock"));
+    assert_eq!(node.submit(&payment), "busy");
 }
 
 #[test]
