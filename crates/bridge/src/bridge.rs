@@ -27,8 +27,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that has frozen keeps its connections open, so only its silence shows that it is time to connect again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node lets a batch take a minute to arrive, and may then wait for parents.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a node lets the largest batch take to arrive. A smaller one gets its share, on top of [`ANSWER_TIMEOUT`].
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -165,7 +165,9 @@ impl Bridge<'_> {
         if transactions.is_empty() {
             return Ok(true);
         }
-        let answers = within(BATCH_TIMEOUT, self.node.submit_batch(&transactions)).await??;
+        let size: usize = transactions.iter().map(Transaction::size).sum();
+        let upload_time = UPLOAD_TIME_MAX.mul_f64(size as f64 / BATCH_BYTES_MAX as f64);
+        let answers = within(ANSWER_TIMEOUT + upload_time, self.node.submit_batch(&transactions)).await??;
         let mut is_final = true;
         for (payment, answer) in payments.into_iter().zip(answers).rev() {
             match answer {
