@@ -1,12 +1,15 @@
 //! The line that shows how a run is going.
 
 use std::io::{IsTerminal, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidewire_scenario::report::Backlog;
 
 use crate::run::Run;
 
 /// A log gets one line in so many seconds. A terminal gets one line, rewritten.
 const LOG_EVERY: u64 = 5;
+/// Which of those periods the last line was in. A harness that is held up may skip any one second.
+static LOGGED_PERIOD: AtomicU64 = AtomicU64::new(u64::MAX);
 
 pub(crate) fn show(run: &Run, backlog: &Backlog) {
     show_with(run, run.wan.links_held(), &format!("backlog {:.0}, at worst {}", backlog.mean, backlog.worst));
@@ -34,7 +37,7 @@ fn show_with(run: &Run, links: usize, delivery: &str) {
     );
     if std::io::stderr().is_terminal() {
         write(&format!("\r\x1b[K{line}"));
-    } else if seconds.is_multiple_of(LOG_EVERY) {
+    } else if LOGGED_PERIOD.swap(seconds / LOG_EVERY, Relaxed) != seconds / LOG_EVERY {
         write(&format!("{line}\n"));
     }
 }
