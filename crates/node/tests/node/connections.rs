@@ -41,12 +41,17 @@ fn send(node: &Node, request: &str) -> TcpStream {
     client
 }
 
+/// Takes all that has come. Unlike a plain read, this outlasts a pause of the process.
+fn await_answer(client: &mut TcpStream) {
+    BufReader::new(client).read_exact(&mut [0]).unwrap();
+}
+
 const FOLLOW_A_KEY: &str = "GET /v1/admissions?key=07&from=now HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
 fn seats_are_freed(trailer: &str) {
     let node = TestNode::start(|config| config.validator = Some(Arc::new(Payees)));
     for _ in 0..100 {
-        assert!(send(&node.node, &format!("{FOLLOW_A_KEY}{trailer}")).read(&mut [0; 1024]).unwrap() > 0);
+        await_answer(&mut send(&node.node, &format!("{FOLLOW_A_KEY}{trailer}")));
     }
     eventually("their seats are free", || node.metric("tidewire_api_waiters") == 0);
 }
@@ -65,7 +70,7 @@ fn so_do_those_that_sent_a_blank_line_too_many() {
 fn so_does_one_that_sent_so_much_that_its_close_cannot_arrive() {
     let node = TestNode::start(|config| config.validator = Some(Arc::new(Payees)));
     let mut client = send(&node.node, FOLLOW_A_KEY);
-    assert!(client.read(&mut [0; 1024]).unwrap() > 0);
+    await_answer(&mut client);
     client.set_write_timeout(Some(Duration::from_millis(200))).unwrap();
     while client.write(&[b'\n'; 65_536]).is_ok() {}
     drop(client);
@@ -211,7 +216,7 @@ fn when_a_client_is_served<T>(opening: &str, more: &str, look: impl FnOnce(&mut 
     let node = Node::start_on(config, disk, clock.clone()).unwrap();
     let mut strangers: Vec<_> = (0..STRANGERS).map(|_| send(&node, opening)).collect();
     for client in &mut strangers {
-        assert!(client.read(&mut [0; 1024]).unwrap() > 0);
+        await_answer(client);
         client.set_nonblocking(true).unwrap();
     }
     // A ban reads the time.

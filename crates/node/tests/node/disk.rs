@@ -169,7 +169,8 @@ fn what_is_lost_to_damage_is_not_denied_while_a_peer_may_have_it() {
 
     drop(stall);
     eventually("it denies things again", || status_of(&node, &too_old) == 404);
-    assert_eq!((status_of(&node, victim), digest(&node)), (200, digest(&peer)));
+    assert_eq!(status_of(&node, victim), 200);
+    assert_eq!(node.get_when_ready("/v1/digest"), peer.get_when_ready("/v1/digest"));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tidewire_node::{Config, Directory, Disk, File, Interceptor, Node, SystemClock, WallClock};
@@ -82,6 +82,26 @@ impl TestNode {
         self.json("POST", "/v1/transactions", transaction.bytes())["code"].take()
     }
 
+    /// The first `code` that is not `busy`.
+    pub fn verdict(&self, transaction: &Transaction) -> Value {
+        let mut code = Value::Null;
+        eventually("the node is not busy", || {
+            code = self.submit(transaction);
+            code != "busy"
+        });
+        code
+    }
+
+    /// The first answer to a GET that is not 503: a node with peers may stop being ready whenever it is held up.
+    pub fn get_when_ready(&self, path: &str) -> (u16, Vec<u8>) {
+        let mut answer = (503, Vec::new());
+        eventually("the node is ready", || {
+            answer = self.request("GET", path, b"");
+            answer.0 != 503
+        });
+        answer
+    }
+
     /// Submits until it is accepted: a node on a busy machine may be busy at any time.
     pub fn accept(&self, transaction: &Transaction) {
         eventually("it is accepted", || self.submit(transaction) == "accepted");
@@ -120,6 +140,14 @@ pub fn answer(mut client: TcpStream) -> Option<(u16, Vec<u8>)> {
     client.read_to_end(&mut reply).ok()?;
     let head_size = reply.windows(4).position(|window| window == b"\r\n\r\n")? + 4;
     Some((str::from_utf8(&reply[9..12]).unwrap().parse().unwrap(), reply.split_off(head_size)))
+}
+
+/// For a test that opens very many sockets. Such tests take turns, since all share the process's limit on open files.
+pub fn room_for_a_crowd() -> MutexGuard<'static, ()> {
+    static ROOM: Mutex<()> = Mutex::new(());
+    let room = ROOM.lock().unwrap_or_else(PoisonError::into_inner);
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    room
 }
 
 pub fn payment(payload_size: usize) -> Transaction {

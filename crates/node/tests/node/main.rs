@@ -30,7 +30,7 @@ use std::time::Duration;
 use tidewire_node::DiskError;
 use tidewire_transaction::Transaction;
 
-use harness::{Health, TestNode, eventually, framed, payment};
+use harness::{Health, TestNode, eventually, framed, payment, room_for_a_crowd};
 
 #[test]
 fn payments_cross_a_link_both_ways_and_every_byte_is_accounted_for() {
@@ -108,7 +108,7 @@ fn a_proxy_may_take_longer_than_a_dial_does() {
 
 #[test]
 fn idle_connections_do_not_lock_out_a_peer() {
-    rlimit::increase_nofile_limit(4096).unwrap();
+    let _room = room_for_a_crowd();
     let listener = TestNode::start(|_| {});
     let address: SocketAddr = listener.node.listen_address().unwrap();
     let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();

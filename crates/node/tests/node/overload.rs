@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewire_node::{SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Tap, TestNode, answer, eventually, framed, payment};
+use crate::harness::{Tap, TestNode, answer, eventually, framed, payment, room_for_a_crowd};
 
 /// More than the API has seats for.
 const CROWD: usize = 3000;
@@ -37,7 +37,7 @@ fn none_of_a_batch_is_taken_once_the_whole_has_been_refused() {
 
 #[test]
 fn every_client_in_a_storm_gets_an_answer() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let _room = room_for_a_crowd();
     let tap = Tap::default();
     let node = TestNode::start_tapped(&tap, |_| {});
     let stall = tap.stall();
@@ -50,17 +50,22 @@ fn every_client_in_a_storm_gets_an_answer() {
 
 #[test]
 fn children_that_wait_for_parents_do_not_take_every_seat() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let _room = room_for_a_crowd();
     let (node, parent) = (TestNode::start(|_| {}), payment(100));
     let clients: Vec<_> = (0..CROWD).map(|serial| send(&node, &child_of(&parent, &serial.to_be_bytes()))).collect();
     node.accept(&parent);
-    let statuses: Vec<_> = clients.into_iter().map(|client| answer(client).unwrap().0).collect();
-    assert!(statuses.contains(&200), "the parent got in only when all its children had given up");
+    let answers: Vec<_> = clients.into_iter().map(|client| answer(client).unwrap()).collect();
+    // These words are for a child that was admitted, and whose sync is overdue.
+    let is_admitted = |(status, body): &(u16, Vec<u8>)| {
+        *status == 200 || String::from_utf8_lossy(body).contains("the disk is falling behind")
+    };
+    assert!(answers.iter().any(is_admitted), "the parent got in only when all its children had given up");
+    assert!(node.json("GET", "/v1/status", b"")["transactions"].as_u64() > Some(1));
 }
 
 #[test]
 fn idle_connections_do_not_lock_out_a_client() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let _room = room_for_a_crowd();
     let node = TestNode::start(|_| {});
     let _idle: Vec<_> = (0..CROWD).map(|_| TcpStream::connect(node.node.api_address()).unwrap()).collect();
     eventually("it is accepted", || node.submit(&payment(100)) == "accepted");

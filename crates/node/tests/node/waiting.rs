@@ -10,7 +10,7 @@ use tidewire_node::{Refusal, SystemClock, Validator, WallClock};
 use tidewire_transaction::Transaction;
 
 use crate::feeds::{Lines, accept_all, ids, ids_of};
-use crate::harness::{TestNode, answer, eventually, payment};
+use crate::harness::{TestNode, answer, eventually, payment, room_for_a_crowd};
 
 /// A payload begins with its payee's number.
 #[derive(Debug, Default)]
@@ -70,15 +70,17 @@ fn a_waiter_is_answered_when_a_peer_brings_its_transaction_or_as_usual_when_its_
     }
     assert_eq!(node.request("GET", &path(&awaited, "5m"), b"").0, 200);
 
-    let began = Instant::now();
-    assert_eq!(node.request("GET", &path(&payment(100), "300ms"), b"").0, 404);
-    assert!(began.elapsed() >= Duration::from_millis(300));
+    eventually("it is ready to deny", || {
+        let (began, status) = (Instant::now(), node.request("GET", &path(&payment(100), "300ms"), b"").0);
+        assert!([404, 503].contains(&status) && began.elapsed() >= Duration::from_millis(300), "{status}");
+        status == 404
+    });
 }
 
 #[test]
 fn more_waiters_than_there_are_seats_keep_theirs_and_keep_nobody_out() {
     const COUNT: usize = 2100;
-    rlimit::increase_nofile_limit(20_000).unwrap();
+    let _room = room_for_a_crowd();
     let (node, awaited) = (TestNode::start(|_| {}), Vec::from_iter((0..COUNT).map(|_| payment(20))));
     let waiters: Vec<_> = awaited.iter().map(|it| node.begin("GET", &path(it, "5m"), 0)).collect();
     eventually("they wait", || node.metric("tidewire_api_waiters") == COUNT as u64);
