@@ -9,12 +9,12 @@ import subprocess
 import sys
 import threading
 
-from harness import BINARY, HOST, Node, make, say
+from harness import BINARY, HOST, Node, id_of, make, say
 
 Node.timeout_s = 15
 
 node = Node("node").start()
-id = node.pay(make(payload=b"Ada pays Ben 10"))
+id = id_of(*node.accept([make(payload=b"Ada pays Ben 10")]))
 
 
 class NoRoute(http.server.BaseHTTPRequestHandler):

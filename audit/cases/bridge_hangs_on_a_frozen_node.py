@@ -9,9 +9,8 @@ import socket
 import struct
 import subprocess
 import sys
-import time
 
-from harness import BINARY, Node, Proxy, free_address, need, now, say, spawn, until
+from harness import BINARY, Node, Proxy, free_address, is_listening, need, now, say, spawn, until
 
 BRIDGE = pathlib.Path(BINARY).with_name("bridge")
 
@@ -25,7 +24,7 @@ def crosses(terms, node, seconds):
 first, second, legacy = Node("first").start(), Node("second").start(), free_address()
 healthy = first
 spawn(BRIDGE, "stand-in", "--listen", legacy, stderr=subprocess.DEVNULL)
-time.sleep(0.5)
+need(until(lambda: is_listening(legacy)), "the legacy node did not start")
 spawn(BRIDGE, "run", "--api", Proxy(lambda: healthy.api).address, "--legacy", legacy)
 wallet = socket.create_connection(legacy.split(":"))
 need(crosses(b"before", first, 10), "the first payment did not cross")

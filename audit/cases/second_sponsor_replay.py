@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from harness import BINARY, ROOT, Node, say, spawn, until
+from harness import BINARY, ROOT, Node, id_of, say, spawn, until
 
 Node.timeout_s = 15
 
@@ -40,7 +40,7 @@ pay = lambda sponsor: wallet(
 )
 
 until(lambda: time.time() % 60 < 55, 6)
-first = node.pay(pay(bank).stdout)
+first = id_of(*node.accept([pay(bank).stdout]))
 overheard = node.ask(f"/v1/transactions/{first}")[1]
 status, replayed = post.ask("/v1/endorsements", overheard[:-96])
 answer = json.loads(node.ask("/v1/transactions", replayed)[1]) if status == 200 else {}

@@ -75,7 +75,13 @@ impl Fleet {
         let mut progress = BufReader::new(machine.stderr.take().unwrap()).lines().map(Result::unwrap);
         progress.find(|line| line.contains("measuring") && !line.contains(" 0 accepted")).unwrap();
         machine.kill().and_then(|()| machine.wait()).unwrap();
-        self.folder.path().join(format!("tidewire-{}-{index}", self.start))
+        let nodes = self.folder.path().join(format!("tidewire-{}-{index}", self.start));
+        // The nodes die after their harness, and one that is in a sync only after that.
+        let pools = fs::read_dir(&nodes).unwrap().map(|entry| entry.unwrap().path().join("pool"));
+        for pool in pools.filter_map(|pool| fs::File::open(pool).ok()) {
+            pool.lock().and_then(|()| pool.unlock()).unwrap();
+        }
+        nodes
     }
 
     fn merge(&self, results: &[String]) -> Merged {

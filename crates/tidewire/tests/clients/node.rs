@@ -62,11 +62,7 @@ impl Node {
         self.kill();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
         self.process = Some(command.args(self.arguments()).env_clear().spawn().unwrap());
-        let began = Instant::now();
-        while TcpStream::connect(self.api()).is_err() {
-            assert!(began.elapsed() < DEADLINE, "the node did not start");
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        until("the node has started", || TcpStream::connect(self.api()).is_ok());
     }
 
     /// The program has no flag for a wrong clock, so this node runs in the test's own process.
@@ -88,6 +84,10 @@ impl Node {
             // A process that another test is just starting shares the node's lock and ports until it has been loaded.
             let pool = std::fs::File::open(self.folder().join(POOL_FOLDER)).unwrap();
             pool.lock().and_then(|()| pool.unlock()).unwrap();
+            // Binding would not do as a probe: that socket could be shared in its turn.
+            for address in [self.api(), self.address()] {
+                until("the node's port is closed", || TcpStream::connect(&address).is_err());
+            }
         }
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
@@ -141,6 +141,14 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+fn until(what: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < DEADLINE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 

@@ -1,16 +1,20 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_client::{Answer, Setback, SubmitError, Transaction, TransactionId};
 use tokio::time::sleep;
 
-use crate::node::{HOUR_MS, Node, network};
+use crate::node::{DEADLINE, HOUR_MS, Node, network};
 
 /// Submits until the node says that its pool is full.
 pub async fn fill(node: &Node) {
     for number in 0..10_000u32 {
         let filler = network(&[node]).wrap(&[], &number.to_be_bytes().repeat(15_000)).await.unwrap();
-        match node.client().submit(&filler).await.unwrap() {
-            Answer::Busy { detail } if detail.contains("pool") => return,
-            _ => {}
+        if matches!(node.client().submit(&filler).await.unwrap(), Answer::Busy { .. }) {
+            // The refusal has the same words for a slow disk. The status tells them apart.
+            let reason = node.client().status_json().await.unwrap()["busy"].take();
+            if reason.as_str().is_some_and(|reason| reason.contains("largest size")) {
+                return;
+            }
+            sleep(Duration::from_millis(20)).await;
         }
     }
     panic!("the node never filled up");
@@ -93,10 +97,18 @@ async fn no_second_envelope_is_made_while_the_first_may_be_accepted() {
     let full = Node::start("--max-pool-size 4MiB");
     fill(&full).await;
     let (_fast_peer, mut fast) = Node::pair_with_clock_error(HOUR_MS).await;
-    let outcome = network(&[&full, &fast]).with_patience(Duration::from_secs(4)).submit(&[], b"payment").await;
-    let Err(SubmitError::Unconfirmed { sent, why }) = outcome else { panic!("{outcome:?}") };
-    assert!(matches!(why.setbacks[..], [(_, Setback::Busy(_)), (_, Setback::Clock { .. })]), "{why}");
-    assert_eq!(sent.len(), 1);
+    let began = Instant::now();
+    loop {
+        let outcome = network(&[&full, &fast]).with_patience(Duration::from_secs(4)).submit(&[], b"payment").await;
+        let Err(SubmitError::Unconfirmed { sent, why }) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(sent.len(), 1);
+        match why.setbacks[..] {
+            [(_, Setback::Busy(_)), (_, Setback::Clock { .. })] => break,
+            // A node that has been held up does not say `clock` until it has caught up again.
+            [(_, Setback::Busy(_)), (_, Setback::Busy(_))] if began.elapsed() < DEADLINE => {}
+            _ => panic!("{why}"),
+        }
+    }
 
     // A stamp that is ahead of the only node left has not grown too old either.
     let (_slow_peer, slow) = Node::pair_with_clock_error(-HOUR_MS).await;
