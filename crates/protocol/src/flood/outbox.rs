@@ -67,6 +67,7 @@ struct Announced {
     indices: Vec<u16>,
     /// It has wide tags because the peer asked for them.
     is_repeat: bool,
+    is_first_hop: bool,
 }
 
 /// Stands for the index of what has been asked for, so that nothing is sent twice.
@@ -90,7 +91,8 @@ impl Outbox {
             }
         }
         if !indices.is_empty() {
-            let announced = Announced { at: context.now, batch: batch.clone(), indices, is_repeat: false };
+            let (at, is_first_hop) = (context.now, receipt.is_some());
+            let announced = Announced { at, batch: batch.clone(), indices, is_repeat: false, is_first_hop };
             outlet.announce(context, link, naming, announced, receipt);
         }
         Ok(())
@@ -111,15 +113,26 @@ impl Outbox {
         self.links.iter().filter(move |(_, outlet)| outlet.given.count(now) > LOADED_BYTES).map(|(&link, _)| link)
     }
 
+    /// The bytes of the bodies that all links have been given in the last few seconds.
+    pub fn given(&self, now: Instant) -> f64 {
+        self.links.values().map(|outlet| outlet.given.count(now)).sum()
+    }
+
     /// Replaces what is left of an announcement by one with wide tags. That one is not replaced in its turn.
     pub fn reannounce(&mut self, context: &mut Context, link: LinkId, naming: Naming, number: u16) {
         let Some(outlet) = self.links.get_mut(&link) else { return };
         let Some(old) = outlet.find(number).filter(|old| !old.is_repeat) else { return };
         let indices: Vec<_> = old.indices.drain(..).filter(|&at| at != TAKEN).collect();
-        let new = Announced { at: context.now, batch: old.batch.clone(), indices, is_repeat: true };
+        let new = Announced { at: context.now, batch: old.batch.clone(), indices, is_repeat: true, ..*old };
         if !new.indices.is_empty() {
             outlet.announce(context, link, naming, new, None);
         }
+    }
+
+    /// Gives nothing more of what was announced, unless it is this node's own and waits for a receipt.
+    pub fn withdraw(&mut self) {
+        let announced = self.links.values_mut().flat_map(|outlet| &mut outlet.announced);
+        announced.filter(|it| !it.is_first_hop).for_each(|it| it.indices.clear());
     }
 
     pub fn grant(&mut self, link: LinkId, credit: u64) {
@@ -127,7 +140,7 @@ impl Outbox {
     }
 
     pub fn tick(&mut self, now: Instant, is_uplink_thin: bool) {
-        let life = if is_uplink_thin { crate::links::SILENCE_MAX } else { ANNOUNCED_FOR };
+        let life = if is_uplink_thin { super::first_hop::QUEUED_FOR } else { ANNOUNCED_FOR };
         for Outlet { announced, first, .. } in self.links.values_mut() {
             while announced.len() > ANNOUNCEMENTS_MAX || announced.front().is_some_and(|it| now - it.at > life) {
                 announced.pop_front();

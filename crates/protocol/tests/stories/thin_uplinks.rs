@@ -1,54 +1,10 @@
-//! A node that is offered more than its uplink carries must notice, however thin the line.
+//! A node whose uplink turns too thin says `busy` in time, and one whose uplink is sound does not.
 
-use tidewire_protocol::{Config, Verdict};
+use tidewire_protocol::{Busy, Config, Message, Verdict};
 
 use crate::network::Network;
 use crate::overload::payment;
 use crate::*;
-
-/// Under 192 kB are offered in 9 s. What is accepted after 30 s, by when the node has had all the time that it needs to
-/// notice, must be at a peer within 10 s.
-/// A known issue: `journal/bug-T1-thin-uplink-never-busy.md`.
-#[test]
-#[should_panic(expected = "took over 10 s")]
-fn a_node_on_a_very_thin_line_accepts_only_what_leaves_in_time() {
-    let mut network = Network::mesh(4, |_, _| {});
-    let thin = network.join(Config { discovers: false, ..Config::default() }, &[0, 1, 2, 3]);
-    network.run_for(seconds(5));
-    network.limit_uplink(thin, 14_000);
-    let mut rounds = Vec::new();
-    for second in 0..90 {
-        rounds.push(network.offer(thin, 200, seconds(1)));
-        let refused = 200 * rounds.len() - rounds.iter().map(Vec::len).sum::<usize>();
-        assert!(
-            second < 39 || network.holds_all(ALICE, &rounds[second - 9]),
-            "second {} took over 10 s, and {refused} submissions have been answered busy",
-            second - 9
-        );
-    }
-    let accepted: usize = rounds[30..].iter().map(Vec::len).sum();
-    assert!(accepted > 60 * 140 / 4, "only {accepted} were accepted in a minute");
-}
-
-/// A known issue: `journal/bug-T3-busy-with-an-idle-uplink.md`.
-#[test]
-#[should_panic(expected = "she turns clients away")]
-fn a_node_whose_backlog_has_arrived_takes_clients_again() {
-    let mut network = Network::mesh(4, |_, _| {});
-    network.limit_uplink(ALICE, 100_000);
-    let accepted = network.offer(ALICE, 2000, seconds(3));
-    assert!(network.status(ALICE).busy.is_some(), "her uplink was not found thin");
-    network.limit_uplink(ALICE, 100_000_000);
-    for _ in 0..60 {
-        if !(0..4).all(|node| network.holds_all(node, &accepted)) {
-            network.offer(ALICE, 10, seconds(1));
-        }
-    }
-    network.assert_everywhere(&accepted);
-    network.offer(ALICE, 10, seconds(3));
-    let taken = network.offer(ALICE, 10, seconds(5)).len();
-    assert_eq!(taken, 50, "all has been everywhere for 3 s and her line is idle, but she turns clients away");
-}
 
 /// Offers a node so many payments of 400 bytes a second, in batches, while its uplink falls to `line` for 30 s. Another
 /// node has clients too. All that is accepted must be everywhere in 10 s, and half of the line must be put to use.
@@ -78,10 +34,86 @@ fn assert_busy_in_time(mut network: Network, (thin, other): (usize, usize), rate
     assert!(accepted * 400 > 30 * line / 2, "only {accepted} were accepted");
 }
 
-/// A known issue: `journal/bug-T2-accepted-before-noticing.md`.
+fn dialler() -> Config {
+    Config { discovers: false, ..Config::default() }
+}
+
+#[test]
+fn a_node_with_one_peer_that_is_offered_eight_times_its_line_says_busy_in_time() {
+    let mut network = Network::mesh(2, |_, config| config.discovers = false);
+    let thin = network.join(dialler(), &[ALICE]);
+    assert_busy_in_time(network, (thin, ALICE), 1000, 50_000);
+}
+
+#[test]
+fn so_does_a_listener_that_dials_nobody() {
+    let mut network = Network::mesh(1, |_, config| config.discovers = false);
+    let first = network.join(Config { listens: true, ..dialler() }, &[ALICE]);
+    let second = network.join(Config { listens: true, ..dialler() }, &[ALICE, first]);
+    network.join(Config { listens: true, ..dialler() }, &[ALICE, first, second]);
+    network.run_for(seconds(3));
+    assert_busy_in_time(network, (ALICE, first), 1000, 125_000);
+}
+
+#[test]
+fn so_does_a_node_that_only_dials() {
+    let mut network = Network::mesh(6, |_, _| {});
+    let thin = network.join(dialler(), &[0, 1, 2, 3, 4, 5]);
+    assert_busy_in_time(network, (thin, ALICE), 1000, 125_000);
+}
+
 /// This line goes on sending what a closed link was given, as a router with a deep queue does.
 #[test]
 #[should_panic(expected = "one took")]
-fn a_listener_whose_line_turns_thin_says_busy_in_time() {
+fn so_does_a_listener_that_is_linked_both_ways() {
     assert_busy_in_time(Network::mesh(7, |_, _| {}), (ALICE, BOB), 1000, 125_000);
+}
+
+/// How many of 30 s of submissions a node with six peers blames on its uplink, once something has been done to them or to it.
+fn refused(harm: impl Fn(&mut Network, usize, u32)) -> usize {
+    let mut network = Network::mesh(6, |_, _| {});
+    let node = network.join(dialler(), &[0, 1, 2, 3, 4, 5]);
+    network.run_for(seconds(5));
+    let is_refused = |&step: &u32| {
+        if step % 500 == 0 {
+            harm(&mut network, node, step / 500);
+        }
+        let transaction = network.transaction();
+        let ticket = network.submit(node, &transaction);
+        network.run_for(milliseconds(2));
+        network.verdict(ticket) == Some(Verdict::Busy(Busy::Uplink))
+    };
+    (0..30 * 500).filter(is_refused).count()
+}
+
+#[test]
+fn slow_peers_cannot_feign_a_thin_uplink_while_one_is_prompt() {
+    for prompt in 0..6 {
+        let slow_down = |network: &mut Network, _, second: u32| {
+            let lag = milliseconds(100) * second.min(20);
+            (0..6).filter(|&peer| peer != prompt).for_each(|peer| network.starve(peer, lag));
+        };
+        assert_eq!(refused(slow_down), 0, "with peer {prompt}");
+    }
+}
+
+#[test]
+fn nor_can_peers_that_give_no_receipts() {
+    let drop_receipts = |_, message| (!matches!(message, Message::Ack { .. })).then_some(message);
+    assert_eq!(refused(|network, _, _| (0..5).for_each(|peer| network.intercept(peer, drop_receipts))), 0);
+}
+
+#[test]
+fn a_node_that_is_slow_to_read_its_receipts_does_not_blame_its_uplink() {
+    assert_eq!(refused(|network, node, second| network.starve(node, milliseconds(100) * second.min(15))), 0);
+}
+
+#[test]
+fn a_node_that_is_cut_off_just_after_late_receipts_goes_on_accepting() {
+    let harm = |network: &mut Network, node, second| match second {
+        5 => (0..6).for_each(|peer| network.starve(peer, milliseconds(600))),
+        7 => network.cut_off([node]),
+        _ => {}
+    };
+    assert_eq!(refused(harm), 0);
 }
