@@ -10,4 +10,4 @@
 - **Cost.** If the network recovers under an unchanged load after repeated alarms, reopening is slow for 30 s.
 - **Failed attempts.** Slowing down at a part of the flood's peak, or shrinking the share while the node lags: shares drifted apart, and `busy` outlasted surges by over 10 s. A safe rate a sixth lower missed the throughput of `overload-mild-start.toml`.
 - **Attacked:** the seven `overload*.toml` were compared with `4d7d72a`, at 30 nodes and 8 links. With a `FLOOD_GAIN` of 1.2, `overload-mild-start.toml` just missed its throughput, so it is 1.4.
-  Then six passed on seed 1, among them `overload-retrying.toml`, which had failed, and `overload-patient-clients.toml` took 18.6 s, from 41.6. [`overload-cpu.toml` is worse](bug-T12-overload-cpu-is-later.md).
+  Then, with [T1's attempt](bug-T1-thin-uplink-never-busy.md) in, six passed on seed 1, among them `overload-retrying.toml`, which had failed, and `overload-patient-clients.toml` took 18.6 s, from 41.6. [`overload-cpu.toml` is worse](bug-T12-overload-cpu-is-later.md).

@@ -10,7 +10,6 @@
 |---|---|---|---|
 | The bound under siege, with 900 ms more of round trip | 21.9 s at p99 | 10 s | `one_honest_link_is_enough_though_it_is_long` |
 | `busy` without cause, among 8 honest nodes at 2,000 tx/s, of which half are 600 ms further away | 55% of answers | 0.1% | `distant_peers_do_not_make_a_small_network_busy` |
-| `busy` without cause, among few nodes | 52% of answers | 0.1% | `a_small_network_is_not_busy_without_cause` |
 | Slow nodes delay the others | p99 from 0.59 s to 1.43 | A fifth more | `nodes_that_are_short_of_processor_time_do_not_slow_the_others` |
 | The bytes of an uneven heal | 1.8 for each gained | 1.1 | `an_uneven_heal_costs_little_more_than_it_gains` |
 | Overhead among hostile listeners | 78 B | 32 B | `listeners_that_trickle_cost_honest_ones_little` |

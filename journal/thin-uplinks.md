@@ -5,7 +5,7 @@
 - **The number.** On the first two seeds, p99 fell from the first design's 18 s to 6.4, and with an uplink that stays thin for minutes, the slowest delivery fell from 140 s or more to 30.
   **Later seeds were worse,** at 10 to 18 s, because of [what TCP has already sent](#what-tcp-has-already-sent).
 
-The exact test is that 192 kB have been sent since the last whole batch whose receipt was prompt, and the oldest of those is 1.5 s old. The code is `flood/first_hop.rs` and `flood/uplink.rs`.
+This is the history until [T1](bug-T1-thin-uplink-never-busy.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md) replaced the test. It was that 192 kB have been sent since the last whole batch whose receipt was prompt, and the oldest of those is 1.5 s old. The code is `flood/first_hop.rs` and `flood/uplink.rs`.
 
 ## Three faults that look alike
 
@@ -40,7 +40,7 @@ That ended `busy` in `cut-off-one-way.toml`, and in six of the seven seeds among
 in which all believed that of themselves, so nobody compared anything for as long as clients kept retrying. Heals took up to 63 s, and with a `ttl` of 43 s some transactions expired undelivered.
 I first blamed the budget for peers' work, which had not been touched. Now a node refuses only while some peer has answered its own probes in the last 2 s (`fc9a6f0`).
 
-**Not mended: a node with one peer, or none that it dialled, may never notice.** The clock for a stall runs only while echoes come. A node that dials nobody sends no probes, and a single link's echoes can queue for longer than the 1.2 s that mean a cut.
+**Until T1 was fixed, a node with one peer, or none that it dialled, may never notice.** The clock for a stall runs only while echoes come. A node that dials nobody sends no probes, and a single link's echoes can queue for longer than the 1.2 s that mean a cut.
 Either node takes itself for cut off, and goes on accepting. Two nodes with lines of 50 kB/s, each offered more than twice that, never said `busy` in 90 s, and their first second's transactions took over 75 s.
 
 ## What TCP has already sent

@@ -20,7 +20,7 @@ fn a_node_that_a_dip_has_put_behind_gets_out_though_stamps_are_scattered() {
 
 #[test]
 fn a_listener_with_one_inbound_peer_notices_its_thin_uplink() {
-    passes(include_str!("../../../scenarios/thin-uplink-one-peer.toml"), &[3, 4]);
+    passes(include_str!("../../../scenarios/thin-uplink-one-peer.toml"), &[3, 4, 5, 6]);
 }
 
 #[test]
@@ -28,11 +28,19 @@ fn slow_start_on_long_paths_does_not_pass_for_a_thin_uplink() {
     passes(include_str!("../../../scenarios/step-on-cold-links.toml"), &[1, 2, 6]);
 }
 
+#[test]
+fn a_small_network_is_not_busy_without_cause() {
+    [18794, 19646, 6697, 10013].into_par_iter().for_each(|seed| {
+        let report = Case::draw(seed).run();
+        assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    });
+}
+
 /// A known issue: `journal/bug-T3-busy-with-an-idle-uplink.md`.
 #[test]
 #[should_panic(expected = "busy without cause")]
-fn a_burst_on_long_paths_is_no_reason_to_be_busy() {
-    for seed in [6697, 11109, 10013] {
+fn a_hiccup_on_long_paths_is_no_reason_to_be_busy() {
+    for seed in [2921, 14150, 11101, 14548] {
         let report = Case::draw(seed).run();
         assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "busy"), "busy without cause\n{report}");
     }

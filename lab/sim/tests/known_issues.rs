@@ -5,7 +5,6 @@
 use std::ops::RangeInclusive;
 use tidewire_scenario::{Override, Plan, Report, Scenario};
 use tidewire_sim::Machines;
-use tidewire_sim::search::Case;
 
 const SEEDS: RangeInclusive<u64> = 1..=8;
 
@@ -45,12 +44,6 @@ fn nodes_that_are_short_of_processor_time_do_not_slow_the_others() {
 fn an_uneven_heal_costs_little_more_than_it_gains() {
     let shrunk = "network.nodes=20 node.outbound=8 load.rate=500 network.transaction_cost=14";
     keeps("storm", include_str!("../../../scenarios/partition-uneven.toml"), &[shrunk]);
-}
-
-#[test]
-#[should_panic(expected = "the promise `busy` is not kept")]
-fn a_small_network_is_not_busy_without_cause() {
-    [18794, 19646, 6697, 10013].into_iter().for_each(|seed| assert_kept("busy", &Case::draw(seed).run()));
 }
 
 #[test]
