@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidewire_transaction::{Slice, TransactionId};
 
@@ -35,6 +36,7 @@ struct Quarantined {
     size: u32,
     /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
     end: Option<Slice>,
+    listed_at: Instant,
     pass: Pass,
     doubt: Doubt,
 }
@@ -81,7 +83,8 @@ impl Quarantine {
                 let reach = reach.inspect(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
                 let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
                 doubt.read_directory(&*file, checksum, size);
-                self.files.push(Quarantined { name, file, checksum, size, end: None, pass: Pass::default(), doubt });
+                let (pass, listed_at) = (Pass::default(), Instant::now());
+                self.files.push(Quarantined { name, file, checksum, size, end: None, listed_at, pass, doubt });
             }
         }
         self.report(shared);
@@ -179,8 +182,10 @@ impl Quarantined {
         if pass.is_over {
             self.doubt.review(shared, &*self.file, self.checksum);
         }
+        // A clock that was behind passes the end as it is put right, so the time must really have gone by.
+        let is_old = self.listed_at.elapsed() >= Duration::from_millis(2 * shared.config.lifetime.span_ms());
         // Also in the middle of a pass, which a full disk may hold up until this very file has gone.
-        self.doubt.is_settled(kept_from) || self.end.is_some_and(|end| end <= kept_from)
+        self.doubt.is_settled(kept_from) || (is_old && self.end.is_some_and(|end| end <= kept_from))
     }
 
     fn remove(&self, folder: &Folder, shared: &Shared) -> io::Result<()> {

@@ -110,6 +110,19 @@ fn what_a_wrong_clock_hides_stays_in_quarantine() {
 }
 
 #[test]
+fn putting_right_a_clock_that_was_behind_does_not_expire_a_file_in_quarantine() {
+    let (disk, mut store, held) = robbed_by_reads();
+    for now_ms in [START_MS - 100 * SPAN_MS, START_MS] {
+        store.hide_before(floor_at(now_ms));
+        store.expire_before(floor_at(now_ms));
+        store.tidy().unwrap();
+    }
+    disk.set_faults(Faults::default());
+    salvage(&mut store, &disk, START_MS);
+    assert_holds(&store, &held);
+}
+
+#[test]
 fn a_file_that_can_never_be_read_counts_towards_the_pool_until_all_in_it_has_expired() {
     let (disk, mut store, _) = robbed_by_reads();
     for now_ms in [START_MS, START_MS + 2 * SPAN_MS - 1_000] {
