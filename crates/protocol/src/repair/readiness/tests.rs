@@ -1,8 +1,9 @@
 use super::absence::{ANSWER_LIFE, GRACE, TIMEOUT};
 use super::*;
+use crate::holdings::Holdings;
 use crate::repair::zones::LEAD_TIME;
 use crate::testing::*;
-use crate::{Config, MemoryPool, Room};
+use crate::{Config, MemoryPool, NodeKey, Room};
 
 const EVERYTHING: SliceRange = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
 
