@@ -1,7 +1,8 @@
 //! What peers had shown when they left.
 //!
-//! A debt ends when the node holds as many and each [sample](super::sample), or they have expired. It also ends when the
-//! same peer is back and has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
+//! A debt ends when the node holds as many, each [sample](super::sample) and all of the [outline](super::outline), or they
+//! have expired. It also ends when the same peer is back and has been covered: what it no longer has, it had not synced or
+//! has lost, and nobody can deliver that.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use tidewire_transaction::Slice;
 
 use super::Shown;
 use super::absence::TIMEOUT;
+use super::outline::Outlined;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
@@ -25,7 +27,8 @@ const RETURN_TIME: Duration = Duration::from_secs(10);
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
 /// As text it is one line: the peer's key, its address or `-`, `delivered` or `claimed`, the slice at which the stamps
-/// that it may hold end, for each range of slices `start:end:count`, and for each sample `slice/salt/salt/hash`.
+/// that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
+/// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) key: NodeKey,
@@ -36,6 +39,7 @@ pub struct Debt {
     pub(super) end: Slice,
     pub(super) shown: Shown,
     pub(super) samples: Vec<Sample>,
+    pub(super) outline: Vec<Outlined>,
 }
 
 /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
@@ -60,7 +64,12 @@ pub(super) struct Debts {
 
 impl Debt {
     pub(super) fn is_empty(&self) -> bool {
-        self.shown.is_empty() && self.samples.is_empty()
+        !self.is_certain() && self.outline.is_empty()
+    }
+
+    /// Whether the node surely lacks something. A peer that was merely behind leaves an outline too.
+    fn is_certain(&self) -> bool {
+        !self.shown.is_empty() || !self.samples.is_empty()
     }
 
     fn is_of(&self, witness: &Witness) -> bool {
@@ -99,12 +108,13 @@ impl Debts {
         self.last_doubts_until.iter().rposition(|&until| now < until).unwrap_or(0) as u8
     }
 
-    /// Ends those that are met. `covered` are the peers that hold nothing more than the node.
+    /// Ends those that are met. `covered` are the peers that hold nothing more than the node, which `is_filled` if those
+    /// are all that it waits for.
     pub fn settle<'a>(
         &mut self,
         holdings: &mut Holdings<impl Pool>,
         covered: impl Iterator<Item = &'a Witness>,
-        is_vouched: bool,
+        (is_filled, is_vouched): (bool, bool),
     ) {
         for witness in covered {
             let debtors = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.key);
@@ -121,6 +131,7 @@ impl Debts {
             };
             while debt.shown.pop_if(&mut is_met).is_some() {}
             while debt.shown.is_empty() && debt.samples.pop_if(|sample| sample.is_met(holdings)).is_some() {}
+            while debt.outline.pop_if(|part| part.is_met(holdings, is_filled, is_vouched)).is_some() {}
             !debt.is_empty() && debt.end > alive_from
         });
     }
@@ -144,7 +155,7 @@ impl Debts {
     }
 
     pub fn is_any_borne_out(&self) -> bool {
-        self.list.iter().any(|debt| debt.is_borne_out)
+        self.list.iter().any(|debt| debt.is_borne_out && debt.is_certain())
     }
 
     pub fn is_debtor(&self, witness: &Witness) -> bool {
@@ -167,7 +178,8 @@ impl fmt::Display for Debt {
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         write!(out, "{} {dialled} {kind} {}", self.key, self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
-        self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))
+        self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
+        self.outline.iter().try_for_each(|part| write!(out, " {part}"))
     }
 }
 
@@ -187,9 +199,11 @@ impl FromStr for Debt {
             let dialled = if address == "-" { None } else { Some(address.parse().ok()?) };
             let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
+            let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
+            let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            Some(Self { key, dialled, is_borne_out, end, shown, samples })
+            Some(Self { key, dialled, is_borne_out, end, shown, samples, outline })
         };
         read().ok_or(MalformedDebt)
     }
