@@ -119,8 +119,7 @@ impl Mirror {
 
     /// Does nothing while an earlier save is under way, so call it again and again. That also repeats one that failed.
     pub fn save(&mut self, text: String) {
-        let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
-        if is_idle && self.state.lock().expect("panics abort").text != text {
+        if self.is_idle() && !self.has(&text) {
             let (file, state) = (self.file.clone(), self.state.clone());
             self.saving = Some(tokio::task::spawn_blocking(move || {
                 let mut saved = state.lock().expect("panics abort");
@@ -131,6 +130,15 @@ impl Mirror {
                 }
             }));
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.saving.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    /// Whether the file has this text. Ask only while it is idle, since that waits for a save.
+    pub fn has(&self, text: &str) -> bool {
+        self.state.lock().expect("panics abort").text == text
     }
 
     /// Saves for the last time.

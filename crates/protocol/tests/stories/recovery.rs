@@ -47,14 +47,34 @@ fn a_holder_that_left_unheard_is_waited_for_only_until_it_is_back() {
     assert!(network.holds_all(BOB, &history) && network.holds_all(CAROL, &history));
 }
 
-/// H22, still open: nothing tells that it is the same node.
+/// Only her pseudonym tells that it is the same node.
 #[test]
-#[should_panic(expected = "they are never whole")]
 fn so_is_one_that_only_dials() {
     let only_dial = |node, config: &mut Config| config.listens = node != ALICE;
     let mut network = Network::new(&[&[BOB, CAROL], &[CAROL], &[BOB]], only_dial);
     lose_an_unreadable_holder(&mut network);
     network.tenths_until_whole(&[ALICE, BOB, CAROL]);
+}
+
+#[test]
+fn no_other_dialler_passes_for_her_with_a_copy_of_her_secret_or_of_her_pseudonym() {
+    let only_dial = |node, config: &mut Config| config.listens = node != ALICE;
+    let mut network = Network::new(&[&[BOB, CAROL], &[CAROL], &[BOB]], only_dial);
+    let her_empty_pool = network.pool(ALICE).clone();
+    let history = lose_an_unreadable_holder(&mut network);
+    network.cut_off([ALICE]);
+    [BOB, CAROL].into_iter().for_each(|node| network.restart_with_new_key(node));
+    let clone = network.join(Config { discovers: false, ..Config::default() }, &[BOB, CAROL]);
+    *network.pool(clone) = her_empty_pool;
+    network.restart(clone);
+    for _ in 0..600 {
+        network.run_for(milliseconds(100));
+        assert!(!network.is_whole(BOB) && !network.is_whole(CAROL));
+    }
+    network.restart_with_new_key(ALICE);
+    network.heal();
+    network.tenths_until_whole(&[ALICE, BOB, CAROL]);
+    assert!(network.holds_all(BOB, &history));
 }
 
 #[test]

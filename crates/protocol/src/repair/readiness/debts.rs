@@ -13,10 +13,12 @@ use tidewire_transaction::Slice;
 
 use super::Shown;
 use super::absence::TIMEOUT;
+use super::identity::Identity;
 use super::outline::Outlined;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
+use crate::wire::Pseudonym;
 use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 
 /// Those of outbound peers are kept first, and then those that were borne out.
@@ -26,14 +28,12 @@ const RETURN_TIME: Duration = Duration::from_secs(10);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
-/// As text it is one line: the peer's key, its address or `-`, `delivered` or `claimed`, the slice at which the stamps
-/// that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
+/// As text it is one line: the peer's key, its address or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
+/// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
-    pub(super) key: NodeKey,
-    /// If it was an outbound peer, on this link or another.
-    pub(super) dialled: Option<Address>,
+    pub(super) debtor: Identity,
     /// Some of it had begun to come.
     pub(super) is_borne_out: bool,
     pub(super) end: Slice,
@@ -45,8 +45,7 @@ pub struct Debt {
 /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
 #[derive(Clone)]
 struct Unheard {
-    key: NodeKey,
-    dialled: Option<Address>,
+    peer: Identity,
     until: Instant,
 }
 
@@ -73,7 +72,7 @@ impl Debt {
     }
 
     fn is_of(&self, witness: &Witness) -> bool {
-        witness.is(self.key, self.dialled.as_ref())
+        witness.identity.is(&self.debtor)
     }
 }
 
@@ -86,16 +85,17 @@ impl Debts {
 
     pub fn add(&mut self, debt: Debt) {
         self.list.push(debt);
-        self.list.sort_by_key(|debt| Reverse((debt.dialled.is_some(), debt.is_borne_out)));
+        self.list.sort_by_key(|debt| Reverse((debt.debtor.dialled.is_some(), debt.is_borne_out)));
         self.list.truncate(DEBTS_MAX);
     }
 
     pub fn add_unheard(&mut self, now: Instant, witness: &Witness) {
-        self.unheard.push_back(Unheard { key: witness.key, dialled: witness.dialled.clone(), until: now + TIMEOUT });
+        self.unheard.push_back(Unheard { peer: witness.identity.clone(), until: now + TIMEOUT });
         if self.unheard.len() > DEBTS_MAX
-            && let Some(Unheard { dialled, until, .. }) = self.unheard.pop_front()
+            && let Some(Unheard { peer, until }) = self.unheard.pop_front()
         {
-            *if dialled.is_some() { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } = until;
+            *if peer.dialled.is_some() { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } =
+                until;
         }
     }
 
@@ -117,11 +117,11 @@ impl Debts {
         (is_filled, is_vouched): (bool, bool),
     ) {
         for witness in covered {
-            let debtors = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.key);
-            let unheard = self.unheard.iter().filter(|it| witness.is(it.key, it.dialled.as_ref())).map(|it| it.key);
+            let debtors = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
+            let unheard = self.unheard.iter().filter(|it| witness.identity.is(&it.peer)).map(|it| it.peer.key);
             let keys: Vec<_> = debtors.chain(unheard).collect();
-            self.list.retain(|debt| !keys.contains(&debt.key));
-            self.unheard.retain(|it| !keys.contains(&it.key));
+            self.list.retain(|debt| !keys.contains(&debt.debtor.key));
+            self.unheard.retain(|it| !keys.contains(&it.peer.key));
         }
         let alive_from = holdings.span().start;
         self.list.retain_mut(|debt| {
@@ -138,10 +138,11 @@ impl Debts {
 
     /// Whether any, but those of one peer, keeps the node from being whole. Anyone may dial in and claim.
     pub fn binds(&self, now: Instant, is_vouched: bool, except: Option<NodeKey>) -> bool {
-        let binds = |debt: &Debt| Some(debt.key) != except && (debt.dialled.is_some() || !is_vouched);
+        let binds =
+            |Debt { debtor, .. }: &Debt| Some(debtor.key) != except && (debtor.dialled.is_some() || !is_vouched);
         now < self.outbound_unheard_until
             || now < self.inbound_unheard_until && !is_vouched
-            || self.unheard.iter().any(|it| now < it.until && (it.dialled.is_some() || !is_vouched))
+            || self.unheard.iter().any(|it| now < it.until && (it.peer.dialled.is_some() || !is_vouched))
             || self.list.iter().any(binds)
     }
 
@@ -174,9 +175,11 @@ pub struct MalformedDebt;
 
 impl fmt::Display for Debt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let dialled = self.dialled.as_ref().map_or("-".into(), Address::to_string);
+        let Identity { key, dialled, pseudonym } = &self.debtor;
+        let pseudonym = pseudonym.map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
+        let name = dialled.as_ref().map_or(pseudonym, Address::to_string);
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
-        write!(out, "{} {dialled} {kind} {}", self.key, self.end.0)?;
+        write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
         self.outline.iter().try_for_each(|part| write!(out, " {part}"))
@@ -195,15 +198,19 @@ impl FromStr for Debt {
         };
         let mut words = line.split_whitespace();
         let mut read = || {
-            let (key, address) = (words.next()?.parse().ok()?, words.next()?);
-            let dialled = if address == "-" { None } else { Some(address.parse().ok()?) };
+            let (key, name) = (words.next()?.parse().ok()?, words.next()?);
+            let (dialled, pseudonym) = match name.strip_prefix('~') {
+                Some(hex) => (None, Some(Pseudonym(const_hex::decode_to_array(hex).ok()?))),
+                None if name == "-" => (None, None),
+                None => (Some(name.parse().ok()?), None),
+            };
             let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
             let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
             let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            Some(Self { key, dialled, is_borne_out, end, shown, samples, outline })
+            Some(Self { debtor: Identity { key, dialled, pseudonym }, is_borne_out, end, shown, samples, outline })
         };
         read().ok_or(MalformedDebt)
     }

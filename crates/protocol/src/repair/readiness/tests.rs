@@ -54,7 +54,8 @@ impl Node {
     fn is_ready(&mut self, now: Instant, claimants: &[LinkId]) -> bool {
         self.readiness.answered(ALICE, now, Duration::ZERO);
         let (present, is_far_behind, has_claims) = (slice_before(0), self.is_far_behind, |it| claimants.contains(&it));
-        let signs = Signs { present, is_dialling: false, is_far_behind, is_unfed: false, supplier: None, has_claims };
+        let signs =
+            Signs { present, is_dialling: false, is_far_behind, has_no_slots: Vec::new(), supplier: None, has_claims };
         self.readiness.tick(now, &mut self.holdings, &signs);
         self.readiness.is_fit()
     }
@@ -195,6 +196,7 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         "192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615",
         "- claimed 900 1:2:3",
         "- claimed 900 1:2:3 4/5/6/7",
+        "~000102030405060708090a0b0c0d0e0f claimed 900 16=32=3 32=48=1=5=6=7",
     ] {
         let line = format!("{key} {rest}");
         assert_eq!(line.parse::<Debt>().unwrap().to_string(), line);
@@ -205,6 +207,8 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         "- claimed 900 2:1:3",
         "- claimed 900 1:2",
         "- claimed 900 4/5/6",
+        "- claimed 900 16=32=3=4",
+        "~00 claimed 900 1:2:3",
         "- claimed 18446744073709551615 1:2:3",
     ] {
         assert_eq!(format!("{key} {rest}").parse::<Debt>(), Err(MalformedDebt));

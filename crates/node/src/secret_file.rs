@@ -1,0 +1,42 @@
+//! The secret by which listeners know a node again when it dials them with a new key.
+
+use sha2::{Digest, Sha256};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use tracing::warn;
+
+use crate::small_file;
+
+/// Makes the file if there is none. Without it the node is only not known again, so no trouble with it stops the node.
+pub(crate) fn load(data_dir: &Path) -> Option<[u8; 32]> {
+    let path = data_dir.join("secret");
+    let read = || {
+        let text = match small_file::read(&path)? {
+            Some(text) if !text.is_empty() => text,
+            empty => {
+                empty.map(|_| std::fs::remove_file(&path)).transpose()?;
+                let text = format!("{:032x}\n", rand::random::<u128>());
+                small_file::create_secret(&path, &text).map(|()| text)?
+            }
+        };
+        // A copy of the folder is another node's.
+        io::Result::Ok(Sha256::new().chain_update(text).chain_update(path.canonicalize()?.as_os_str().as_bytes()))
+    };
+    let hasher = read().inspect_err(|error| warn!(path = %path.display(), "cannot keep the node's secret: {error}"));
+    hasher.ok().map(|hasher| hasher.finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_secret_and_a_copy_has_another() {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let secret = load(folder.path()).unwrap();
+        std::fs::copy(folder.path().join("secret"), copy.path().join("secret")).unwrap();
+        assert_eq!(load(folder.path()), Some(secret));
+        assert_ne!(load(copy.path()).unwrap(), secret);
+    }
+}
