@@ -127,18 +127,33 @@ fn a_node_that_has_long_been_full_is_rid_of_its_payments_and_knows_it() {
 fn after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed() {
     let (mut network, payments) = full_beside_a_busier_peer();
     network.restart(BOB);
+    // As if his list of them had not been saved.
+    network.pool(BOB).record_strays(Vec::new());
+    network.restart(BOB);
     network.heal();
     let took = wait_for(&mut network, ALICE, &payments[1..], |_| {});
     assert!(took.is_some_and(|took| took < 30), "{took:?}");
 }
 
-/// N5 is still open here: the restart has forgotten which are Bob's own, and no skim is sure of that slice.
+/// No skim is sure of that slice, so Bob has to remember which are his own.
 #[test]
-#[should_panic(expected = "it waited for the whole sweep")]
 fn after_a_restart_one_that_shares_its_slice_gets_out_too() {
     let (mut network, payments) = full_beside_a_busier_peer();
     network.restart(BOB);
     network.heal();
     network.run_for(seconds(30));
     assert!(network.holds_all(ALICE, &payments), "it waited for the whole sweep");
+}
+
+#[test]
+fn and_after_several_restarts_before_the_heal_after_which_nothing_is_left_to_remember() {
+    let (mut network, payments) = full_beside_a_busier_peer();
+    for _ in 0..3 {
+        network.restart(BOB);
+        network.run_for(seconds(12));
+    }
+    network.heal();
+    network.run_for(seconds(30));
+    assert!(network.holds_all(ALICE, &payments));
+    assert_eq!(network.pool(BOB).recorded_strays(), []);
 }
