@@ -1,6 +1,6 @@
 # H22: nodes that hold the same stay unsure, after a holder that could not read is restarted
 
-- **State.** Partly fixed: open for a holder that only dials. It came with the fix of [W1](bug-W1-denials-while-behind.md) and its family: the case passes on `4d7d72a`.
+- **State.** Fixed. It came with the fix of [W1](bug-W1-denials-while-behind.md) and its family: the case passes on `4d7d72a`.
 - **How it showed.** In the audit's `doubt`, three wiped nodes had everything a second after the holder came back. None gave a digest in the next 30, 60 and 90 s, at which they were judged in turn,
   and one was not ready for two minutes, until it was wiped again. With three nodes and no load, all say `not_ready` for 30.5 s. No answer was wrong.
 - **Cause.** Two.
@@ -8,8 +8,9 @@
   2. A peer that delivers and will not say how much more it has leaves a debt that no count can meet. Only its return ends that, and it returns with a new key.
      The debt of the link that *it* had dialled had no address, so nothing tied it to the peer that came back. Two nodes of that run ended with such a line in `debts.txt`.
 - **Fix.** The wait is kept for each peer, and ends like a debt: when that peer is back and has been covered. Both links of a peer know where it was dialled, and so do their debts.
-- **Still open.** A holder that was never dialled, and has no key file, cannot be known again. If it delivered, would not compare, and was then restarted, nodes that no whole peer vouches for
-  stay unsure until all that has expired, or `debts.txt` is removed. Ending that debt on another peer's word would let any stranger end it.
+  A holder that only dials is known again by its *pseudonym*: a hash of a secret in its folder and of the address that it has dialled. Ending its debt on another peer's word would let any stranger end it.
+  One that comes back with a new folder, or from another IP address, is another node, and the debt stays.
 - **Test.** `recovery::a_holder_that_left_unheard_is_waited_for_only_until_it_is_back` (22.8 s without the fix), `what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_new_key`,
-  `audit/cases/all_wait_for_a_holder_that_is_back.py` and the audit's `doubt`. `recovery::so_is_one_that_only_dials` is expected to fail.
-- **Cost.** The inbound link of a peer that the node also dials now leaves a debt that binds like an outbound one's.
+  `audit/cases/all_wait_for_a_holder_that_is_back.py` and the audit's `doubt`. For the pseudonym, `recovery::so_is_one_that_only_dials` and the test after it.
+- **Cost.** The inbound link of a peer that the node also dials now leaves a debt that binds like an outbound one's. One message of 18 bytes for each link, and the file `secret`.
+  A listener can tell that a dialler at one IP address has been there before.

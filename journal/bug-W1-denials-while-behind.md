@@ -1,9 +1,9 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
-- **State:** fixed, but for one narrow case under *Attacked*.
+- **State:** fixed.
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
-- **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs`: a node denies, and says that it is ready, only while it has [present proof](../docs/promises.md#what-ready-means) that it is whole. Nothing is latched.
+- **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs` and the folder beside it: a node denies, and says that it is ready, only while it has [present proof](../docs/promises.md#what-ready-means) that it is whole. Nothing is latched.
 - **Test:** `node: absence.rs`; `protocol: absence.rs`, with stories of random faults; the case `paused_node_denies_what_it_missed`.
 - **Cost:** A new message, Doubt, and two small files. And time in which the answer is 503. These are from one run of four or five real nodes, 20 ms apart, at 500 tx/s, until `/readyz` was next seen at 200:
 
@@ -26,12 +26,16 @@
   - Comparing every second while a backlog is still coming. On a line of 160 kbit/s that doubled the fingerprints, and a heal took 760 to 870 s in place of 620.
 - **Attacked:** with stories, and with the simulator under churn, long paths, wrong clocks and liars. Five holes were found and closed; `protocol: hearsay.rs` has their tests.
   - A debt was a count, so other transactions met it. A wiped node denied what a holder from the smaller side of a partition had begun to deliver. A debt now also keeps up to 32 samples, which must all come.
-    **Still open:** if the peer leaves before it has described a slice that differs, other transactions still meet its counts. `nor_is_what_it_has_shown_only_by_a_count` is expected to fail.
+    Ranges that are later than any sample are its *outline*, which only the very same transactions meet (`nor_is_what_it_has_shown_only_by_a_count`, `nor_is_a_range_met_by_just_as_many_or_by_what_the_node_had_already`).
+    That costs denials until expiry if a peer that was behind, and had nothing of the flood, leaves for good before it has described its last slices. `/readyz` waits 30 s.
+    Demanding the same of every range would cost that whenever a peer leaves a catch-up for good while clients' clocks are wrong, since a hash cannot tell a subset from another set.
   - Nodes that waited for a holder through one peer took themselves for whole while that peer restarted. Its last doubt now counts for 10 s.
     Doing that for every peer that left was tried first, and kept 400 nodes under churn in doubt for good.
-  - A first debt was recorded up to 500 ms late. It is now recorded at the next tick; a crash before the file is saved still loses it.
-  - A node whose only sources were full, or were fetching a backlog, went on denying. It now refuses to, once they deliver or have no slot to offer. Nodes further behind those still deny.
+  - A first debt was recorded up to 500 ms late. Each peer's is now recorded with the answer that shows it, and a save that fails or has to wait is repeated at each tick.
+    A crash within that one sync still loses it, like a crash just before the answer. Saving first that a peer was asked would not help: nothing but a timeout could end such a debt.
+  - A node whose only sources were full, or were fetching a backlog, went on denying. It now refuses to, once they deliver or have no slot to offer. It tells its peers so, by the message Unfed, which reaches 16 links (`nor_do_those_further_behind_it_and_a_ring_of_them_does_not_keep_that_up`).
   - With round trips of 1.3 s no node was ever ready. The lease now counts from when the answer left, and pings leave earlier. That is tested up to 1.5 s.
   - Nothing flapped when idle, at 7,000 tx/s, with round trips of up to 900 ms, or with every client's clock wrong. 400 nodes that lost power together under churn were whole again in about 30 s.
-  - Costs that remain: one silent stranger at a moment when all nodes of a small network are catching up stops their digests until all has expired, and so does a lying outbound peer.
+  - Costs that remain: while all nodes of a small network are catching up, one stranger stops their denials. Among three, that took 30 s if it sent nothing, and 63 s if it only kept its link alive. If it refuses to compare, or says that it is
+    catching up, it lasts as long as it stays, since an only holder may do just the same (`a_stranger_that_will_not_compare_costs_nodes_that_start_together_only_their_denials_and_only_while_it_stays`). A lying outbound peer can do so until expiry.
     With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s.

@@ -57,7 +57,7 @@ fn so_is_one_that_only_dials() {
 }
 
 #[test]
-fn no_other_dialler_passes_for_her_with_a_copy_of_her_secret_or_of_her_pseudonym() {
+fn no_other_dialler_passes_for_her_with_a_copy_of_her_secret_and_she_is_known_after_their_restart() {
     let only_dial = |node, config: &mut Config| config.listens = node != ALICE;
     let mut network = Network::new(&[&[BOB, CAROL], &[CAROL], &[BOB]], only_dial);
     let her_empty_pool = network.pool(ALICE).clone();
