@@ -8,7 +8,7 @@ use crate::interceptors::behave;
 use crate::network::Network;
 use crate::*;
 
-fn refuse_to_compare(_to: usize, mut message: Message) -> Option<Message> {
+pub fn refuse_to_compare(_to: usize, mut message: Message) -> Option<Message> {
     match &mut message {
         Message::Echo(echo) => echo.zones.fill(Parts::Refused),
         Message::Parts(parts) => parts.fill(Parts::Refused),
