@@ -17,9 +17,32 @@ pub(crate) struct Context {
     pub random: ChaCha12Rng,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
-    /// The operator's limit on all that the node sends. Everything is counted, but only body batches are held back: the
-    /// rest is small, and keeps the links alive.
-    upload_cap: Option<TokenBucket>,
+    upload_cap: Option<UploadCap>,
+}
+
+/// The operator's limit on all that the node sends. Only body batches are held back: the rest is mostly small, and keeps
+/// the links alive.
+struct UploadCap {
+    all: TokenBucket,
+    /// How much of the rest still counts. Peers that wait for bodies keep comparing, and the answers could fill the cap for good.
+    rest: TokenBucket,
+}
+
+/// The share of the cap that the rest can take from the bodies.
+const REST_SHARE_MAX: f64 = 0.75;
+
+impl UploadCap {
+    fn new(rate: f64, now: Instant) -> Self {
+        // Body batches that were held back leave at the next tick. Two ticks' worth lets either class use the whole rate.
+        let all = TokenBucket::full(0.2 * rate, rate, now);
+        Self { all, rest: TokenBucket::full(2.0 * rate, REST_SHARE_MAX * rate, now) }
+    }
+
+    fn spend_on_message(&mut self, now: Instant, size: f64) {
+        let counted = size.min(self.rest.balance(now));
+        self.rest.spend(counted);
+        self.all.spend(counted);
+    }
 }
 
 /// A peer did what no correct peer does, and its link must go.
@@ -29,18 +52,15 @@ pub(crate) struct Violation(pub &'static str);
 impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs) = Default::default();
-        // Body batches that were held back leave at the next tick. Two ticks' worth lets either class use the whole
-        // rate.
-        let upload_cap =
-            config.max_upload.map(|rate| TokenBucket::full(0.2 * rate.get() as f64, rate.get() as f64, now));
+        let upload_cap = config.max_upload.map(|rate| UploadCap::new(rate.get() as f64, now));
         Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
     }
 
     pub fn output(&mut self, output: Output) {
         match (&mut self.upload_cap, &output) {
-            (Some(cap), Output::Send { message, .. }) => cap.spend(message.encoded_size() as f64),
+            (Some(cap), Output::Send { message, .. }) => cap.spend_on_message(self.now, message.encoded_size() as f64),
             (Some(cap), Output::Serve { body_batch, .. }) => {
-                cap.spend(body_batch.entries.iter().map(|it| f64::from(it.size)).sum())
+                cap.all.spend(body_batch.entries.iter().map(|it| f64::from(it.size)).sum())
             }
             _ => {}
         }
@@ -54,7 +74,7 @@ impl Context {
     /// The repair may use only the upper half of the cap's balance, so it gets just what the flood leaves.
     pub fn may_upload(&mut self, class: Class) -> bool {
         let reserve = if class == Class::Flood { 0.0 } else { 0.5 };
-        self.upload_cap.as_mut().is_none_or(|cap| cap.level(self.now) > reserve)
+        self.upload_cap.as_mut().is_none_or(|cap| cap.all.level(self.now) > reserve)
     }
 
     pub fn count(&mut self, event: Event, times: usize) {
