@@ -165,3 +165,20 @@ fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
     eventually("it is met", || node.request("GET", "/v1/digest", b"").0 == 200);
     eventually("it is struck off", || std::fs::read_to_string(&file).unwrap().is_empty());
 }
+
+#[test]
+fn what_no_peer_has_confirmed_is_listed_through_restarts_until_a_peer_holds_it() {
+    let mut file = PathBuf::new();
+    let node = TestNode::start(|config| file = config.data_dir.join("unbroadcast.txt"));
+    let listed = || std::fs::read_to_string(&file).unwrap_or_default().lines().count();
+    let first = accept_one(&node);
+    eventually("it is listed", || listed() == 1);
+    let node = node.restart(|_| {});
+    accept_one(&node);
+    eventually("both are", || listed() == 2);
+
+    let other = TestNode::start(|_| {});
+    let _node = node.restart(|config| config.seeds = vec![other.node.listen_address().unwrap().into()]);
+    other.wait_for(&first);
+    eventually("they are struck off", || listed() == 0);
+}
