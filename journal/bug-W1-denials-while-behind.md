@@ -31,11 +31,13 @@
     Demanding the same of every range would cost that whenever a peer leaves a catch-up for good while clients' clocks are wrong, since a hash cannot tell a subset from another set.
   - Nodes that waited for a holder through one peer took themselves for whole while that peer restarted. Its last doubt now counts for 10 s.
     Doing that for every peer that left was tried first, and kept 400 nodes under churn in doubt for good.
-  - A first debt was recorded up to 500 ms late. Each peer's is now recorded with the answer that shows it, and a save that fails or has to wait is repeated at each tick.
+  - A first debt was recorded up to 500 ms late. Each peer's is now recorded with the answer that shows it, and a save that has to wait for another begins at the next tick.
     A crash within that one sync still loses it, like a crash just before the answer. Saving first that a peer was asked would not help: nothing but a timeout could end such a debt.
   - A node whose only sources were full, or were fetching a backlog, went on denying. It now refuses to, once they deliver or have no slot to offer. It tells its peers so, by the message Unfed, which reaches 16 links (`nor_do_those_further_behind_it_and_a_ring_of_them_does_not_keep_that_up`).
   - With round trips of 1.3 s no node was ever ready. The lease now counts from when the answer left, and pings leave earlier. That is tested up to 1.5 s.
   - Nothing flapped when idle, at 7,000 tx/s, with round trips of up to 900 ms, or with every client's clock wrong. 400 nodes that lost power together under churn were whole again in about 30 s.
   - Costs that remain: while all nodes of a small network are catching up, one stranger stops their denials. Among three, that took 30 s if it sent nothing, and 63 s if it only kept its link alive. If it refuses to compare, or says that it is
     catching up, it lasts as long as it stays, since an only holder may do just the same (`a_stranger_that_will_not_compare_costs_nodes_that_start_together_only_their_denials_and_only_while_it_stays`). A lying outbound peer can do so until expiry.
-    With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s.
+    With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s. A late stamp in the flood looks like a payment that a fault held up,
+    so it puts the last look off until the timeout, which each further absence, or delivery of something open, starts again. Among 20 nodes in a story, with a restart every 6 s, a return took 3 s with right clocks,
+    5 to 32 s with 5% of them up to 90 s wrong, and 30 to 32 s with half.

@@ -119,7 +119,7 @@ impl Mirror {
 
     /// Does nothing while an earlier save is under way, so call it again and again. That also repeats one that failed.
     pub fn save(&mut self, text: String) {
-        if self.is_idle() && !self.has(&text) {
+        if self.is_idle() && self.state.lock().expect("panics abort").text != text {
             let (file, state) = (self.file.clone(), self.state.clone());
             self.saving = Some(tokio::task::spawn_blocking(move || {
                 let mut saved = state.lock().expect("panics abort");
@@ -136,9 +136,9 @@ impl Mirror {
         self.saving.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
-    /// Whether the file has this text. Ask only while it is idle, since that waits for a save.
-    pub fn has(&self, text: &str) -> bool {
-        self.state.lock().expect("panics abort").text == text
+    /// Whether the last save failed. Ask only while it is idle, since this waits for a save.
+    pub fn is_failing(&self) -> bool {
+        self.state.lock().expect("panics abort").is_failing
     }
 
     /// Saves for the last time.
