@@ -78,8 +78,10 @@ impl Pulls {
         }
         let open = self.sources.values().flat_map(|source| &source.open).filter(|open| now - open.asked_at < patience);
         let mut slices: Vec<_> = open.flat_map(|open| &open.claims).map(|(slice, _)| *slice).collect();
-        // Others could take turns at owing it.
-        slices.retain(|slice| claims.get(slice).is_some_and(|claim| claim.waited < patience));
+        // Others could take turns at owing it. But by the end of a long backlog every claim has waited, so each slow answer
+        // begins the wait anew. That is less than the rest that they could have made it take.
+        let has_just_answered = now < last_answer.at + patience;
+        slices.retain(|slice| claims.get(slice).is_some_and(|claim| has_just_answered || claim.waited < patience));
         slices.sort_unstable();
         slices
     }
