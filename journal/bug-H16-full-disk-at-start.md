@@ -7,3 +7,4 @@
 - **Test:** `store: room.rs`, the last test; `node: small_file.rs`, `time_file.rs`.
 - **Cost:** None. Until the run has its files, the newest segment is not deleted, and the run's cursors may start from the beginning at the next. A new, empty folder still needs room to start.
 - **Attacked:** A full disk still stopped a start if a sector was bad too; see [L1](bug-L1-read-outage.md).
+  A crash on a full disk that cannot overwrite stopped it too: [H23](bug-H23-no-start-where-overwriting-fails.md).

@@ -10,3 +10,4 @@
   `a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted`, and the audit's `disks`.
 - **Cost.** At the end of such a catch-up, a peer that is still open is compared with every 0.2 s in place of every second.
 - **Failed attempts.** The first half alone left the outage at a heal at 3.7 s.
+- **Attacked:** Real nodes whose reads or writes failed beside cuts, pauses and crashes denied nothing. One whose only source then left did, as before this fix: [W23](bug-W23-full-node-forgets.md).

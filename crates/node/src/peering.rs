@@ -26,8 +26,10 @@ pub(crate) struct Peering {
 struct Lists {
     seeds: Vec<PeerAddress>,
     pins: BTreeMap<Address, Pin>,
-    /// When each ends, in milliseconds since 1970.
+    /// When each ends, in milliseconds since 1970. One that has stays until its room is needed, as the clock may be wrong.
     bans: BTreeMap<BanTarget, u64>,
+    /// The time by which they were last judged.
+    unix_ms: u64,
     /// Whether the protocol has yet to hear of them.
     is_changed: bool,
 }
@@ -96,7 +98,10 @@ impl Peering {
     }
 
     pub fn ban(&self, target: BanTarget, until_ms: u64) -> Result<(), TooMany> {
-        let bans = &mut self.change().bans;
+        let Lists { bans, unix_ms, .. } = &mut *self.change();
+        if bans.len() >= BANS_MAX {
+            bans.retain(|_, until_ms| until_ms > unix_ms);
+        }
         if bans.len() >= BANS_MAX && !bans.contains_key(&target) {
             return Err(TooMany::Bans);
         }
@@ -106,29 +111,30 @@ impl Peering {
 
     /// Returns whether it was banned.
     pub fn unban(&self, target: BanTarget) -> bool {
-        self.change().bans.remove(&target).is_some()
+        let mut lists = self.change();
+        lists.bans.remove(&target).is_some_and(|until_ms| until_ms > lists.unix_ms)
     }
 
     pub fn bans(&self) -> BTreeMap<BanTarget, u64> {
-        self.lock().bans.clone()
+        self.lock().bans_in_force().collect()
     }
 
     /// Waits for the disk.
     pub fn save_bans(&self) -> io::Result<()> {
         let path = self.ban_file.lock().expect("panics abort");
-        let text: String = self.bans().iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect();
+        let text: String = self.lock().bans.iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect();
         small_file::replace(&path, &text)
     }
 
-    /// The policy, if it has changed since the last call, or a ban has run out.
+    /// The policy, if it has changed since the last call, or the bans that are in force have.
     pub fn take_update(&self, unix_ms: u64) -> Option<Policy> {
         let mut lists = self.lock();
-        let count = lists.bans.len();
-        lists.bans.retain(|_, until_ms| *until_ms > unix_ms);
-        (std::mem::take(&mut lists.is_changed) || lists.bans.len() < count).then(|| Policy {
+        let count = lists.bans_in_force().count();
+        lists.unix_ms = unix_ms;
+        (std::mem::take(&mut lists.is_changed) || lists.bans_in_force().count() != count).then(|| Policy {
             seeds: lists.seeds.clone(),
             pinned: lists.pinned(),
-            banned: lists.bans.keys().copied().collect(),
+            banned: lists.bans_in_force().map(|(target, _)| target).collect(),
         })
     }
 
@@ -144,6 +150,10 @@ impl Peering {
 }
 
 impl Lists {
+    fn bans_in_force(&self) -> impl Iterator<Item = (BanTarget, u64)> {
+        self.bans.iter().map(|(&target, &until_ms)| (target, until_ms)).filter(|&(_, until_ms)| until_ms > self.unix_ms)
+    }
+
     fn pinned(&self) -> Vec<PeerAddress> {
         self.pins.values().map(|pin| pin.peer.clone()).collect()
     }
