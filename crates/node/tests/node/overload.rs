@@ -90,6 +90,7 @@ fn uploads_that_do_not_fit_together_are_all_answered_and_some_get_in() {
 
 #[test]
 fn a_short_digest_does_not_queue_behind_long_ones() {
+    let _room = room_for_a_crowd();
     let (node, crowded_ms) = (TestNode::start(|config| config.listen = None), SystemClock.unix_ms() + 60_000);
     let make = |serial: u64| Transaction::new(crowded_ms, &[], &serial.to_be_bytes()).unwrap();
     crate::feeds::accept_all(&node, &(0..30_000).map(make).collect::<Vec<_>>());
