@@ -1,6 +1,6 @@
 # N2: a new node never caught up once chains were older than the `ttl`
 
-- **State.** Fixed, if some peer has feature 4 and a pool that is under four fifths full. The rest is [N16](bug-N16-newcomer-among-full-pools.md).
+- **State.** Fixed, if some peer has feature 4. Peers whose pools are nearly full are [N16](bug-N16-newcomer-among-full-pools.md).
 - **How it showed.** A new node whose clock was 3 s behind held under 2% after fetching 9 GB.
 - **Cause.** The oldest parents had expired at its peers but not by its own clock, so all the rest were orphans. By the time that those parents had expired, what it had kept was about to expire too.
 - **Fix.** A node keeps what has expired for the greatest clock error longer, hidden from clients, and serves it to peers. One that pulls an orphan which may need such a parent
