@@ -1,10 +1,15 @@
-# N16: a new node whose clock is behind does not catch up from peers that are nearly full
+# N16: a new node whose clock is behind did not catch up from peers that were nearly full
 
-- **State.** Open. It is what the fix of [N2](bug-N2-new-node-chases-expiry.md) leaves.
+- **State.** Fixed, if some peer has this fix. One of 0.1.0 keeps nothing that has expired.
 - **How it showed.** At 7,000 tx/s in chains that are older than the `ttl`, a new node whose clock was 9.9 s behind held nothing after a minute, and had fetched 434 MB.
-  It begins once the clock is behind by more traffic than the orphans' room holds, which is from 5 s at that rate. With a right clock the node catches up from the same peer.
-- **Cause.** The oldest parents have expired at its peers but not by its own clock, so all their descendants are orphans. A peer keeps what has expired for such a node, but not if its pool is over four fifths full,
-  or if it lacks feature 4.
-- **Fix.** None. It does not happen with a right clock, or with a peer that has room.
-- **Test.** `a_newcomer_whose_clock_is_behind_catches_up_from_a_peer_that_has_no_room_to_spare`, which is expected to fail, and `a_newcomer_with_a_right_clock_catches_up_from_a_peer_that_has_no_room_to_spare`.
-- **Cost.** None.
+  It began once the clock was behind by more traffic than the orphans' room holds, which is from 5 s at that rate.
+- **Cause.** The oldest parents have expired at its peers but not by its own clock, so all their descendants are orphans. Somebody has to keep as much traffic as the clock is behind.
+  A peer [did so](bug-N2-new-node-chases-expiry.md), but not if its pool was over four fifths full.
+- **Fix.** Such a pool keeps as much of what has expired as a peer's queries reach back, up to the greatest clock error (`holdings/grace.rs`).
+  The newcomer waits out the parents that are gone already, and then finds their descendants. No message has changed, and no child is admitted before a parent that is alive by the node's own clock.
+- **Test.** `chains::a_newcomer_*_from_a_peer_that_has_no_room_to_spare`, at 9.9 s and at 119.9 s behind; `audit/cases/newcomer_among_full_pools.py`.
+  There a real node that is 19 s behind is ready within 30 s, where it held nothing after 120 s.
+- **Cost.** The newcomer first waits for as long as its clock is behind, and may have to twice, as when its peers restart meanwhile. In stories it fetched up to 5.4 times what it came to hold.
+  Until it has caught up, and for up to 30 s more, its peers have less room: 1.6% less with the defaults. In the real case, whose clock error is half the `ttl`, the peer turned clients away meanwhile.
+  A stranger can bring that about too.
+- **Failed attempts.** None was built. Keeping the orphans on the newcomer's disk would work with any peer, but takes a second store.

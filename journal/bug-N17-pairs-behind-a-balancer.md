@@ -1,15 +1,16 @@
-# N17: without discovery, listeners behind one load balancer can stay two pairs for good
+# N17: without discovery, listeners behind one load balancer could stay two pairs for good
 
-- **State:** open.
+- **State:** fixed.
 - **How it showed:** Four listeners had `--no-discovery`, and one load balancer for their only seed. In 1 of the 120 stories
   that attacked [N8](bug-N8-seed-that-led-to-itself.md), it paired them off. In the test it does so on purpose, and 15 minutes
-  later the payments have not crossed.
-- **Cause:** An address gives one link, and is not dialled again while that lasts. Each node has a link to all that it was told
-  of, so nothing shows it that there is more.
-- **Fix:** None yet. One is possible: several links for one seed. But the dialer's slots, lost peers and anchors are all kept
-  by address, so it is not small. With discovery the pairs meet, and a seed for each listener avoids it.
-- **Test:** `pairs_that_a_load_balancer_has_made_meet_without_discovery`, which is expected to fail. The same story passes as
-  `pairs_that_a_load_balancer_has_made_meet_by_discovery`.
-- **Cost:** None.
-- **Failed attempts:** None was built. Ending the link now and then, to draw again, would also cut nodes off whose seed is one
-  machine, and could split a network that was whole.
+  later the payments had not crossed.
+- **Cause:** An address gave one link, and was not dialled again while that lasted. Each node had a link to all that it was told
+  of, so nothing showed it that there was more.
+- **Fix:** A listener that lacks links dials such a seed again, and keeps what it finds beside the dialer's slots (`links/balancers.rs`).
+  Once it has four links it goes on replacing the oldest, so a partition heals too. The same holds with discovery, if all advertise the balancer's address.
+- **Test:** `pairs_that_a_load_balancer_has_made_meet_without_discovery`, and the five after it. In 60 stories of four to eight listeners that start together,
+  all had met within 8 s in 54, and within 33 s in the rest. A cut of ten minutes among twelve healed in 5 s.
+- **Cost:** A listener without discovery that lacks links makes one handshake in vain every 5 minutes. Behind a balancer it makes one about every 30 s, and changes a link.
+  Groups that the balancer makes at the start stay apart for 30 s or more.
+- **Failed attempts:** Dialling at fixed times never joined the pairs: the balancer went round, and gave each node the same peer every time.
+  Ending the one link now and then, to draw again, was not built. It would cut nodes off whose seed is one machine.

@@ -73,7 +73,7 @@ impl Links {
         });
     }
 
-    fn required_key(&self, address: &Address) -> Option<NodeKey> {
+    pub(super) fn required_key(&self, address: &Address) -> Option<NodeKey> {
         self.policy.pinned.iter().chain(&self.policy.seeds).filter(|it| it.address == *address).find_map(|it| it.key)
     }
 }

@@ -1,3 +1,5 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
 use tidewire_protocol::{CloseReason, Config, Input, PeerStatus, Policy};
 
@@ -82,11 +84,84 @@ fn pairs_that_a_load_balancer_has_made_meet_by_discovery() {
     assert!(pairs_behind_a_balancer_meet(true));
 }
 
-/// An address gives one link, and is not dialled again while that lasts.
 #[test]
-#[should_panic(expected = "they are still two pairs")]
 fn pairs_that_a_load_balancer_has_made_meet_without_discovery() {
     assert!(pairs_behind_a_balancer_meet(false), "they are still two pairs");
+}
+
+/// So many listeners whose only seed is the next node's address, which leads to them in an order that has no pattern.
+fn behind_a_balancer(count: usize, seed: u64, configure: impl Fn(&mut Config)) -> Network {
+    let mut network = Network::new(&vec![&[] as &[usize]; count + 1], |_, config| configure(config));
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    network.balance(count, &Vec::from_iter((0..997).map(|_| random.random_range(0..count))));
+    (0..count).for_each(|node| network.introduce(node, count));
+    network
+}
+
+/// The seconds until a payment of each of these nodes has reached them all.
+fn time_to_meet(network: &mut Network, count: usize) -> usize {
+    let payments: Vec<_> = (0..count).flat_map(|node| network.load(&[node], 1000, milliseconds(1))).collect();
+    let has_met = |_: &usize| {
+        network.run_for(seconds(1));
+        (0..count).all(|node| network.holds_all(node, &payments))
+    };
+    (1..600).find(has_met).expect("they are still apart")
+}
+
+#[test]
+fn listeners_behind_a_load_balancer_meet_whichever_way_it_chooses() {
+    for seed in 0..60 {
+        let count = 4 + seed as usize % 5;
+        let took = time_to_meet(&mut behind_a_balancer(count, seed, |_| {}), count);
+        assert!(took <= 70, "seed {seed}: {took} s");
+    }
+}
+
+/// Discovery is of no help if all advertise the balancer's address.
+#[test]
+fn so_do_those_that_have_no_other_address() {
+    for seed in 0..30 {
+        let count = 4 + seed as usize % 5;
+        let configure = |config: &mut Config| (config.discovers, config.advertised) = (true, Some(address_of(count)));
+        let took = time_to_meet(&mut behind_a_balancer(count, seed, configure), count);
+        assert!(took <= 70, "seed {seed}: {took} s");
+    }
+}
+
+#[test]
+fn a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links() {
+    let mut network = behind_a_balancer(12, 1, |_| {});
+    network.run_for(seconds(60));
+    network.cut_off(0..6);
+    network.run_for(seconds(600));
+    assert!((0..12).all(|node| network.peers(node, is_outbound).len() == 4));
+    network.heal();
+    let took = time_to_meet(&mut network, 12);
+    assert!(took <= 30);
+}
+
+#[test]
+fn links_through_a_load_balancer_are_renewed_without_holding_anything_up() {
+    let mut network = behind_a_balancer(8, 1, |_| {});
+    network.run_for(seconds(20));
+    let mut earlier = Vec::new();
+    for _ in 0..40 {
+        let payments = network.load(&[0, 1, 2, 3, 4, 5, 6, 7], 50, seconds(5));
+        assert!((0..8).all(|node| network.holds_all(node, &earlier) && network.status(node).caught_up));
+        assert!((0..8).all(|node| network.peers(node, is_outbound).len() <= 4));
+        earlier = payments;
+    }
+    assert!((0..8).any(|node| network.close_reasons(node).contains(&CloseReason::NoRoom)));
+}
+
+#[test]
+fn a_seed_that_is_one_listener_is_dialled_again_seldom_and_keeps_its_link() {
+    let mut network = Network::line(3);
+    let links = |network: &Network| Vec::from_iter(network.status(BOB).peers.iter().map(|peer| peer.link));
+    let before = links(&network);
+    network.run_for(seconds(3600));
+    assert!(network.dials(BOB) <= 17, "{} dials", network.dials(BOB));
+    assert_eq!(links(&network), before);
 }
 
 #[test]
