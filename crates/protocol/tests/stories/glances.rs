@@ -63,9 +63,8 @@ fn the_bound_under_siege_holds_while_late_stamps_are_in_flight() {
     assert!(worst < 78, "one took {worst} tenths of a second");
 }
 
-/// N15 is still open here. The limit allows for five more round trips at the greatest lag.
+/// The limit allows for five more round trips at the greatest lag.
 #[test]
-#[should_panic(expected = "tenths of a second")]
 fn the_bound_under_siege_holds_while_the_honest_peers_answers_queue_too() {
     let worst = worst_under_siege(300);
     assert!(worst < 78 + 15, "one took {worst} tenths of a second");
