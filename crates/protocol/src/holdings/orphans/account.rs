@@ -1,9 +1,10 @@
 //! What one peer's orphans take, and whether they are getting anywhere.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::{PATIENCE, SHARE_MIN};
+use super::{PATIENCE, RETRY_PAUSE, SHARE_MIN, UNBROKEN_MAX};
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub(super) struct Account {
     pub newest_awaited: Slice,
     /// How much more of what is new from it may be orphans, before that is taken to hold nothing else.
     pub unbroken_left: usize,
+    /// If something new from it has ever been admitted, how long after such a run it gets another chance, and when that is.
+    retry: Option<(Duration, Option<Instant>)>,
     /// Since when it has been over its share, and no catch-up has been under way that could bring those parents.
     stalled_since: Option<Instant>,
     /// That has lasted for [`PATIENCE`].
@@ -42,11 +45,20 @@ impl Account {
         (!self.is_given_up && self.is_over(is_crowded)).then_some(self.newest_awaited)
     }
 
+    pub fn new_admitted(&mut self) {
+        (self.unbroken_left, self.retry) = (UNBROKEN_MAX, Some((RETRY_PAUSE, None)));
+    }
+
     pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
         let is_coming = catching_up_at.is_some_and(|slice| slice <= self.newest_awaited);
         let is_stalled = self.is_over(is_crowded) && !is_coming;
         self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
         self.is_given_up = self.stalled_since.is_some_and(|since| now - since >= PATIENCE);
+        if let Some((pause, at)) = self.retry.as_mut().filter(|_| is_coming && self.unbroken_left == 0)
+            && now >= *at.get_or_insert(now + *pause)
+        {
+            (self.unbroken_left, *pause, *at) = (UNBROKEN_MAX, 2 * *pause, None);
+        }
         self.forgotten.take_if(|&mut (_, left)| self.stubs <= left / 2);
     }
 }
