@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
-use crate::envelope::STEP_MS;
+use crate::envelope::{STEP_MS, lasts};
 use crate::index::Index;
 use crate::{Payment, PaymentId, envelope, legacy};
 
@@ -140,18 +140,12 @@ impl Bridge<'_> {
         for admission in admitted {
             let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
-            if self.outlasts_the_crossing(transaction.id(), &payment) {
+            if lasts(&self.lifetime, transaction.id(), admission.admitted_at_ms, &payment) {
                 self.index.insert(payment.id(), *transaction.id());
             }
             payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
         }
         self.legacy.send(&payments).await
-    }
-
-    /// Whether an envelope is held for as long as its payment may cross, as every bridge's is. If any other counted, an
-    /// attacker who was first to wrap a payment could have it expire before it had spread.
-    fn outlasts_the_crossing(&self, carrier: &TransactionId, payment: &Payment) -> bool {
-        self.lifetime.expires_at_ms(carrier.created_ms) >= payment.time_ms().saturating_add(self.lifetime.ttl_ms / 2)
     }
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.

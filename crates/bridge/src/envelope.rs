@@ -9,7 +9,7 @@
 //! be on either side of that. `journal/bridge.md` has the measurements.
 
 use tidewire::{Refusal, Validator};
-use tidewire_transaction::{Invalid, Transaction, TransactionId};
+use tidewire_transaction::{Invalid, Lifetime, Transaction, TransactionId};
 
 use crate::Payment;
 
@@ -41,6 +41,17 @@ fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
     latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS
 }
 
+/// Whether an envelope is held for as long as a bridge's would be. If any other counted as carrying its payment, an attacker
+/// who was first to wrap that could have it expire early, even before it had spread.
+///
+/// That is a whole `ttl` from the payment's time, and for as long as it may cross. A payment that is dated ahead gets its
+/// `ttl` from when it is wrapped. No stamp shows when that was, so this goes by when the bridge's own node admitted it.
+pub(crate) fn lasts(lifetime: &Lifetime, carrier: &TransactionId, admitted_at_ms: u64, payment: &Payment) -> bool {
+    let whole_life_ms = payment.time_ms().min(admitted_at_ms).saturating_add(lifetime.ttl_ms);
+    let last_crossing_ms = payment.time_ms().saturating_add(lifetime.ttl_ms / 2);
+    lifetime.expires_at_ms(carrier.created_ms) >= whole_life_ms.max(last_crossing_ms)
+}
+
 /// A validity rule that refuses a stamp that [`envelope`] could not have chosen.
 ///
 /// A wallet that stamps by the clock, as `tidewire submit` does, would otherwise have its payment carried to the legacy
@@ -68,7 +79,6 @@ impl Validator for SignedStamps {
 mod tests {
     use super::*;
     use proptest::prelude::*;
-    use tidewire_transaction::Lifetime;
 
     const NOON_MS: u64 = 1_800_000_000_000;
     const TTL_MS: u64 = 7_200_000;
@@ -88,6 +98,24 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_bridges_envelope_lasts_if_it_comes_within_a_minute_or_is_not_dated_ahead(ahead_ms in -3_599_999..3_600_000i64) {
+            let payment = Payment::new(NOON_MS.saturating_add_signed(ahead_ms), &[], b"").unwrap();
+            let wrapped = envelope(&payment, &[], NOON_MS, TTL_MS).unwrap();
+            let delay_ms = if ahead_ms <= 60_000 { TTL_MS } else { 60_000 };
+            prop_assert!(lasts(&Lifetime::default(), wrapped.id(), NOON_MS + delay_ms, &payment));
+        }
+
+        #[test]
+        fn none_lasts_that_is_stamped_well_before_both_its_payment_and_its_arrival(
+            ahead_ms in -3_599_999..3_600_000i64,
+            early_ms in STEP_MS + 1..TTL_MS,
+        ) {
+            let payment = Payment::new(NOON_MS.saturating_add_signed(ahead_ms), &[], b"").unwrap();
+            let carrier = stamped(payment.time_ms().min(NOON_MS) - early_ms);
+            prop_assert!(!lasts(&Lifetime::default(), &carrier, NOON_MS, &payment));
+        }
+
         #[test]
         fn all_who_see_a_payment_within_a_minute_stamp_it_with_its_time(time_ms in NOON_MS..2 * NOON_MS, age_ms in -59_999..60_000i64) {
             let payment = Payment::new(time_ms, &[], b"").unwrap();

@@ -200,9 +200,7 @@ async fn a_payment_is_wrapped_anew_if_its_only_envelope_is_about_to_expire() {
     assert!(pool.iter().any(|transaction| transaction.payload() == payment.bytes() && lasts(transaction)));
 }
 
-/// A known issue: `journal/bug-L12-bridge-parent-ahead.md`.
 #[tokio::test]
-#[should_panic(expected = "it is held for only half as long")]
 async fn an_attacker_who_is_first_to_wrap_a_payment_does_not_shorten_its_life() {
     let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
     let [payment, later] = [b"1", b"2"].map(|terms| Payment::new(time_ms, &[], terms).unwrap());
@@ -212,4 +210,21 @@ async fn an_attacker_who_is_first_to_wrap_a_payment_does_not_shorten_its_life() 
     let pool = networks.pool_with(0, &[later.id()]).await;
     let lasts = |it: &Transaction| it.payload() == payment.bytes() && it.id().created_ms >= time_ms;
     assert!(pool.iter().any(lasts), "it is held for only half as long");
+}
+
+/// The attacker's envelope of the late one has twelve minutes left. The other's is one that a bridge could have made, but
+/// only twenty minutes ago.
+#[tokio::test]
+async fn nor_that_of_a_payment_that_is_late_or_dated_ahead() {
+    let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
+    let [late, ahead, last] = [time_ms - 50 * MINUTE_MS, time_ms + 20 * MINUTE_MS, time_ms]
+        .map(|time_ms| Payment::new(time_ms, &[], b"").unwrap());
+    let early = |payment: &Payment, minutes| Transaction::new(time_ms - minutes * MINUTE_MS, &[], payment.bytes());
+    networks.plant(0, &[early(&late, 110).unwrap(), early(&ahead, 20).unwrap()]).await;
+    networks.pay_on_legacy(0, &[late.clone(), ahead.clone(), last.clone()]).await;
+    networks.bridges[0].start();
+    let pool = networks.pool_with(0, &[last.id()]).await;
+    for payment in [late, ahead] {
+        assert!(pool.iter().any(|it| it.payload() == payment.bytes() && it.id().created_ms >= time_ms));
+    }
 }
