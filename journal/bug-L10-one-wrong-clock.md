@@ -1,19 +1,24 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
-- **State:** open, since no node or client could know. The documents are now true.
+- **State:** open, since no fix is possible. The documents are now true.
 - **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
   node restarts with the right time, or peers confirm that. The documents said that the client refuses.
-- **Cause:** The client checks the node's clock against its own, which is the same one. Take two histories. In one the clock
-  is three hours behind, and is put right while the node is down. In the other it is right, and the node is down for three
-  hours. Node, folder and client get the very same inputs in both. In the second the payment must be accepted, since a node
-  without peers is not busy, and must then be gone, since it has expired. So it is in the first too.
-- **Fix:** None is possible without a second clock. Wherever there is one it is used: a peer's, the folder's record, or that
-  of a client on another machine. The node logs and counts what the correction expires. `submit --until-relayed` prints no ID
-  until a peer has the payment, so it is not misled.
+- **Cause:** The client checks the node's clock against its own, which is the same one.
+- **Fix:** None. The payment would have to be refused, or kept:
+  1. **It cannot be refused.** Until the correction, node and client get the very same inputs as on a machine whose clock is
+     right, three hours earlier. There a node without peers is not busy, and must accept.
+  2. **It cannot be kept.** After the correction its stamp is older than `ttl + max-clock-error` by the true time. So it must be
+     gone from every answer, and every peer must turn it down. The stamp is part of its ID, so a new one makes another
+     transaction, which only the payer may do.
+
+  The second holds even if the node knows that its clock was stepped. Wherever there is a second clock in time, it is used: a
+  peer's, the folder's record, or that of a client on another machine. The node logs and counts what the correction expires.
+  `submit --until-relayed` prints no ID until a peer has the payment, so it is not misled.
 - **Test:** `a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had`, which is expected to
-  fail.
+  fail. `what_a_correction_expires_is_counted` has the same inputs three hours earlier, and demands the opposite.
 - **Cost:** None.
-- **Failed attempts:** Two were thought through, and not built. A client that refuses a node on its own machine until peers
-  confirm the clock could use no network of one, and no node that is cut off. A node that kept the payment could not pass it
-  on, since its stamp has expired for every peer, and cannot stamp it anew, since that is another transaction.
-- **Attacked:** by reading alone. The two histories do give the node and its client the same inputs.
+- **Failed attempts:** Three were thought through, and not built. Refusing while the time has no witness breaks the first point, for
+  every network of one and every new node that is cut off. Never expiring what has had no receipt breaks the second, and would fill the pool of a
+  network of one for good. Keeping only the bytes would put the payment in no answer, and at no peer.
+- **Attacked:** The proof used to say that a correction during a downtime looks just like a longer downtime. That is so only across
+  a reboot: see [W11](bug-W11-stranger-revives.md). It no longer rests on that.

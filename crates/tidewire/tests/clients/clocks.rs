@@ -51,6 +51,24 @@ async fn a_node_whose_only_peer_is_inbound_stops_accepting_by_a_clock_that_is_ho
     assert!(blames_the_clock(&submit_by_its_clock(&node).await));
 }
 
+/// The sleep is the downtime. A slow machine only makes it longer.
+#[tokio::test]
+async fn a_stranger_revives_nothing_at_a_node_that_knows_how_long_it_was_down() {
+    let lifetime = "--ttl 4s --max-clock-error 2s";
+    let mut node = Node::start(&format!("--listen {{ip}}:17400 {lifetime}"));
+    let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    node.stop();
+    sleep(Duration::from_secs(12)).await;
+    node.restart();
+    let mut stranger = Node::absent(&format!("--seed {} {lifetime}", node.address()));
+    stranger.restart_with_clock_error(-HOUR_MS);
+    until_status(&node, "busy", |reason| reason.as_str().is_some_and(|reason| reason.contains("clock"))).await;
+    for _ in 0..20 {
+        assert!(!matches!(node.client().transaction(&id).await, Ok(Some(_))), "it has been revived");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_node_that_is_alone_knows_from_its_folder_that_its_clock_is_behind() {
     let mut node = Node::absent("");

@@ -110,8 +110,12 @@ impl Node {
         kill_process(self.pid(), Signal::HUP).unwrap();
     }
 
-    /// Sends SIGTERM, and returns the exit status.
     pub fn exit_status_when_told_to_stop(mut self) -> Option<i32> {
+        self.stop()
+    }
+
+    /// Sends SIGTERM, and returns the exit status.
+    pub fn stop(&mut self) -> Option<i32> {
         kill_process(self.pid(), Signal::TERM).unwrap();
         self.process.take().unwrap().wait().unwrap().code()
     }
