@@ -7,6 +7,8 @@ use tidewire_transaction::Transaction;
 use crate::network::{Network, address_of};
 use crate::*;
 
+const HOUR_MS: i64 = 3_600_000;
+
 /// From now on it tells everyone that it is 1970.
 fn lie_about_the_time(network: &mut Network, node: usize) {
     network.intercept(node, |_, mut message| {
@@ -36,8 +38,8 @@ fn the_links_into_one_netgroup_share_one_vote() {
 }
 
 /// A node dials Alice, who is its seed, and three that it draws from one netgroup. A stranger dials it.
-/// Alice and the stranger, or else the three and the node itself, are an hour behind. Returns why the node is busy.
-fn one_netgroup_against_a_seed_and_a_stranger(is_netgroup_right: bool) -> Option<Busy> {
+/// Alice and the stranger, or else the three and the node itself, are so far out. Returns the node too.
+fn netgroup_against_a_seed_and_a_stranger(is_netgroup_right: bool, error_ms: i64) -> (Network, usize) {
     let listener = |node| Config { listens: true, advertised: Some(address_of(node)), ..Config::default() };
     let mut network = Network::default();
     network.join(listener(ALICE), &[]);
@@ -48,27 +50,49 @@ fn one_netgroup_against_a_seed_and_a_stranger(is_netgroup_right: bool) -> Option
     network.run_for(seconds(10));
     let stranger = network.join(Config { discovers: false, ..Config::default() }, &[]);
     let victim = network.join(Config { advertised: None, ..listener(0) }, &[ALICE]);
-    let behind = if is_netgroup_right { vec![ALICE, stranger] } else { vec![1, 2, 3, victim] };
-    behind.into_iter().for_each(|node| network.set_clock_error(node, -3_600_000));
+    let wrong = if is_netgroup_right { vec![ALICE, stranger] } else { vec![1, 2, 3, victim] };
+    wrong.into_iter().for_each(|node| network.set_clock_error(node, error_ms));
     network.restart(victim);
     network.run_for(seconds(60));
     network.introduce(stranger, victim);
     network.run_for(seconds(20));
     assert_eq!(network.peers(victim, |peer| peer.dialled.is_some()), [0, 1, 2, 3].into());
     assert_eq!(network.peers(victim, |peer| peer.dialled.is_none()), [stranger].into());
+    (network, victim)
+}
+
+fn why_busy(is_netgroup_right: bool, error_ms: i64) -> Option<Busy> {
+    let (network, victim) = netgroup_against_a_seed_and_a_stranger(is_netgroup_right, error_ms);
     network.status(victim).busy
 }
 
 #[test]
-#[should_panic(expected = "it has been outvoted")]
 fn one_outbound_peer_and_a_stranger_do_not_outvote_three_in_one_netgroup() {
-    assert_eq!(one_netgroup_against_a_seed_and_a_stranger(true), None, "it has been outvoted");
+    assert_eq!(why_busy(true, -HOUR_MS), None, "it has been outvoted");
 }
 
-/// It hears just the same as above, and must not accept by this clock.
+/// It hears just the same as above, and loses nothing by that.
+#[test]
+fn what_it_accepts_reaches_everyone_even_if_those_two_were_right() {
+    let (mut network, victim) = netgroup_against_a_seed_and_a_stranger(false, HOUR_MS);
+    let payment = network.stamped(network.now_ms().saturating_add_signed(HOUR_MS), &[]);
+    network.accept(victim, &payment);
+    network.run_for(seconds(10));
+    network.assert_everywhere(&[payment]);
+}
+
+#[test]
+#[should_panic(expected = "it has been outvoted")]
+fn nor_do_they_by_saying_that_it_is_later() {
+    assert_eq!(why_busy(true, HOUR_MS), None, "it has been outvoted");
+}
+
+/// At the first of these it hears just the same as above. What it accepted would expire early, or not spread for an hour.
 #[test]
 fn one_netgroup_that_shares_a_wrong_clock_does_not_keep_the_others_from_refuting_it() {
-    assert_eq!(one_netgroup_against_a_seed_and_a_stranger(false), Some(Busy::ClockAstray));
+    for error_ms in [-HOUR_MS, 3 * HOUR_MS] {
+        assert_eq!(why_busy(false, error_ms), Some(Busy::ClockAstray));
+    }
 }
 
 /// Alice dials nobody, and has been down for so long that her payment has expired. Bob, who lies, has dialled her first.
@@ -85,6 +109,7 @@ fn listener_with_a_liar() -> (Network, Transaction) {
     (network, payment)
 }
 
+/// Her machine has been rebooted, so she does not know how long she was down.
 /// She hears just the same if her clock has been put forward and Bob is honest, and must then show the payment.
 #[test]
 #[should_panic(expected = "it has been revived")]
