@@ -185,3 +185,13 @@ fn a_receipt_ends_that_within_half_a_second() {
     network.run_for(milliseconds(460));
     assert_eq!(network.status(submitter).unbroadcast, 0);
 }
+
+#[test]
+fn a_peer_with_a_link_each_way_is_sent_one_copy() {
+    let mut network = Network::mesh(2, |_, _| {});
+    assert_eq!(network.status(ALICE).peers.len(), 2);
+    let transactions = network.load(&[ALICE, BOB], 100, seconds(10));
+    network.run_for(seconds(1));
+    network.assert_everywhere(&transactions);
+    assert_eq!(network.duplicates(), 0);
+}

@@ -1,5 +1,5 @@
 use rand::{Rng, SeedableRng};
-use tidewire_protocol::wire::{Description, Features, Reason};
+use tidewire_protocol::wire::{Description, Reason};
 use tidewire_protocol::{Config, Event, Message, Pool, Room, Traffic};
 use tidewire_transaction::Transaction;
 
@@ -30,37 +30,22 @@ fn with_no_upstream_peers_at_all_reconciliation_delivers_everything() {
     assert_eq!(network.duplicates(), 0);
 }
 
-/// Returns the bytes of the duplicates that were sent before the heal, and in it.
-fn split_evenly_and_heal(configure: impl Fn(&mut Config)) -> (u64, u64) {
-    let mut network = Network::mesh(12, |_, config| {
-        config.outbound = 3;
-        configure(config);
-    });
+#[test]
+fn an_even_split_heals_with_each_body_sent_once() {
+    let mut network = Network::mesh(12, |_, config| config.outbound = 3);
     network.cut_off(0..6);
     let transactions = network.load(&(0..12).collect::<Vec<_>>(), 1000, seconds(40));
     let is_across = |node: usize, peer: &usize| (node < 6) != (*peer < 6);
     assert!((0..12).all(|node| !network.peers(node, |_| true).iter().any(|peer| is_across(node, peer))));
     assert!((0..12).all(|node| network.peers(node, |peer| peer.dialled.is_some()).len() == 3), "slots are refilled");
 
-    let (before, duplicates) = (network.overhead(), network.duplicates());
+    let before = network.overhead();
     network.heal();
     network.run_for(seconds(20));
     network.assert_everywhere(&transactions);
     let per_gain = (network.overhead() - before) / (12 * transactions.len() as u64 / 2);
     assert!(per_gain < 24, "{per_gain} B for each transaction gained");
-    (duplicates, network.duplicates() - duplicates)
-}
-
-/// In any flood, split or not, a first hop's push can be overtaken and short IDs can collide. Nothing else may come twice.
-#[test]
-fn an_even_split_heals_with_each_body_sent_once() {
-    let without_those = |config: &mut Config| {
-        (config.features, config.short_id_bits) = (config.features.without(Features::PUSH), 28);
-    };
-    assert_eq!(split_evenly_and_heal(without_those), (0, 0));
-    let (before, in_the_heal) = split_evenly_and_heal(|_| {});
-    assert_eq!(in_the_heal, 0);
-    assert!(before < 100_000, "{before} B, of 20 MB that were due");
+    assert!((0..12).all(|node| network.received(node, Traffic::Duplicates) == 0));
 }
 
 #[test]
