@@ -8,11 +8,15 @@ from record import check, now
 from transactions import id_of, parents_of, stamp
 
 DELIVERY_S, HEAL_S = 10, 30
+# A stall of under 2 s is made good sooner than an absence.
+SHORT_STALL_S, RESUMING_S = 2, 3
 
 
 @dataclasses.dataclass
 class Fault:
     victims: set
+    unsettled: set  # Those that it makes catch up while they run.
+    settles_s: float  # For how long after its end.
     began: float
     ended: float = math.inf
 
@@ -48,6 +52,13 @@ class History:
 
     def calm_from(self):
         return max((fault.ended + HEAL_S for fault in self.faults), default=0)
+
+    def judge_doubts(self, node):
+        """A node that has been ready since its start may say `not_ready` only when the contract makes it catch up."""
+        causes = [(fault.began, fault.ended + fault.settles_s) for fault in self.faults if node in fault.unsettled]
+        causes += [(began, ended + (RESUMING_S if ended - began < SHORT_STALL_S else DELIVERY_S)) for began, ended in node.stalls()]
+        needless = [doubt for doubt in node.doubts if not any(began < doubt[1] and doubt[0] < end for began, end in causes)]
+        check("a node says not_ready only for a cause", not needless, (node, len(needless), needless[:1]))
 
     def first_heard(self):
         """By node and ID."""

@@ -48,15 +48,20 @@ class Network:
         self.clients = [spawn(kind, self, node) for node in self.nodes for kind in kinds]
 
     @contextlib.contextmanager
-    def fault(self, name, *victims):
+    def fault(self, name, *victims, unsettled=None, settles_s=DELIVERY_S):
+        """Its victims have to catch up, unless `unsettled` says who has. A restart needs no such excuse."""
         log("fault", name, [node.number for node in victims])
-        fault = Fault(set(victims), now())
+        fault = Fault(set(victims), set(victims if unsettled is None else unsettled), settles_s, now())
         self.history.faults.append(fault)
         yield
         fault.ended = now()
         log("fault over", name, [node.number for node in victims])
 
     def pause(self, node, seconds):
+        if Trial.plant == "needless-doubt":
+            self.wires.isolate(node)
+            sleep(5)
+            self.wires.isolate(node, False)
         with self.fault("pause", node):
             node.process.send_signal(signal.SIGSTOP)
             sleep(seconds)
@@ -64,7 +69,7 @@ class Network:
             node.process.send_signal(signal.SIGCONT)
 
     def partition(self, side, seconds):
-        with self.fault("partition", *side):
+        with self.fault("partition", *side, unsettled=self.nodes, settles_s=HEAL_S):
             self.wires.cut_off(side)
             sleep(seconds)
             if len(side) == 1:
@@ -89,7 +94,7 @@ class Network:
 
     def copy_folder(self, node):
         """Keeps a copy for a restart with an `old folder`."""
-        with self.fault("copy", node):
+        with self.fault("copy", node, unsettled=[]):
             node.stop()
             sleep(0.2)
             node.old_copy = shutil.copytree(node.folder, node.folder.with_suffix(".old")), dict(node.confirmed)
@@ -97,7 +102,7 @@ class Network:
 
     def restart(self, node, how, down_s=1, must_catch_up=True):
         """Gives what the node held on starting. It is kept from its peers till then, so that they can hide no loss."""
-        with self.fault(how, node):
+        with self.fault(how, node, unsettled=[]):
             node.stop() if how in ("SIGTERM", "afresh") else node.kill()
             node.takes_clients = False
             self.wires.isolate(node)
@@ -176,6 +181,7 @@ class Network:
             for id in history.unexpired(owed, margin_s=1):
                 check("every accepted transaction is on every node in the end", id in held, (node, id))
             history.judge_stream(node, held)
+            history.judge_doubts(node)
         p99, slowest = history.judge_delivery(self.nodes)
         codes = history.codes
         judged = codes.total() - codes["stopping"] - codes["unreadable"]

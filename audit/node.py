@@ -52,6 +52,7 @@ class Node:
         with open(self.folder.with_suffix(".dials"), "w+b") as file:
             file.truncate(48)
             self.dials = mmap.mmap(file.fileno(), 48)
+        self.doubts = []  # (when asked, when answered, what) for each `not_ready` from a run that had been ready.
         self.afflict()
 
     def __repr__(self):
@@ -62,6 +63,7 @@ class Node:
     def start(self):
         self.ready_at, self.stopped_at = math.inf, math.inf
         shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
+        shim["AUDIT_STALLS"] = str(self.folder.with_suffix(".stalls"))
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
         with open(self.folder.with_suffix(".log"), "a") as errors:
             self.process = launch(*arguments, environment=ENVIRONMENT | shim, stdin=subprocess.DEVNULL, stderr=errors)
@@ -88,6 +90,11 @@ class Node:
 
     def said(self):
         return self.folder.with_suffix(".log").read_text()
+
+    def stalls(self):
+        """From when until when its relay has stood still, by the shim's account."""
+        path = self.folder.with_suffix(".stalls")
+        return [tuple(map(float, line.split())) for line in path.read_text().splitlines()] if path.exists() else []
 
     def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False, relay_stalls=False, cache_lost_at=0):
         """Sets the dials of shim.c. With `cache_lost_at`, only files that have been written since then can be read."""
@@ -137,8 +144,12 @@ class Node:
             return response.status
 
     def request(self, path, body=None, timeout=14):
+        asked_at = now()
         with self.open(path, body, timeout) as response:
-            return response.status, response.read()
+            status, answer = response.status, response.read()
+        if status == 503 and path != "/readyz" and b'"not_ready"' in answer and self.ready_at < asked_at:
+            self.doubts.append((asked_at, now(), path))
+        return status, answer
 
     def status_of(self, path):
         with contextlib.suppress(*NO_ANSWER):

@@ -1,5 +1,6 @@
 // Loaded into each node with LD_PRELOAD. It gives that one process a wrong clock, a full disk, failing reads or a stalled
-// relay, and marks on each file how much of it is synced, so that a loss of power can take the rest.
+// relay, and marks on each file how much of it is synced, so that a loss of power can take the rest. It also notes
+// each time that the relay has stood still, for whatever reason.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -29,8 +30,25 @@ static int is_relay(void) {
     return !prctl(PR_GET_NAME, name) && !strcmp(name, "relay");
 }
 
+// The relay looks at the clock ten times a second, unless it is paused or the machine does not let it run.
+static void note_stall(void) {
+    static __thread enum { UNKNOWN, RELAY, OTHER } thread;
+    static __thread double last;
+    struct timespec time;
+    if ((thread = thread ?: is_relay() ? RELAY : OTHER) != RELAY) return;
+    real_clock_gettime(CLOCK_REALTIME, &time);
+    double now = time.tv_sec + time.tv_nsec / 1e9;
+    if (last && now - last > 0.2) {
+        int file = open(getenv("AUDIT_STALLS"), O_WRONLY | O_CREAT | O_APPEND, 0644);
+        dprintf(file, "%.3f %.3f\n", last, now);
+        close(file);
+    }
+    last = now;
+}
+
 int clock_gettime(clockid_t clock, struct timespec *time) {
     while (dials->relay_stalls && is_relay()) usleep(1000);
+    note_stall();
     int result = real_clock_gettime(clock, time);
     if (clock == CLOCK_REALTIME) time->tv_sec += dials->clock_ahead_s;
     return result;
