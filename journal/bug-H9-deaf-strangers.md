@@ -10,4 +10,4 @@
   In `scenarios/deaf-splits.toml` it took 311 MB before, and 45 MB now.
 - **Cost:** A peer that stops reading reaches its 1 MiB after fewer small messages.
 - **Attacked:** Strangers that kept the total nearly full could have an honest inbound peer closed for one large message. Links whose sockets are full now go first: `strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_message`.
-  Orphans, offers, heavy pulls and unread answers all at once took a node of 54 MB to 223 MB. A link now gives back its read buffer between messages, and it was 190 MB (one run each). With a full pool's index that is about all of the runbook's 256 MB.
+  Orphans, offers, heavy pulls and unread answers all at once took a node of 54 MB to 223 MB. A link now gives back its read buffer between messages, and it was 190 MB (one run each; `a_peer_that_has_begun_another_message_does_not_keep_the_buffer_of_the_last`). With a full pool's index that is about all of the runbook's 256 MB.

@@ -378,3 +378,31 @@ By a reviewer who wrote neither.
 |---|---|
 | Readers and waiters take `busy` from a node that says that it is stopping, got SIGTERM and exits within 3 s | Yes. It denies nothing, and stands for a lost connection, which was excused at any time. A 404, or that answer from a node that lives on, still fails. The 3 s would pass a node that stopped serving up to 2 s sooner than it should |
 | `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The old rule was wrong. The contract asks only for 503 from a node that cannot read, and for `not_ready` from one that knows that it is behind. A digest that is given must still be the whole, what is held may not get `not_ready`, and the 3 s stand |
+
+## Correctness: two loosened tests made strict again
+
+These are their author's account, and await a check by someone else.
+
+| Change | Why |
+|---|---|
+| `stories/repair.rs`: the even split is that of 0.1.0 again | The duplicates were a defect, [T14](bug-T14-two-copies-to-one-peer.md) |
+| `audit/`: every `not_ready` from a node that has been ready since its start is judged, whatever was asked | As in 0.1.0 it fails the trial, unless the contract now demands it: up to 10 s after a fault of that very node, 30 s after a partition, or 3 s after a short stall that the shim has seen. A restart, or another node's fault, excuses nothing. It began with 10 s for partitions too, which `netgroups` exceeded within its heal. `--plant needless-doubt` fails it |
+| `strangers_and_clocks.rs`: the helper of T13's stories takes the error | Both earlier stories have the same inputs and assertions |
+| `what_a_peer_had_shown_in_an_earlier_run_is_still_owed` waits 2 s | Stricter: it passed with the saved debts ignored |
+
+## Correctness: undoing fixes to see their tests fail
+
+Each row was undone by itself.
+
+| Undone | What failed |
+|---|---|
+| W2: the short pause; the wall clock's gap; the API's distrust of an old word | Each its test in the bug's file |
+| W3: the lease. W5: heeding Doubt. W8: `has-had-peers` | The same |
+| W4: debts; their recall | Seven stories; one |
+| W6: renewal by a delivery; what is overdue | One story and a unit test; three stories |
+| W7: stamps ahead; hashes beside counts; orphans covering nothing | Its story; one in `hearsay.rs`, and a new one; **nothing that was run**, and now a new story |
+| H5: only what is admitted bears a claim out; strangers do not end readiness | One story; two |
+| H15: peers that left stay sync peers | Its story no longer ends |
+| H19: each of the three checks of a request | Its unit test |
+| T11: no last look; the time to spread runs from the return | A story and a unit test; a unit test |
+| The limiter: files left over; known clients spared; the furthest upload gives way; a trickle uses up its grace | Each its unit test |

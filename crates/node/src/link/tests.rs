@@ -1,10 +1,10 @@
 //! Links over real sockets, with the test in the place of the driver.
 
 use super::*;
-use tidewire_protocol::wire::{Description, Held, Page, Pull};
+use tidewire_protocol::wire::{Description, Held, Page, Pull, Reason};
 use tidewire_protocol::{Message, Salt};
 use tidewire_store::{Directory, Store};
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, Transaction};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
@@ -154,4 +154,24 @@ async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_m
     }
     links.iter().for_each(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 512 << 10 } else { 150 << 10 }));
     assert!(deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))).is_some_and(|link| link.0 != 0));
+}
+
+/// Bodies are decoded in place, so one shows whether the link still has a share in the buffer that it came in.
+#[tokio::test]
+async fn a_peer_that_has_begun_another_message_does_not_keep_the_buffer_of_the_last() {
+    let transactions = vec![Transaction::new(0, &[], &[0; 30_000]).unwrap()];
+    let message = encoded(Message::Bodies { reason: Reason::Pushed { receipt: None }, transactions });
+    let mut bench = Bench::new();
+    let (mut peer, _outbox) = bench.link(0, false).await;
+    peer.send(&[&message[..], &message[..10]].concat()).await.unwrap();
+    let News::InTurn { input: Input::Received { message: Message::Bodies { transactions, .. }, .. }, .. } =
+        bench.next().await
+    else {
+        panic!("those are no bodies");
+    };
+    // All runs on this thread, and the link has nothing to wait for.
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+    assert!(transactions[0].bytes().is_unique());
 }

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
+use std::time::Duration;
 use tidewire_node::{Config, SystemClock, WallClock};
 use tidewire_protocol::{NodeKey, STATUS_LIFE};
 use tidewire_transaction::{Slice, Transaction};
@@ -158,6 +159,8 @@ fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
         std::fs::write(&file, &debt).unwrap();
     });
     eventually("it has a peer", || node.json("GET", "/v1/status", b"")["backlog"] == 0);
+    // A node that had forgotten the debt would have emptied the file by then.
+    sleep(Duration::from_secs(2));
     assert_eq!(node.json("GET", "/v1/digest", b"")["code"], "not_ready");
     let node = node.restart(|_| assert_eq!(std::fs::read_to_string(&file).unwrap(), debt));
 

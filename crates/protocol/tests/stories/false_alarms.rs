@@ -1,10 +1,11 @@
 //! Strangers that only dial, and make no transaction, must not have an idle network turn its clients away.
 
-use tidewire_protocol::wire::Backpressure;
-use tidewire_protocol::{Config, Message, Verdict};
+use tidewire_protocol::wire::{Backpressure, Outcome, Reason};
+use tidewire_protocol::{Config, Event, Message, Verdict};
 
-use crate::interceptors::pull_everything;
+use crate::interceptors::{false_offer, pull_everything};
 use crate::network::Network;
+use crate::overload::payment;
 use crate::*;
 
 const LISTENERS: usize = 12;
@@ -46,4 +47,36 @@ fn strangers_that_only_pull_make_nobody_busy() {
 #[test]
 fn nor_do_strangers_that_also_say_that_they_are_behind() {
     assert_eq!(refused(true), 0.0);
+}
+
+/// The stranger claims a million, and bears that out with a few valid transactions for each pull.
+#[test]
+fn a_strangers_claims_do_not_keep_a_node_saying_that_it_is_behind() {
+    let (mut network, slow) = (Network::mesh(8, |_, _| {}), 7);
+    let stranger = network.join(Config { discovers: false, ..Config::default() }, &[slow]);
+    network.run_for(seconds(2));
+    network.make_puppet(stranger);
+    network.limit_downlink(slow, 640_000);
+    let said = network
+        .overhear(slow, move |to, it| to == stranger && matches!(it, Message::Pull(_) | Message::Backpressure(_)));
+    network.load_with(&[0, 1, 2, 3, 4, 5, 6], 2000, seconds(10), payment);
+    let mut words = Vec::new();
+    for _ in 0..200 {
+        network.forge(stranger, slow, false_offer(network.now_ms()));
+        network.run_for(milliseconds(200));
+        for (_, message) in said.take() {
+            match message {
+                Message::Backpressure(word) => words.push(word.is_behind),
+                Message::Pull(pull) => {
+                    let stamp = pull.slices[0].slice.start_ms();
+                    let transactions = (0..pull.limit.min(8)).map(|_| network.stamped(stamp, &[])).collect();
+                    network.forge(stranger, slow, Message::Bodies { reason: Reason::Pulled, transactions });
+                    network.forge(stranger, slow, Message::PullEnd(vec![Outcome::Truncated; pull.slices.len()]));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(network.events(slow, Event::FellBehind) > 0 && words.contains(&true), "it was never behind: {words:?}");
+    assert_eq!(words.last(), Some(&false));
 }
