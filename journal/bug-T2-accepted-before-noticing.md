@@ -1,6 +1,6 @@
 # T2: what was accepted before a thin uplink was noticed came late
 
-- **State.** Partly fixed. Real nodes in five kinds of network take 4.5 to 8.2 s at p99. Simulated listeners behind a router that drops nothing still take 9 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
+- **State.** Partly fixed. Real nodes in five kinds of network take 4.5 to 8.2 s at p99. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
 - **How it showed.** 11 to 22 s, since all that is accepted until then has to leave too.
 - **Cause.** A receipt counted as prompt by a timeout that the node's own queue lengthened. Meanwhile it pushed three copies of everything, and a listener offered it to all its neighbours too.
 - **Fix.** Promptness goes by the least round trip. Once a receipt is overdue, batches are only announced, and to one peer. If the line has just carried such a load, clients get their window 0.7 s into a stall with late receipts, and 1.1 to 1.6 s into one with none.
@@ -8,3 +8,4 @@
 - **Test.** `a_node_with_one_peer_that_is_offered_eight_times_its_line_says_busy_in_time` and those after it. `so_does_a_listener_that_is_linked_both_ways` is expected to fail.
 - **Cost.** During a hiccup of over a third of a second, batches take a round trip more and have one first hop.
 - **Failed attempts.** Forgetting a batch after 5 s let new ones starve it: 43 s on real nodes. Taking a full send buffer for evidence made a node `busy` in a one-way cut. Not closing links was slower on most seeds.
+  At first, the queue that the window keeps passed for a longer path after 10 s, and so widened the window. In one run the others' payments then took 25 s to reach the node (`the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path`).

@@ -7,4 +7,5 @@
   When nothing moves, or other receipts are prompt, batches are announced again after 3 s, as fast as the peer has room for them.
 - **Test.** `slow_start_on_long_paths_does_not_pass_for_a_thin_uplink`; `a_node_whose_backlog_has_arrived_takes_clients_again`; `a_small_network_is_not_busy_without_cause`. `a_hiccup_on_long_paths_is_no_reason_to_be_busy` is expected to fail.
 - **Cost.** A line that is thin from the start is noticed a few round trips later.
-- **Failed attempts.** More patience after the first late receipt cures some of what is left, but takes a node that is offered eight times its line over 10 s.
+- **Failed attempts.** At first, paths that all turned 600 ms longer passed for thin uplinks, and delivery in `long-paths-all.toml` went from 6 s to 18. A longer path also delays the way back, which the node's own queue does not, so that delay now counts as path (`paths_that_turn_longer_do_not_pass_for_a_thin_uplink`).
+  More patience after the first late receipt cures some of what is left, but takes a node that is offered eight times its line over 10 s.

@@ -14,7 +14,7 @@
 | The bytes of an uneven heal | 1.8 for each gained | 1.1 | `an_uneven_heal_costs_little_more_than_it_gains` |
 | Overhead among hostile listeners | 78 B | 32 B | `listeners_that_trickle_cost_honest_ones_little` |
 
-The `busy` among distant peers has not been traced, and may be [T3](bug-T3-busy-with-an-idle-uplink.md). But it lasts: a third of the answers were `busy` after a minute. There was none at 500 tx/s, and 0.5% among 30 nodes.
+The `busy` among distant peers comes from admission control, and none of it from the uplink. It lasts: a third of the answers were `busy` after a minute. There was none at 500 tx/s, and 0.5% among 30 nodes.
 `4d7d72a` has it too, with 31 to 41%.
 
 These have no test.

@@ -36,6 +36,16 @@ fn a_small_network_is_not_busy_without_cause() {
     });
 }
 
+#[test]
+fn paths_that_turn_longer_do_not_pass_for_a_thin_uplink() {
+    let shrunk =
+        ["network.nodes=12", "node.outbound=8", "load.rate=2000", "warm_up='5s'"].map(|it| it.parse().unwrap());
+    let scenario = Scenario::parse(include_str!("../../../scenarios/long-paths-all.toml"), &shrunk).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    // Admission control does say `busy` here, which is a known issue of its own.
+    assert!(report.verdicts.iter().all(|it| it.kept || !["complete", "delivery"].contains(&&*it.promise)), "{report}");
+}
+
 /// A known issue: `journal/bug-T3-busy-with-an-idle-uplink.md`.
 #[test]
 #[should_panic(expected = "busy without cause")]

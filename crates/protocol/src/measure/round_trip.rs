@@ -19,18 +19,20 @@ pub(crate) struct RoundTrip {
     latest: Duration,
     least: Duration,
     least_at: Instant,
+    shortest: Duration,
     /// What nearly all peers take. If this node's own line or processor has a queue, every answer waits in it.
     pub common: Duration,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
-        Self { smoothed: first.min(SMOOTHED_MAX), latest: first, least: first, least_at: now, common: Duration::ZERO }
+        let (smoothed, common) = (first.min(SMOOTHED_MAX), Duration::ZERO);
+        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, common }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {
         self.smoothed = (self.smoothed * 3 + took.min(SMOOTHED_MAX)) / 4;
-        self.latest = took;
+        (self.latest, self.shortest) = (took, self.shortest.min(took));
         if took <= self.least || now - self.least_at > LEAST_LIFE {
             (self.least, self.least_at) = (took.min(self.smoothed.max(self.least)), now);
         }
@@ -39,6 +41,11 @@ impl RoundTrip {
     /// The length of the path, for choosing peers.
     pub fn least(&self) -> Duration {
         self.least
+    }
+
+    /// The least that it has ever been. A queue that stands for long does not pass for the path here.
+    pub fn shortest(&self) -> Duration {
+        self.shortest
     }
 
     /// What an answer usually takes, queues included.

@@ -69,6 +69,21 @@ fn so_does_a_listener_that_is_linked_both_ways() {
     assert_busy_in_time(Network::mesh(7, |_, _| {}), (ALICE, BOB), 1000, 125_000);
 }
 
+/// The node's requests wait in that queue too, so a long one keeps the others' payments from it.
+#[test]
+fn the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path() {
+    let mut network = Network::mesh(1, |_, config| config.discovers = false);
+    let thin = network.join(dialler(), &[ALICE]);
+    network.run_for(seconds(5));
+    network.limit_uplink(thin, 30_000);
+    network.offer(thin, 1000, seconds(15));
+    for round in 0..15 {
+        let accepted = network.offer(thin, 1000, seconds(1));
+        network.offer(thin, 1000, seconds(3));
+        assert!(network.holds_all(ALICE, &accepted), "round {round} took over 3 s");
+    }
+}
+
 /// How many of 30 s of submissions a node with six peers blames on its uplink, once something has been done to them or to it.
 fn refused(harm: impl Fn(&mut Network, usize, u32)) -> usize {
     let mut network = Network::mesh(6, |_, _| {});

@@ -17,7 +17,8 @@ const GROWTH_ROUND_TRIPS: u32 = 3;
 const MEASURED_FOR: Duration = Duration::from_millis(300);
 /// After a mere hiccup, the other receipts follow the first late one within this time and two round trips.
 const FOLLOW_IN: Duration = Duration::from_millis(100);
-/// So many seconds of what left while it flowed are a load that the line has carried.
+/// A load is one that the line has carried unless it is so many times what left while it flowed, and so many seconds of that.
+const LOAD_JUMP: f64 = 1.5;
 const CARRIED_SECONDS: f64 = 2.0;
 
 #[derive(Default)]
@@ -87,9 +88,9 @@ impl Flow {
         (is_measured && !is_growing && !is_resuming).then(pace)
     }
 
-    /// Whether so many bytes are no more than the load that it carried just before, and so no burst.
-    pub fn has_carried(&self, bytes: usize) -> bool {
-        (bytes as f64) < CARRIED_SECONDS * self.carried
+    /// Whether so many bytes in so long are no more than the load that it carried just before, and so no burst.
+    pub fn has_carried(&self, bytes: usize, time: Duration) -> bool {
+        (bytes as f64) < CARRIED_SECONDS.max(LOAD_JUMP * time.as_secs_f64()) * self.carried
     }
 
     /// Whether receipts have come since it flowed, but late.

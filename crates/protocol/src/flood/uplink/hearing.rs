@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::PATH_MAX;
 use crate::Instant;
 
 /// The most that one answer moves the clock.
@@ -24,6 +25,8 @@ pub(in crate::flood) struct Hearing {
     resumed_at: Instant,
     /// A bit for each of the last eight echoes, which is set if it was slow only on its way back.
     slow_echoes: u8,
+    /// How much longer than before each of those took on its way back, if a longer path could explain that.
+    ways_back: [Duration; 8],
 }
 
 impl Hearing {
@@ -39,6 +42,8 @@ impl Hearing {
     pub fn echoed(&mut self, took: Duration, way_back: Duration, prompt: Duration) {
         let is_slow = way_back > prompt && took.saturating_sub(way_back) <= prompt;
         self.slow_echoes = self.slow_echoes << 1 | u8::from(is_slow);
+        self.ways_back.rotate_right(1);
+        self.ways_back[0] = if 2 * way_back <= PATH_MAX { way_back } else { Duration::ZERO };
     }
 
     pub fn silence(&self, now: Instant) -> Duration {
@@ -56,6 +61,13 @@ impl Hearing {
 
     pub fn is_restarting(&self, now: Instant) -> bool {
         now - self.resumed_at <= RESTART_TIME
+    }
+
+    /// How much longer round trips have become for another reason than the uplink, whose queue delays only the way out.
+    pub fn detour(&self) -> Duration {
+        let mut times = self.ways_back;
+        times.sort_unstable();
+        2 * times[times.len() / 2]
     }
 
     pub fn is_way_back_slow(&self) -> bool {
