@@ -1,6 +1,6 @@
 # T2: what was accepted before a thin uplink was noticed came late
 
-- **State.** Partly fixed. Real nodes in five kinds of network take 4.5 to 8.2 s at p99. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
+- **State.** Partly fixed. Real nodes in five kinds of network took 3.5 to 8.8 s at p99 in 14 runs of 15, on crowded cores. A listener that is linked both ways has the least margin, and once took 10.9 s. Behind the kernel's own shaper, four kinds took 3.5 to 6.2 s. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
 - **How it showed.** 11 to 22 s, since all that is accepted until then has to leave too.
 - **Cause.** A receipt counted as prompt by a timeout that the node's own queue lengthened. Meanwhile it pushed three copies of everything, and a listener offered it to all its neighbours too.
 - **Fix.** Promptness goes by the least round trip. Once a receipt is overdue, batches are only announced, and to one peer. If the line has just carried such a load, clients get their window 0.7 s into a stall with late receipts, and 1.1 to 1.6 s into one with none.

@@ -1,6 +1,6 @@
 # T3: a healthy node turned clients away while its uplink idled
 
-- **State.** Partly fixed. A fault that holds up all of a busy node's first hops for over a second, on long paths, can still pass for a line that has turned thin.
+- **State.** Partly fixed. A fault that holds up all of a busy node's first hops for over a second, on long paths, can still pass for a line that has turned thin. Of twelve hard seeds of the search, five still have 2 to 13% of `busy`.
 - **How it showed.** A step in the load of a far listener: 90% of answers were `busy`, and 22% of payments were never accepted. Now none is.
 - **Cause.** TCP's slow start passed for a thin uplink. Links were closed, and batches that would never get a receipt held the window shut for 20 s.
 - **Fix.** The node waits while receipts come ever faster, or what is held up would leave in 4 s, or peers take nothing. It starts afresh when a first hop's link is lost. The window comes six round trips before any link is closed, and doubles while receipts are prompt.
