@@ -1,10 +1,15 @@
 # T7: a heal takes over 30 s if processors are short
 
-- **State.** Open. The run of 10,000 nodes has not been repeated, so nothing shows that it is cured.
-- **How it showed.** [10,000 real nodes](ten-thousand.md) with a fifth of a core each took 44 s to heal a cut of 90 s at 3,500 tx/s.
-- **Cause.** Each side must take in the other's backlog with what the load leaves of its processors. That load had parents, so [N1](bug-N1-heal-starved-by-chains.md) may have added to it.
-- **Fix.** None.
-- **Test.** `nodes_that_are_short_of_processor_time_heal_in_thirty_seconds`, which is expected to fail. It is `fleet-partition.toml` on 16 simulated nodes with 0.08 of a core each, at a cost
-  that stands for the peak. They heal in 49 to 51 s on two seeds, and lose nothing. After a cut of 1 s they keep every limit of time, so they can carry the load itself.
-  The test shows the kind of failure, and not that run: with a fifth of a core, 24 and 40 simulated nodes heal in 22 and 19 s.
-- **Cost.** None.
+- **State.** Partly fixed. The run of 10,000 nodes has not been repeated, so nothing shows that it is cured.
+- **How it showed.** [10,000 real nodes](ten-thousand.md) with a fifth of a core each took 44 s to heal a cut of 90 s at 3,500 tx/s. Other fixes then [made heals dearer](cost-of-the-fixes.md):
+  40 simulated nodes with 0.15 of a core took 43 s and turned a fifth of submissions away, where `4d7d72a` took 24 s.
+- **Cause.** Each side must take in the other's backlog with what the load leaves of its processors. And much of that was wasted. [Sweeps](bug-N9-old-stamps-hide-a-backlog.md) listed the whole backlog with every peer, and
+  [readiness](bug-W1-denials-while-behind.md) compared it again. Nodes that had finished did both to those that had not, and pulled from them on speculation. That delayed the flood, which made more to compare.
+- **Fix.** Both wait while a node admits a backlog and its outbound peers' answers queue. Afterwards it spares the peers that say that they are catching up (`repair/strain.rs`).
+  Those 40 nodes take 29 s, with no `busy`. The test's 32 take 23 s in place of 37, with a quarter of the pulls.
+- **Test.** `nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other`. What is left is shown by `nodes_that_are_short_of_processor_time_heal_in_thirty_seconds`, which is expected to fail:
+  `fleet-partition.toml` on 16 simulated nodes with 0.08 of a core each, at a cost that stands for the peak. They carry the load itself in time, and lose nothing.
+- **Cost.** A quarter of a node's outbound peers can put off its readiness and some of its sweeps for a minute: see [the threat model](../docs/threat-model.md#what-is-not-defended).
+- **Failed attempts.** Counting only what outbound peers deliver left out the listeners, which get much from inbound ones: 44 s. Waiting only for the node's own catch-up still collapsed on one seed of two: 43 s.
+  Sparing peers for 30 s whatever the queues, and going by a single slow peer, took seed 5455 of the search from 21 s to 36.
+  Keeping sweeps off the youngest stamps changed nothing.

@@ -4,15 +4,12 @@ use rayon::prelude::*;
 use tidewire_scenario::{Override, Plan, Scenario};
 use tidewire_sim::Machines;
 
-/// `journal/bug-T8-growth-from-8-links-to-32.md` says why it does.
-#[test]
-#[should_panic(expected = "overhead grew")]
-fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
+fn overhead_does_not_grow(text: &str) {
     let overhead = |outbound: usize| {
         let outbound = format!("node.outbound={outbound}");
         let shrunk = ["network.nodes=60", "network.listening=0.6", "load.rate=1000", "warm_up='5s'", "duration='10s'"];
         let changes: Vec<Override> = shrunk.into_iter().chain([&outbound[..]]).map(|it| it.parse().unwrap()).collect();
-        let scenario = Scenario::parse(include_str!("../../../scenarios/odd-clocks-clients.toml"), &changes).unwrap();
+        let scenario = Scenario::parse(text, &changes).unwrap();
         let costs = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ()).costs;
         [costs.listeners, costs.dial_only].map(|cost| cost.overhead.unwrap())
     };
@@ -20,4 +17,17 @@ fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
     for (few, many) in overheads[0].into_iter().zip(overheads[1]) {
         assert!(many < 1.3 * few, "overhead grew from {few} B to {many}");
     }
+}
+
+/// `journal/bug-T8-growth-from-8-links-to-32.md` says why it does, here and below.
+#[test]
+#[should_panic(expected = "overhead grew")]
+fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
+    overhead_does_not_grow(include_str!("../../../scenarios/odd-clocks-clients.toml"));
+}
+
+#[test]
+#[should_panic(expected = "overhead grew")]
+fn overhead_does_not_grow_with_the_links_without_the_flood() {
+    overhead_does_not_grow(include_str!("../../../scenarios/no-upstream.toml"));
 }

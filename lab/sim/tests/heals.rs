@@ -39,3 +39,15 @@ fn slices_that_bring_less_than_expected_do_not_come_one_in_each_round_trip() {
         assert!(report.verdicts.iter().any(|it| it.promise == "heal" && it.kept), "{report}");
     });
 }
+
+/// A 14th of the peak, at 14 times the cost for each transaction.
+#[test]
+fn nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other() {
+    let shrunk =
+        ["network.nodes=32", "node.outbound=8", "network.cores=0.185", "load.rate=500", "network.transaction_cost=14"];
+    let changes: Vec<Override> = shrunk.iter().map(|it| it.parse().unwrap()).collect();
+    let scenario = Scenario::parse(include_str!("../../../scenarios/fleet-partition.toml"), &changes).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    // Its bytes are a matter of their own.
+    assert!(report.verdicts.iter().all(|it| it.kept || it.promise == "storm"), "{report}");
+}

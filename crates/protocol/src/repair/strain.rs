@@ -1,0 +1,123 @@
+//! Whether a heal has the network's processors or lines at their limit, so that searching in full has to wait.
+//!
+//! While a backlog spreads, every two nodes differ in most of it, and what is learnt of one peer is out of date before it can
+//! be used. Sweeps and readiness would still compare all of it with every peer, and pull from those that are only behind.
+//! Where there is no time to spare, that delays the backlog and the flood, which makes more to compare.
+//!
+//! 1. **The node is *strained*** while it is admitting a backlog, and the answers of a quarter of its outbound peers queue.
+//!    It then leaves the search to the probes by counts, but still sweeps the outbound peers that are prompt.
+//! 2. **Afterwards it *spares* the peers that say that they are still catching up,** for as long as those answers queue.
+//!    The slowest would otherwise be searched by all that have finished. With no queues, they may be waiting for just that.
+//!
+//! Strangers can feed a node a backlog, but cannot make those answers queue, short of overloading it. And both rules end
+//! after [`YIELD_MAX`], until the node has gone a while without strain.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::links::Links;
+use crate::measure::Rate;
+use crate::{Instant, LinkId};
+
+/// A backlog is so many old transactions a second, and at least this share of what the flood brings.
+const BACKLOG_FROM: f64 = 100.0;
+const BACKLOG_FROM_SHARE: f64 = 0.25;
+/// One slow peer is its own affair.
+const QUEUEING_MIN: usize = 2;
+/// For how long after the last sign each rule holds. The second lasts as long as a heal may take.
+const STRAINED_FOR: Duration = Duration::from_secs(3);
+const SPARING_FOR: Duration = Duration::from_secs(30);
+const YIELD_MAX: Duration = Duration::from_secs(60);
+/// Nodes that are catching up wait for each other to be covered, so a peer that is spared is still compared with this often.
+const SPARED_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Strain {
+    /// The pulled transactions that have been admitted, and are older than the flood's misses.
+    history: Rate,
+    /// The first sign and the last, unless that was long ago.
+    signs: Option<(Instant, Instant)>,
+    /// When enough answers last queued.
+    queued_at: Instant,
+    /// When readiness has last had each peer compared with since the first.
+    compared_at: BTreeMap<LinkId, Instant>,
+}
+
+impl Strain {
+    pub fn history_admitted(&mut self, now: Instant) {
+        self.history.add(now, 1);
+    }
+
+    /// `flooded` is the transactions a second that come in other ways than by pulls.
+    pub fn tick(&mut self, now: Instant, links: &Links, flooded: f64) {
+        if self.signs.take_if(|(_, last)| now - *last >= SPARING_FOR).is_some() {
+            self.compared_at.clear();
+        }
+        let queueing = links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
+        if queueing < links.outbound_count().div_ceil(4).max(QUEUEING_MIN) {
+            return;
+        }
+        self.queued_at = now;
+        if self.history.per_second(now) > BACKLOG_FROM.max(BACKLOG_FROM_SHARE * flooded) {
+            self.signs.get_or_insert((now, now)).1 = now;
+        }
+    }
+
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.is_sparing(now) && self.signs.is_some_and(|(_, last)| now - last < STRAINED_FOR)
+    }
+
+    pub fn is_sparing(&self, now: Instant) -> bool {
+        self.signs.is_some_and(|(first, _)| now - first < YIELD_MAX) && now - self.queued_at < STRAINED_FOR
+    }
+
+    /// Whether readiness may have a peer compared with in everything.
+    pub fn may_compare(&self, now: Instant, link: LinkId, is_spared: bool) -> bool {
+        let is_too_soon = || self.compared_at.get(&link).is_some_and(|&at| now - at < SPARED_INTERVAL);
+        !(self.is_strained(now) || is_spared && is_too_soon())
+    }
+
+    /// It has.
+    pub fn compared(&mut self, now: Instant, link: LinkId) {
+        if self.is_sparing(now) {
+            self.compared_at.insert(link, now);
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.compared_at.remove(&link);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    /// In how many seconds of five minutes a node is strained that is fed a backlog throughout, while the answers of so many of
+    /// its eight outbound peers queue.
+    fn strained_seconds(queueing: usize) -> usize {
+        let (mut bench, mut strain) = (Bench::new(8), Strain::default());
+        let start = bench.now();
+        for link in Vec::from_iter(bench.links.outbound().map(|(link, _)| link).take(queueing)) {
+            bench.links.get_mut(link).unwrap().link.round_trip.sample(start, ms(1000));
+        }
+        let is_strained = |&second: &u64| {
+            let now = start + Duration::from_secs(second);
+            (0..1000).for_each(|_| strain.history_admitted(now));
+            strain.tick(now, &bench.links, 0.0);
+            strain.is_strained(now)
+        };
+        (0..300).filter(is_strained).count()
+    }
+
+    #[test]
+    fn a_backlog_and_one_slow_peer_put_off_nothing() {
+        assert_eq!(strained_seconds(1), 0);
+    }
+
+    #[test]
+    fn a_strain_that_never_ends_is_yielded_to_for_a_minute() {
+        assert_eq!(strained_seconds(2), 60);
+    }
+}
