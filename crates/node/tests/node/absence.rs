@@ -174,10 +174,12 @@ fn what_no_peer_has_confirmed_is_listed_through_restarts_until_a_peer_holds_it()
     let mut file = PathBuf::new();
     let node = TestNode::start(|config| file = config.data_dir.join("unbroadcast.txt"));
     let listed = || std::fs::read_to_string(&file).unwrap_or_default().lines().count();
-    let first = accept_one(&node);
+    // The same bytes at each try, since one that gets `busy` for a slow sync is held and listed too.
+    let first = payment(100);
+    node.accept(&first);
     eventually("it is listed", || listed() == 1);
     let node = node.restart(|_| {});
-    accept_one(&node);
+    node.accept(&payment(100));
     eventually("both are", || listed() == 2);
 
     let other = TestNode::start(|_| {});
