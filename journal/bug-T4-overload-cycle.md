@@ -1,13 +1,23 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. In `overload-patient-clients.toml` p99 was 33 to 42 s. With this rule, at settings near the final ones, it was 11 to 35 s, and over the limit of 15 on about half of the runs.
-  Real nodes under a quota of processor time took 42.6 s before, and 15.3 s and 42.9 s in two runs since, on different seeds. So no gain is shown there.
-- **How it showed.** After each alarm the share doubled every 1.7 s, to several times what the network carries.
-- **Cause.** The alarm takes 3 s, and nothing was remembered of the last one.
-- **Fix.** What was let in before an alarm, over the time that it took to work off, is the safe rate. The share doubles every 1.1 s up to that, and every 20 s beyond it (`admission/throttle.rs`).
-  What is left is a few nodes that stay behind, too few to keep the alarm going, while retries with old stamps lower what the network carries.
-- **Test.** `a_surge_that_took_8_s_to_work_off_is_not_let_in_again_for_long`. `clients_that_keep_trying_do_not_make_an_overload_late` is expected to fail.
-- **Cost.** If the network recovers under an unchanged load after repeated alarms, reopening is slow for 30 s.
-- **Failed attempts.** Slowing down at a part of the flood's peak, or shrinking the share while the node lags: shares drifted apart, and `busy` outlasted surges by over 10 s. A safe rate a sixth lower missed the throughput of `overload-mild-start.toml`.
-- **Attacked:** the seven `overload*.toml` were compared with `4d7d72a`, at 30 nodes and 8 links. With a `FLOOD_GAIN` of 1.2, `overload-mild-start.toml` just missed its throughput, so it is 1.4.
-  Then, with [T1's attempt](bug-T1-thin-uplink-never-busy.md) in, six passed on seed 1, among them `overload-retrying.toml`, which had failed, and `overload-patient-clients.toml` took 18.6 s, from 41.6. [`overload-cpu.toml` is worse](bug-T12-overload-cpu-is-later.md).
+- **State.** Partly fixed. The cycle is gone in the simulator and among eight real nodes. Thirty real ones still miss the 15 s, which no test shows.
+- **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
+- **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
+  1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
+  2. The safe rate after a short alarm was *above* the rate that had raised it, and the reserve was let in on top of the throttle's share.
+  3. The alarm ended while a few nodes were still behind. Pulls cost more than the flood, so those never caught up. One had lost its upstream peers, and said nothing with 5 s of backlog.
+  4. Listeners with backed-up links refused most pulls, to send them to other listeners, which did the same. One node pulled 80 to 240 tx/s for 6 s, where it could take 2,000.
+  5. The usual rate counted what a full uplink had refused, so a surge became usual.
+- **Fix.** In the same order:
+  1. A flood that has risen to a plateau and lags is an overload (`admission/saturation.rs`), and so is a full uplink. Each is one vote.
+  2. The safe rate is at most 85% of what raised the alarm. The reserve comes out of the share, and shrinks while the node is shut.
+  3. For a minute after an alarm, one dialler in sixteen that is behind raises the next. For 30 s after it was shut, a node with a backlog says that it is behind.
+  4. During an alarm a listener sends nobody elsewhere, unless it is a sole holder or drained.
+  5. It counts what was let in.
+- **Measured.** The eight real nodes took 6.4, 11.2 and 4.7 s at p99 on three seeds, and the scenario 9.3 to 9.8 s on four, with constants near the final ones.
+  Thirty real nodes on four cores, offered 20,000 tx/s by clients that try for a minute, delivered all and kept their links, but took 19.6 s. That run has not been traced.
+- **Test.** `clients_that_keep_trying_do_not_make_an_overload_late`, and one for each rule of admission in `admission/tests.rs` and `admission/throttle/tests.rs`. The fourth and fifth have none of their own.
+- **Cost.** The starved nodes accepted 200,000 to 275,000 in 35 s, and 280,000 to 330,000 before. After a real overload strangers can hold a node below its usual rate [for a while](../docs/threat-model.md#what-is-not-defended).
+  If the network recovers under an unchanged load, reopening is slow for 30 s.
+- **Failed attempts.** A safe rate alone helped only in the simulator. Slowing down at a part of the flood's peak, or shrinking the share while the node lags: shares drifted apart, and `busy` outlasted surges by over 10 s.
+  Letting half of the votes raise a second alarm missed the throughput of `overload-fivefold-start.toml`.

@@ -9,13 +9,11 @@
 | Part | Measured | Limit | Test |
 |---|---|---|---|
 | The bound under siege, with 900 ms more of round trip | 21.9 s at p99 | 10 s | `one_honest_link_is_enough_though_it_is_long` |
-| `busy` without cause, among 8 honest nodes at 2,000 tx/s, of which half are 600 ms further away | 55% of answers | 0.1% | `distant_peers_do_not_make_a_small_network_busy` |
 | Slow nodes delay the others | p99 from 0.59 s to 1.43 | A fifth more | `nodes_that_are_short_of_processor_time_do_not_slow_the_others` |
 | The bytes of an uneven heal | 1.8 for each gained | 1.1 | `an_uneven_heal_costs_little_more_than_it_gains` |
 | Overhead among hostile listeners | 78 B | 32 B | `listeners_that_trickle_cost_honest_ones_little` |
 
-The `busy` among distant peers comes from admission control, and none of it from the uplink. It lasts: a third of the answers were `busy` after a minute. There was none at 500 tx/s, and 0.5% among 30 nodes.
-`4d7d72a` has it too, with 31 to 41%.
+The `busy` among distant peers is [T17](bug-T17-long-paths-pass-for-overload.md).
 
 These have no test.
 

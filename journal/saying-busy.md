@@ -5,7 +5,7 @@
   It then reopens by a slow start: it accepts clients for a small share of the time, which doubles every 1.7 s. The share also falls as more submissions come, and rises as fewer do.
 - **The number.** Offered five times what the network carries, p99 is 11 to 13 s, and `busy` ends 3 to 8 s after the overload on most seeds. Reopening all at once gives 18 to 21 s.
 
-The code is `pace.rs` and `admission.rs`. It replaces [the first design's vote](overload.md). Figures are simulated, on the sweep's shrunk networks and one or two seeds, unless they say otherwise.
+[T4](bug-T4-overload-cycle.md) has changed the signals and the reopening since. The code is `pace.rs` and `admission.rs`. It replaces [the first design's vote](overload.md). Figures are simulated, on the sweep's shrunk networks and one or two seeds, unless they say otherwise.
 
 ## The three steps
 

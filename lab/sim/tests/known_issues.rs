@@ -56,8 +56,8 @@ fn one_honest_link_is_enough_though_it_is_long() {
     keeps("delivery", include_str!("../../../scenarios/siege.toml"), &[network, attack, paths]);
 }
 
+/// This one is fixed, and must pass.
 #[test]
-#[should_panic(expected = "the promise `busy` is not kept")]
 fn distant_peers_do_not_make_a_small_network_busy() {
     let network = "network.nodes=8 network.listening=0.5 network.distant=0.5 node.outbound=32";
     keeps("busy", "warm_up = '10s'\nduration = '10s'", &[network, "load.rate=2000 load.skew=0"]);

@@ -1,15 +1,19 @@
 //! What clients may submit whatever strangers say: a token bucket for a little more than their usual rate.
 //!
 //! It grows for as long as the node is held on hearsay, so liars can slow a rise in the load, and cannot stop it.
+//! It shrinks only while the node is shut, since the network may no longer carry even the usual rate.
 
 use std::time::Duration;
 
 use super::Response;
 use crate::Instant;
 
-/// It doubles in so long while the node is held, and halves again as fast afterwards.
+/// It doubles in so long while the node is held, and returns as fast afterwards.
 const DOUBLES_IN: Duration = Duration::from_secs(20);
-const GROWTH_MAX: f64 = 65_536.0;
+/// It halves in so long while the node is shut.
+const HALVES_IN: Duration = Duration::from_secs(7);
+const DOUBLINGS_MIN: f64 = -2.0;
+const DOUBLINGS_MAX: f64 = 16.0;
 /// The bucket holds a second of its rate and so many more, since few submissions come unevenly.
 const BURST: f64 = 10.0;
 
@@ -17,17 +21,22 @@ const BURST: f64 = 10.0;
 pub(super) struct Reserve {
     tokens: f64,
     has_room: bool,
-    growth: f64,
+    doublings: f64,
     filled_at: Instant,
 }
 
 impl Reserve {
-    /// `usual` is in submissions a second.
-    pub fn update(&mut self, now: Instant, response: Response, usual: f64) {
+    /// `usual` is in submissions a second. An alarm is more than hearsay to a node that `was_shut` lately.
+    pub fn update(&mut self, now: Instant, response: Response, was_shut: bool, usual: f64) {
         let elapsed = now - std::mem::replace(&mut self.filled_at, now);
-        let doublings = elapsed.div_duration_f64(DOUBLES_IN) * if response == Response::Hold { 1.0 } else { -1.0 };
-        self.growth = (self.growth * doublings.exp2()).clamp(1.0, GROWTH_MAX);
-        let rate = usual * self.growth;
+        let step = elapsed.div_duration_f64(DOUBLES_IN);
+        self.doublings = match response {
+            Response::Shut => (self.doublings - elapsed.div_duration_f64(HALVES_IN)).max(DOUBLINGS_MIN),
+            Response::Hold if was_shut => self.doublings,
+            Response::Hold => (self.doublings + step).min(DOUBLINGS_MAX),
+            Response::Open => self.doublings - self.doublings.clamp(-step, step),
+        };
+        let rate = usual * self.doublings.exp2();
         self.tokens = match response {
             // It stays empty for a second more, so that what follows a real overload is the throttle's to let in.
             Response::Shut => -rate,

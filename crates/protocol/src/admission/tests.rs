@@ -21,11 +21,12 @@ fn it_closes_only_if_nearly_all_peers_see_overload_and_the_node_does_too() {
 struct Hearsay {
     bench: Bench,
     admission: Admission,
+    load: Load,
 }
 
 impl Hearsay {
     fn new() -> Self {
-        Self { bench: Bench::new(8), admission: Admission::new() }
+        Self { bench: Bench::new(8), admission: Admission::new(), load: Load::default() }
     }
 
     fn sound(&mut self, sees_overload: bool) {
@@ -34,13 +35,13 @@ impl Hearsay {
 
     /// How many are refused in so many seconds, if so many of 1 kB are submitted a second.
     fn refused(&mut self, seconds: usize, rate: usize, symptom: Symptom) -> usize {
-        let (Self { bench, admission }, mut refused) = (self, 0);
+        let (Self { bench, admission, load }, mut refused) = (self, 0);
         let entry = Entry { size: 1000, ..items(1)[0].entry };
         for _ in 0..seconds * 20 {
             bench.pass(ms(50));
-            admission.tick(&mut bench.context, &bench.links, symptom, Load::default());
+            admission.tick(&mut bench.context, &bench.links, symptom, *load);
             for _ in 0..rate / 20 {
-                admission.submitted(bench.now());
+                admission.submitted(bench.now(), admission.is_open());
                 if admission.is_open() {
                     admission.admitted(bench.now(), &entry);
                     admission.accepted();
@@ -96,4 +97,72 @@ fn outbound_peers_that_are_behind_themselves_leave_no_reserve() {
     node.sound(true);
     (1..=6).for_each(|link| node.bench.peer(LinkId(link)).backpressure.is_behind = true);
     assert_eq!(node.refused(30, 100, Symptom::Pulling), 3000);
+}
+
+/// A node whose clients submit 1,000 a second, until a surge of five times that shuts it for so many seconds.
+fn after_an_overload(seconds: usize) -> Hearsay {
+    let mut node = Hearsay::new();
+    node.refused(15, 1000, Symptom::None);
+    node.refused(1, 5000, Symptom::None);
+    node.sound(true);
+    node.refused(seconds, 5000, Symptom::Severe);
+    node.sound(false);
+    node
+}
+
+#[test]
+fn the_reserve_and_the_throttle_do_not_add_up() {
+    let mut node = after_an_overload(10);
+    node.refused(5, 5000, Symptom::None);
+    let accepted = 25_000 - node.refused(5, 5000, Symptom::None);
+    assert!((5000..10_000).contains(&accepted), "{accepted}");
+}
+
+#[test]
+fn a_backlog_is_being_behind_only_for_a_while_after_an_overload() {
+    let is_behind_after = |mut node: Hearsay, seconds| {
+        node.load.backlog = 50_000.0;
+        node.refused(seconds, 1000, Symptom::None);
+        node.admission.backpressure.is_behind
+    };
+    assert!(is_behind_after(after_an_overload(1), 5));
+    assert!(!is_behind_after(after_an_overload(1), 35) && !is_behind_after(Hearsay::new(), 5));
+}
+
+#[test]
+fn one_dialler_that_is_behind_raises_the_alarm_only_for_a_while_after_an_overload() {
+    let sees_overload_after = |mut node: Hearsay, seconds| {
+        let dialler = node.bench.peer(LinkId(8));
+        (dialler.link.dialled, dialler.backpressure.is_behind) = (None, true);
+        node.refused(seconds, 1000, Symptom::None);
+        node.admission.backpressure.sees_overload
+    };
+    assert!(sees_overload_after(after_an_overload(1), 5));
+    assert!(!sees_overload_after(after_an_overload(1), 65) && !sees_overload_after(Hearsay::new(), 5));
+}
+
+#[test]
+fn a_full_uplink_is_a_vote_and_shuts_the_node_only_if_its_peers_vote_too() {
+    let mut node = Hearsay::new();
+    node.load.is_uplink_full = true;
+    assert_eq!(node.refused(15, 1000, Symptom::None), 0);
+    assert_eq!(node.admission.backpressure, Backpressure { is_behind: false, sees_overload: true });
+    node.sound(true);
+    assert_eq!(node.refused(1, 1000, Symptom::None), 1000);
+}
+
+#[test]
+fn a_flood_that_lags_is_an_overload_only_if_it_has_risen() {
+    let sees_overload = |rates: [usize; 2]| {
+        let mut node = Hearsay::new();
+        (node.bench.context.config.listens, node.load.admitted) = (true, 1000.0);
+        node.refused(30, 1000, Symptom::None);
+        rates.map(|rate| {
+            node.load.admitted = rate as f64;
+            node.refused(1, rate, Symptom::Mild);
+            node.admission.backpressure.sees_overload
+        })
+    };
+    assert!(sees_overload([1600, 1600])[1]);
+    assert_eq!(sees_overload([1000, 1000]), [false; 2]);
 }

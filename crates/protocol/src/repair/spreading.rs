@@ -4,7 +4,7 @@
 //! have come from another peer a moment later.
 //!
 //! 1. **While the node is congested,** it sends a slice to one peer, and the others elsewhere. A peer that finds nothing
-//!    elsewhere insists, and is served.
+//!    elsewhere insists, and is served. That does not hold in an overload, when all are congested alike.
 //! 2. **While it is drained,** first copies also go before those that are insisted on. It is drained if half of its outbound
 //!    peers want the same slices, far more leaves that way than the flood brings, and their answers queue. That takes no knowledge
 //!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil.
@@ -122,6 +122,10 @@ impl Spreading {
         if is_congested && !has_room() || self.is_drained(now) {
             self.congested_until = now + SPREADING_TIME;
         }
+    }
+
+    pub fn forget_congestion(&mut self) {
+        self.congested_until = Instant::default();
     }
 
     pub fn is_drained(&self, now: Instant) -> bool {

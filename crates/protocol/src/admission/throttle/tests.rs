@@ -72,3 +72,27 @@ fn a_surge_that_took_8_s_to_work_off_is_not_let_in_again_for_long() {
     let open = run(&mut bench, &mut throttle, false, 40, 100);
     assert!(open[..15].iter().all(|&ticks| (2..=8).contains(&ticks)) && open[39] == 20, "{open:?}");
 }
+
+#[test]
+fn the_rate_that_raised_an_alarm_is_not_safe_however_short_that_was() {
+    let (mut bench, mut throttle) = (Bench::new(0), Throttle::new());
+    run(&mut bench, &mut throttle, false, 10, 10);
+    run(&mut bench, &mut throttle, false, 4, 100);
+    run(&mut bench, &mut throttle, true, 1, 100);
+    let open = run(&mut bench, &mut throttle, false, 3, 100);
+    assert!(open.iter().all(|&ticks| ticks <= 17), "{open:?}");
+}
+
+#[test]
+fn it_opens_sooner_while_the_flood_is_far_below_what_was_carried() {
+    let [full, slack] = [2000.0, 1000.0].map(|flooded| {
+        let (mut bench, mut throttle) = (Bench::new(0), Throttle::new());
+        run(&mut bench, &mut throttle, false, 10, 10);
+        run(&mut bench, &mut throttle, false, 2, 100);
+        throttle.flooded = 2000.0;
+        run(&mut bench, &mut throttle, true, 8, 100);
+        throttle.flooded = flooded;
+        run(&mut bench, &mut throttle, false, 12, 100)[11]
+    });
+    assert!(full < 10 && slack == 20, "{full} and {slack}");
+}
