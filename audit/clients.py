@@ -8,6 +8,7 @@ import json
 import math
 import random
 
+from history import DELIVERY_S
 from node import NO_ANSWER, parse_lines
 from record import check, log, now, sleep, until
 from transactions import digest, id_of, make, parents_of, stamp
@@ -36,7 +37,7 @@ def wallet(network, node):
             unanswered = bodies
             continue
         for id, answer in zip(map(id_of, bodies), answers):
-            history.codes[kind_of(node, sent_at, answer)] += 1
+            history.codes[kind_of(history, node, id, sent_at, answer)] += 1
             if answer["code"] == "accepted":
                 is_right = (answer["id"], answer["expires_at_ms"]) == (id, stamp(id) + history.life_s * 1000)
                 check("an OK names the ID and the expiry", is_right, answer)
@@ -47,12 +48,16 @@ def wallet(network, node):
                 check("every refusal has a cause", has_cause(history, node, id, sent_at, answer), (node, id, answer))
 
 
-def kind_of(node, sent_at, answer):
-    """A node must refuse while it stops, and may while it cannot read. Any other `busy` is held against it."""
+def kind_of(history, node, id, sent_at, answer):
+    """A node must refuse while it stops, or in place of `clock` just after a fault, and may while it cannot read. Any other `busy` is held against it."""
     if answer["code"] == "busy" and node.is_stopping() and "stopping" in answer["detail"]:
         return "stopping"
     if answer["code"] == "busy" and sent_at < node.unreadable_until:
         return "unreadable"
+    if answer["code"] == "busy" and "a repeat" in answer["detail"]:
+        was_too_old = max(sent_at, node.woke_at) - stamp(id) / 1000 > history.clock_error_s
+        if was_too_old and any(node in fault.victims and sent_at < fault.ended + DELIVERY_S for fault in history.faults):
+            return "too old"
     return answer["code"]
 
 

@@ -406,3 +406,11 @@ Each row was undone by itself.
 | H19: each of the three checks of a request | Its unit test |
 | T11: no last look; the time to spread runs from the return | A story and a unit test; a unit test |
 | The limiter: files left over; known clients spared; the furthest upload gives way; a trickle uses up its grace | Each its unit test |
+
+## Correctness: the audit's count of `busy`
+
+This is its author's account, and awaits a check by someone else.
+
+| Change | Why |
+|---|---|
+| `busy` is not counted if it says that it may be a repeat, the stamp was too old when sent or when the node woke, and a fault had struck that node within 10 s | The contract demands that answer. `expiry` got it 36 times in 34,204, for what its wallets had sent to a paused or dead node, and one in 1,000 is allowed. A stamp that grows old inside the node, as in [T18](bug-T18-child-grows-old-while-it-waits.md), still counts |
