@@ -10,3 +10,4 @@
 
 The seeded faults' own failure was a mistake in the test. There the later copy was rightly dropped, and the earlier one's file was removed afterwards, while the test
 still took the transaction to be in the later file. It now follows a transaction to an earlier file, but only if that file holds its bytes at the moment of the injury.
+- **Attacked:** by reading each place that drops a copy or a file, and with the seeded faults on a slowed disk. The fix held. That found [L15](bug-L15-removed-while-being-copied-back.md) and [W29](bug-W29-repaired-records-are-denied.md).

@@ -7,3 +7,4 @@
 - **Fix.** Two lifetimes must also have passed by the monotonic clock.
 - **Test.** `putting_right_a_clock_that_was_behind_does_not_expire_a_file_in_quarantine`, in the store's `quarantine.rs`.
 - **Cost.** After a step forward of the clock, such a file keeps its room for longer. Three tests now wait 20 s.
+- **Attacked:** with the seeded faults on a slowed disk, and by reading what clears a slice of doubt. The fix held.

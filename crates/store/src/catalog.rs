@@ -161,6 +161,9 @@ impl Catalog {
         let was_damaged = self.damaged_segments.contains(&number);
         let shares = self.take_out(number);
         self.insert(rewritten, listings, 0);
+        // It may have records that could not be found in the original when the shortcuts were built.
+        self.filters.forget_segment(number);
+        self.locators.retain(|slice| listings.binary_search_by_key(slice, |listing| listing.slice).is_err());
         let losses = self.note_losses(shares, listings);
         let lost = losses.iter().filter(|(slice, _)| *slice >= copied_from).map(|(_, count)| u64::from(*count)).sum();
         if lost > 0 {
@@ -327,14 +330,17 @@ impl Catalog {
         })
     }
 
-    pub fn set_filter(&mut self, slice: Slice, segment: u64, filter: Filter) {
-        if self.segments.contains_key(&segment) {
-            self.filters.insert(slice, segment, filter);
+    /// This and the next keep nothing that was built from a file that has been replaced since.
+    pub fn set_filter(&mut self, slice: Slice, segment: &Segment, filter: Filter) {
+        if self.current(segment).is_some() {
+            self.filters.insert(slice, segment.number(), filter);
         }
     }
 
-    pub fn set_locator(&mut self, slice: Slice, locator: Locator) {
-        self.locators.insert(slice, locator);
+    pub fn set_locator(&mut self, slice: Slice, segments: &[Arc<Segment>], locator: Locator) {
+        if segments.iter().all(|segment| self.current(segment).is_some()) {
+            self.locators.insert(slice, locator);
+        }
     }
 
     /// The first that holds anything and is not hidden.

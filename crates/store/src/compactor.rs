@@ -15,7 +15,7 @@ use crate::doubt::Reach;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
-use crate::quarantine::Quarantine;
+use crate::quarantine::{COPY_PAUSE_MAX, Quarantine};
 use crate::record::Scanner;
 use crate::rows::Rows;
 use crate::scrub::Scrub;
@@ -111,7 +111,7 @@ impl Compactor {
             stalled_on = outcome.err().map(|Stall { segment, .. }| {
                 stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
             });
-            self.salvage();
+            self.salvage(COPY_PAUSE_MAX);
             self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period));
             if self.check_ancestry(TICK) {
                 continue;
@@ -162,9 +162,9 @@ impl Compactor {
     }
 
     /// Finds more for the owner to salvage. Returns whether there will be more to do once it has.
-    pub fn salvage(&self) -> bool {
+    pub fn salvage(&self, copy_pause: Duration) -> bool {
         let folder = self.folder.lock().expect(POISONED);
-        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared)
+        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared, copy_pause)
     }
 
     fn quarantine_returned_files(&self, folder: &Folder) {

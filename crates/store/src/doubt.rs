@@ -116,6 +116,10 @@ impl Doubt {
         }
     }
 
+    pub fn knows_its_slices(&self) -> bool {
+        self.slices.is_some()
+    }
+
     /// Whether the pool surely has all that the file has, but for what the file itself shows to be dead.
     pub fn is_settled(&self, kept_from: Slice) -> bool {
         let first = if self.is_from_file { kept_from } else { Slice(0) };

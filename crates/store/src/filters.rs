@@ -15,7 +15,7 @@ const BITS_PER_MEMBER: usize = 12;
 /// Sixteen million members, in however many slices.
 const BYTES_MAX: usize = 24 << 20;
 
-/// Of one segment's share of one slice. That only ever loses members, so it never goes wrong.
+/// Of one segment's share of one slice. That gains no members until the segment is rewritten, which ends the filter.
 pub(crate) struct Filter {
     /// Keyed, since IDs can be ground.
     hasher: RandomState,

@@ -24,7 +24,7 @@ pub(crate) const SLICE_ROWS_MAX: u64 = 1 << 16;
 
 /// Which segment has each of a slice's transactions, among the segments that were finished when it was built.
 ///
-/// Those only ever lose transactions, so it never goes wrong, and needs no upkeep.
+/// Those gain transactions only by a repair, so it needs no upkeep until one of them is rewritten.
 pub(crate) struct Locator {
     /// It covers the segments before this one.
     pub end: u64,

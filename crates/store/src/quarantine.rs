@@ -23,10 +23,14 @@ use crate::unreadable::Unreadable;
 
 /// The most that is read at a time, and so that waits for the owner in memory, give or take a record.
 const STEP_BYTES: u32 = 4 << 20;
+/// Somebody may still be copying in a file that turns up with no directory at its end, until it has not grown for so long.
+pub(crate) const COPY_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Quarantine {
     files: Vec<Quarantined>,
+    /// Whether those that were there at the start have been taken in.
+    has_started: bool,
 }
 
 struct Quarantined {
@@ -37,6 +41,7 @@ struct Quarantined {
     /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
     end: Option<Slice>,
     listed_at: Instant,
+    may_grow: bool,
     pass: Pass,
     doubt: Doubt,
 }
@@ -75,18 +80,32 @@ impl Quarantine {
         for gone in self.files.extract_if(.., |file| listed.iter().all(|(_, name)| *name != file.name)) {
             folder.forget_reach(&gone.name);
         }
+        // One that has grown is taken in anew.
+        self.files.retain(|file| !file.has_grown());
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
                 let (file, checksum) = (folder.open_quarantined(&name)?, folder.checksum(number));
-                let size = file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32;
+                let size = size_of(&*file)?;
                 let reach = known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach);
                 let reach = reach.inspect(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
                 let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
                 doubt.read_directory(&*file, checksum, size);
                 let (pass, listed_at) = (Pass::default(), Instant::now());
-                self.files.push(Quarantined { name, file, checksum, size, end: None, listed_at, pass, doubt });
+                let may_grow = self.has_started && !doubt.knows_its_slices();
+                self.files.push(Quarantined {
+                    name,
+                    file,
+                    checksum,
+                    size,
+                    end: None,
+                    listed_at,
+                    may_grow,
+                    pass,
+                    doubt,
+                });
             }
         }
+        self.has_started = true;
         self.report(shared);
         Ok(())
     }
@@ -101,9 +120,12 @@ impl Quarantine {
     }
 
     /// Reads on until the owner has something to salvage. Returns whether there is more to do once it has.
-    pub fn advance(&mut self, folder: &Folder, shared: &Shared) -> bool {
+    ///
+    /// A file that may yet grow stays for `copy_pause` at least.
+    pub fn advance(&mut self, folder: &Folder, shared: &Shared, copy_pause: Duration) -> bool {
         loop {
-            self.files.retain_mut(|file| !(file.is_spent(shared) && file.remove(folder, shared).is_ok()));
+            let may_go = |file: &mut Quarantined| file.is_spent(shared) && file.is_complete(copy_pause);
+            self.files.retain_mut(|file| !(may_go(file) && file.remove(folder, shared).is_ok()));
             let is_under_way = self.report(shared);
             let next = self.files.iter_mut().find(|file| !file.pass.is_over);
             match next {
@@ -134,7 +156,19 @@ fn has_owner_finished(shared: &Shared) -> bool {
     is_taken && last.is_none_or(|last| shared.hasten_sync_of(last))
 }
 
+fn size_of(file: &dyn File) -> io::Result<u32> {
+    Ok(file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32)
+}
+
 impl Quarantined {
+    fn has_grown(&self) -> bool {
+        size_of(&*self.file).is_ok_and(|size| size > self.size)
+    }
+
+    fn is_complete(&self, copy_pause: Duration) -> bool {
+        !self.may_grow || (self.listed_at.elapsed() >= copy_pause && !self.has_grown())
+    }
+
     fn step(&mut self, shared: &Shared) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);

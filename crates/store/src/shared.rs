@@ -328,12 +328,12 @@ impl Shared {
             Shortcut::Locator(segments) => {
                 let rows_max = self.catalog().count(slice) as usize;
                 let locator = Locator::build(rows_max, |visit| self.visit_entries(&segments, slice, visit))?;
-                self.catalog().set_locator(slice, locator);
+                self.catalog().set_locator(slice, &segments, locator);
             }
             Shortcut::Filters(shares) => {
                 for (segment, count) in shares {
                     let filter = Filter::build(count, |visit| self.visit_entries(from_ref(&segment), slice, visit))?;
-                    self.catalog().set_filter(slice, segment.number(), filter);
+                    self.catalog().set_filter(slice, &segment, filter);
                 }
             }
         }

@@ -159,6 +159,26 @@ fn a_follower_is_given_what_comes_back_with_its_file_or_from_peers() {
     }
 }
 
+/// As `mv` does it from another file system, which then removes the original.
+#[test]
+fn a_file_is_not_removed_while_it_is_still_being_copied_back() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_remove(&name).unwrap();
+    let mut store = open(&disk, START_MS);
+    let (copy, (head, rest)) = (disk.create("copy").unwrap(), whole.split_at(50 * RECORD_SIZE));
+    copy.write(0, head).unwrap();
+    disk.rename("copy", &name).unwrap();
+    eventually("its first half has been read", || {
+        store.expire_before(floor_at(START_MS));
+        store.contains(held[49].id()) == Ok(true) && !store.is_mending()
+    });
+
+    copy.write(head.len() as u64, rest).unwrap();
+    salvage(&mut store, &disk, START_MS);
+    assert_eq!(store.contains(held[99].id()), Ok(true), "the second half has been destroyed");
+    assert_holds(&store, &held);
+}
+
 #[test]
 fn a_salvaged_child_is_not_given_before_a_parent_that_is_still_lost() {
     let (disk, parent) = (SimulatedDisk::default(), transaction(START_MS, 0, 200));

@@ -229,3 +229,26 @@ fn such_a_disk_does_not_pass_off_as_synced_what_a_failed_sync_has_lost() {
     assert!(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS).is_err());
     assert_holds(&open(&disk, START_MS), &held[..10]);
 }
+
+/// Looking at the first part drops the cache of the rest too, which then reads alike both times.
+#[test]
+fn nor_what_it_has_lost_far_into_an_end_that_begins_well() {
+    let config = Config { max_size: 1 << 30, ..CONFIG };
+    let open = |disk: &SimulatedDisk| Store::open_on(Box::new(disk.clone()), config, START_MS);
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk).unwrap();
+    let before_any_sync = disk.bytes("synced");
+    let held = fill(&mut store, START_MS, 1_000, 400);
+    sync(&store).unwrap();
+    disk.set_faults(Faults { syncs_until_failure: Some(0), ..Faults::default() });
+    let lost = fill(&mut store, START_MS + 1_000, 1_000, 400);
+    assert!(sync(&store).is_err());
+    // As if the system had written the first thousand back by itself.
+    let disk = SimulatedDisk::holding(disk.image());
+    disk.tamper("synced", |bytes| *bytes = before_any_sync);
+    disk.set_faults(Faults { takes_no_writes: true, ..Faults::default() });
+
+    let store = open(&disk).or_else(|_| open(&disk)).unwrap();
+    assert!(!store.is_synced(lost[999].id()), "it counts as synced, but is not on the disk");
+    assert_holds(&store, &held);
+}

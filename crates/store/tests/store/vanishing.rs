@@ -150,6 +150,21 @@ fn a_second_copy_is_not_dropped_for_a_first_whose_file_has_been_removed() {
 }
 
 #[test]
+fn what_a_repair_brings_back_is_found_again_however_often_it_was_missed_before() {
+    let (disk, name, held) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    disk.change_faults(|faults| faults.frozen = true);
+    // The first record is all that is left, so the look-ups end in a locator that knows of no other.
+    let whole = disk.try_tamper(&name, |bytes| bytes.truncate(RECORD_SIZE)).unwrap();
+    assert!(held[1..].iter().all(|transaction| store.contains(transaction.id()) == Ok(false)));
+    disk.tamper(&name, |bytes| *bytes = whole);
+    disk.change_faults(|faults| faults.frozen = false);
+    store.tidy().unwrap();
+    assert_holds(&store, &held);
+}
+
+#[test]
 fn a_position_is_not_used_again_even_if_no_trace_of_its_segment_is_left() {
     let disk = SimulatedDisk::default();
     let mut store = open(&disk, START_MS);

@@ -1,0 +1,9 @@
+# L15: a segment's file was removed while it was still being copied back
+
+- **State:** fixed.
+- **How it showed:** By reading, and then in a test: of a missing file that was put back under a running node, only the half that was there when the node first looked was salvaged.
+  The rest was lost with the file, and `mv` from another file system removes the original.
+- **Cause:** A file in quarantine was read up to the size that it had when it was listed, and then removed.
+- **Fix:** One that has grown is read anew. One that turns up with no directory at its end stays until it has not grown for a minute.
+- **Test:** `a_file_is_not_removed_while_it_is_still_being_copied_back`, in the store's `quarantine.rs`.
+- **Cost:** For that minute it takes its room, and a stop gives no all-clear. A copy that pauses for longer, or during which the node starts, is still cut short, so the runbook says to rename a file into place.
