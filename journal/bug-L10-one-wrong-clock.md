@@ -22,3 +22,4 @@
   network of one for good. Keeping only the bytes would put the payment in no answer, and at no peer.
 - **Attacked:** The proof used to say that a correction during a downtime looks just like a longer downtime. That is so only across
   a reboot: see [W11](bug-W11-stranger-revives.md). It no longer rests on that.
+- **Attacked again:** The proof holds for a clock that was wrong from the start, or across a reboot. But one second clock was not used: [L16](bug-L16-clock-set-back-during-a-downtime.md).

@@ -4,6 +4,7 @@
 //! bring back what has expired. It tells nothing after a reboot, or where `/proc` does not show it.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use crate::small_file;
@@ -19,12 +20,18 @@ impl Uptime {
     pub fn now() -> Option<Self> {
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned();
         let seconds: f64 = fs::read_to_string("/proc/uptime").ok()?.split_whitespace().next()?.parse().ok()?;
-        Some(Self { boot_id, ms: (seconds * 1000.0) as u64 })
+        // A folder may move between containers, which can have an uptime of their own: as a file, or as an offset.
+        let device = |path| fs::metadata(path).ok().map(|about| about.dev());
+        let offset = boot_offset(&fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default());
+        let ms = ((seconds - offset) * 1000.0) as u64;
+        (device("/proc/uptime") == device("/proc")).then_some(Self { boot_id, ms })
     }
 
     /// Records that the node had reached this time by then. If that fails, the next run only knows less.
+    ///
+    /// It is not synced, since it is of no use after a loss of power.
     pub fn save(&self, path: &Path, time_ms: u64) {
-        let _ = small_file::replace(path, &format!("{time_ms} {} {}\n", self.boot_id, self.ms));
+        let _ = fs::write(path, format!("{time_ms} {} {}\n", self.boot_id, self.ms));
     }
 
     /// How long it is since this very time was [saved](Self::save), if that was since the same boot.
@@ -33,6 +40,12 @@ impl Uptime {
         let then_ms = text.strip_prefix(&format!("{time_ms} {} ", self.boot_id))?.strip_suffix('\n')?;
         self.ms.checked_sub(then_ms.parse().ok()?)
     }
+}
+
+/// The seconds that a time namespace adds to the uptime.
+fn boot_offset(offsets: &str) -> f64 {
+    let numbers = offsets.lines().find_map(|line| line.strip_prefix("boottime")).unwrap_or_default().split_whitespace();
+    numbers.zip([1.0, 1e-9]).map(|(number, unit)| number.parse().unwrap_or(0.0) * unit).sum()
 }
 
 #[cfg(test)]

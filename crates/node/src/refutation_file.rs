@@ -45,7 +45,8 @@ impl RefutationFile {
             let _ = saving.await;
         }
         if self.saved != self.refutation {
-            save(&self.file, self.refutation);
+            let (file, refutation) = (self.file.clone(), self.refutation);
+            let _ = tokio::task::spawn_blocking(move || save(&file, refutation)).await;
         }
     }
 }

@@ -11,6 +11,8 @@ use crate::small_file;
 
 /// Beside `time`, since earlier releases read that.
 const UPTIME_FILE: &str = "uptime";
+/// No working clock runs fast by a thousandth.
+const DRIFT_DIVISOR: u64 = 1000;
 
 /// An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind. So no trouble
 /// with the file stops the node, and no client waits for it.
@@ -26,7 +28,7 @@ pub(crate) struct TimeFile {
 }
 
 impl TimeFile {
-    /// The downtime is added if it is known, but only as far as the wall clock, which shows `wall_ms`, bears it out.
+    /// The downtime is added if it is known. The wall clock shows `wall_ms`.
     pub fn load(data_dir: &Path, lifetime: &Lifetime, wall_ms: u64) -> Self {
         let path = data_dir.join("time");
         let parse = |text: String| text.trim().parse().map_err(std::io::Error::other);
@@ -36,7 +38,7 @@ impl TimeFile {
         });
         let time_ms = saved_ms.map(|saved_ms: u64| {
             let downtime_ms = Uptime::now().and_then(|uptime| uptime.since(&data_dir.join(UPTIME_FILE), saved_ms));
-            saved_ms + downtime_ms.unwrap_or(0).min(wall_ms.saturating_sub(saved_ms))
+            downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
         let wrong_clock = RefutationFile::load(data_dir);
         Self {
@@ -63,14 +65,22 @@ impl TimeFile {
 
     /// Saves for the last time.
     pub async fn close(&mut self) {
-        self.wrong_clock.close().await;
-        if let Some(saving) = self.saving.take() {
-            let _ = saving.await;
-        }
-        if let Some(time_ms) = self.time_ms {
-            save(&self.path, time_ms);
-        }
+        let time = async {
+            if let Some(saving) = self.saving.take() {
+                let _ = saving.await;
+            }
+            let (path, time_ms) = (self.path.clone(), self.time_ms);
+            let _ = tokio::task::spawn_blocking(move || time_ms.map(|time_ms| save(&path, time_ms))).await;
+        };
+        tokio::join!(time, self.wrong_clock.close());
     }
+}
+
+/// As far as the wall clock bears it out, unless that lags by more than clocks differ and drift: then it has been set back.
+fn after_downtime(saved_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Lifetime) -> u64 {
+    let surely_ms = saved_ms.saturating_add(downtime_ms - downtime_ms / DRIFT_DIVISOR);
+    let is_set_back = surely_ms.saturating_sub(wall_ms) > lifetime.max_clock_error_ms.max(1000);
+    if is_set_back { surely_ms } else { saved_ms + downtime_ms.min(wall_ms.saturating_sub(saved_ms)) }
 }
 
 fn save(path: &Path, time_ms: u64) {
@@ -96,7 +106,17 @@ mod tests {
         save(&folder.path().join("time"), 1_800_000_000_000);
         std::fs::create_dir(folder.path().join("time.new")).unwrap();
         save(&folder.path().join("time"), 1_800_000_060_000);
-        assert_eq!(TimeFile::load(folder.path(), &Lifetime::default(), 0).time_ms, Some(1_800_000_060_000));
+        let loaded = TimeFile::load(folder.path(), &Lifetime::default(), 1_800_000_000_000);
+        assert_eq!(loaded.saved_ms, Some(1_800_000_060_000));
+    }
+
+    #[test]
+    fn a_clock_that_was_set_back_during_the_downtime_does_not_cut_that_short() {
+        let time_ms = |wall_ms| after_downtime(1_000_000, 3_600_000, wall_ms, &Lifetime::default());
+        assert_eq!(
+            [1_600_000, 4_500_000, 4_600_000, 9_000_000].map(time_ms),
+            [4_596_400, 4_500_000, 4_600_000, 4_600_000]
+        );
     }
 
     #[test]

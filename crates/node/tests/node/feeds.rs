@@ -80,6 +80,31 @@ fn a_stream_starts_now_or_at_a_time_of_admission_whatever_the_stamps() {
 }
 
 #[test]
+fn a_time_that_has_yet_to_come_is_not_forgotten_on_resuming() {
+    let node = TestNode::start(|_| {});
+    let page = |query: &str| node.json("GET", &format!("/v1/admissions/page?{query}"), b"");
+    let mut next = page(&format!("from={}", node.faults.unix_ms() + 600_000))["next"].clone();
+    for _ in 0..2 {
+        node.accept(&payment(100));
+        let early = page(&format!("after={}", next.as_str().unwrap()));
+        assert_eq!(early["admissions"], Value::Array(vec![]));
+        next = early["next"].clone();
+    }
+
+    node.faults.clock_ahead_ms.store(600_000, SeqCst);
+    let last = Transaction::new(node.faults.unix_ms(), &[], b"ten minutes on").unwrap();
+    node.accept(&last);
+    let late = page(&format!("after={}", next.as_str().unwrap()));
+    assert_eq!(ids(late["admissions"].as_array().unwrap()), ids_of(&[last]));
+
+    // Another node's clock and order of admission are its own.
+    let (other, payment) = (TestNode::start(|_| {}), payment(100));
+    other.accept(&payment);
+    let moved = other.json("GET", &format!("/v1/admissions/page?after={}", next.as_str().unwrap()), b"");
+    assert_eq!(ids(moved["admissions"].as_array().unwrap()), ids_of(&[payment]));
+}
+
+#[test]
 fn pages_give_what_the_stream_does() {
     let (node, payments) = (TestNode::start(|_| {}), Vec::from_iter((0..2500).map(|_| payment(300))));
     accept_all(&node, &payments[..1500]);
