@@ -299,15 +299,19 @@ impl World {
             2 => disk.try_tamper(&name, |bytes| bytes.truncate(at(bytes))),
             _ => disk.try_tamper(&name, flip),
         }?;
-        self.note_older_copies(number, &before);
+        self.note_older_copies(disk, number, &before);
         (kind < 2).then_some(number)
     }
 
-    /// Of two intact copies the store keeps the older, so an injury to the file that has that may be to the only one.
-    fn note_older_copies(&mut self, segment: u64, file: &[u8]) {
+    /// Of two intact copies the store keeps the older, so a fault in the file that has that may strike the only one.
+    /// That is no excuse if the later copy is still there, and no rewrite is under way that may have left it out.
+    fn note_older_copies(&mut self, disk: &SimulatedDisk, segment: u64, file: &[u8]) {
+        let disk = SimulatedDisk::holding(disk.image());
         for known in self.known.values_mut().filter(|known| known.earlier_segments.contains(&segment)) {
-            let bytes = known.transaction.bytes();
-            if file.windows(bytes.len()).any(|window| window == bytes) {
+            let (bytes, later) = (known.transaction.bytes(), format!("{:012}.segment", known.segment));
+            let has_it = |file: &[u8]| file.windows(bytes.len()).any(|window| window == bytes);
+            let has_later_copy = || disk.try_inode(&later).is_some() && has_it(&disk.bytes(&later));
+            if has_it(file) && (disk.try_inode("draft").is_some() || !has_later_copy()) {
                 known.earlier_segments.push(std::mem::replace(&mut known.segment, segment));
             }
         }

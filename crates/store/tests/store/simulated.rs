@@ -170,7 +170,10 @@ impl SimulatedDisk {
     }
 
     pub fn bytes(&self, name: &str) -> Vec<u8> {
-        let inode = self.inode(name);
+        self.bytes_of(self.inode(name))
+    }
+
+    pub fn bytes_of(&self, inode: usize) -> Vec<u8> {
         self.state().image.inodes[inode].cached.clone()
     }
 

@@ -79,6 +79,7 @@ impl World {
             true => _ = faults.unreadable_files.insert(inode),
             false => faults.unreadable = Some((inode, start..start + 4096)),
         });
+        self.note_older_copies(disk, number, &disk.bytes_of(inode));
         Some(())
     }
 
@@ -95,7 +96,10 @@ impl World {
     fn take_a_file_from(&mut self, disk: &SimulatedDisk) -> Option<()> {
         let (number, name) = self.choose_a_segment(disk)?;
         self.outages.away.insert(number);
-        disk.try_move(&name, &format!("{name}{AWAY}"))
+        let away = format!("{name}{AWAY}");
+        disk.try_move(&name, &away)?;
+        self.note_older_copies(disk, number, &disk.bytes(&away));
+        Some(())
     }
 
     fn choose_a_segment(&mut self, disk: &SimulatedDisk) -> Option<(u64, String)> {
