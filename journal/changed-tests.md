@@ -414,3 +414,13 @@ This is its author's account, and awaits a check by someone else.
 | Change | Why |
 |---|---|
 | `busy` is not counted if it says that it may be a repeat, the stamp was too old when sent or when the node woke, and a fault had struck that node within 10 s | The contract demands that answer. `expiry` got it 36 times in 34,204, for what its wallets had sent to a paused or dead node, and one in 1,000 is allowed. A stamp that grows old inside the node, as in [T18](bug-T18-child-grows-old-while-it-waits.md), still counts |
+## Correctness: the store's model, and the tests made strict again
+
+| Change | As strict? |
+|---|---|
+| `faults.rs` follows a transaction to an earlier file that holds its bytes | **It was not.** That also excused a later copy that was dropped after the injury, which is [L13](bug-L13-dropped-for-a-removed-copy.md) itself. It now excuses only one that had gone by then, or that a rewrite under way may have left out. An outage of the earlier file counts likewise, or it could fail the test by chance |
+| `stories/repair.rs`: the even split | Yes. It is that of 0.1.0, byte for byte |
+| `audit/`: each `not_ready` needs a cause | Yes, by reading. 0.1.0 allowed none after the first ready, and the contract now demands one after a pause or a silence. It judges more requests than 0.1.0 did. The 30 s after a partition, at every node, are the promised time for a heal |
+| `strangers_and_clocks.rs`: the helper takes the error | Yes. Same inputs and assertions, and one more case |
+| `what_a_peer_had_shown_in_an_earlier_run_is_still_owed` waits 2 s | Yes, stricter. The wait cannot fail a node that is right |
+| `the_time_is_saved_even_if_no_file_can_be_made` looks at the saved time, and not at that plus the downtime | Its author's account: the same number is demanded of the same file. It had loaded with a clock at 1970, which now counts as set back |
