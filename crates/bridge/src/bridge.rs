@@ -27,7 +27,9 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that has frozen keeps its connections open, so only its silence shows that it is time to connect again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a node lets the largest batch take to arrive. A smaller one gets its share, on top of [`ANSWER_TIMEOUT`].
+/// A batch has so much longer than [`ANSWER_TIMEOUT`], which is enough at 8 kbit/s.
+const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_millis(1);
+/// How long a node lets a batch of any size take to arrive.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
@@ -160,7 +162,7 @@ impl Bridge<'_> {
             return Ok(true);
         }
         let size: usize = transactions.iter().map(Transaction::size).sum();
-        let upload_time = UPLOAD_TIME_MAX.mul_f64(size as f64 / BATCH_BYTES_MAX as f64);
+        let upload_time = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * size as u32);
         let answers = within(ANSWER_TIMEOUT + upload_time, self.node.submit_batch(&transactions)).await??;
         let mut is_final = true;
         for (payment, answer) in payments.into_iter().zip(answers).rev() {
