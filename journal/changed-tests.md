@@ -424,3 +424,14 @@ This is its author's account, and awaits a check by someone else.
 | `strangers_and_clocks.rs`: the helper takes the error | Yes. Same inputs and assertions, and one more case |
 | `what_a_peer_had_shown_in_an_earlier_run_is_still_owed` waits 2 s | Yes, stricter. The wait cannot fail a node that is right |
 | `the_time_is_saved_even_if_no_file_can_be_made` looks at the saved time, and not at that plus the downtime | Its author's account: the same number is demanded of the same file. It had loaded with a clock at 1970, which now counts as set back |
+## Correctness: tests that were changed because they failed by chance
+
+| Change | As strict? |
+|---|---|
+| `a_wiped_node_denies_nothing…` and `a_disk_in_trouble…` took the first answer to a repeat that was not `busy` | **No, and restored.** A needless `busy` is what they are there to show. Now it passes only if it took half a second and names one of the node's own time limits, or in the first test a sync that is behind |
+| `children_that_wait…` counts a child whose sync is overdue | Yes. Only a child that was admitted gets those words, and the pool's count is checked too |
+| `a_waiter_is_answered…` and `what_is_lost_to_damage…` outlast a 503 | Yes. A node with a peer must say it after a stall. The 404 must still come, after the whole wait, and the first denial must still find the lost payment back. Two digests that were both 503 no longer count as equal |
+| `no_second_envelope…` tries again if the second node says `busy` | Yes. Every try must make one envelope only, and the last must meet the old assertion |
+| `what_no_peer_has_confirmed…` sends the same bytes until they are accepted | Yes. The counts are exact as before |
+| `fill` asks the status whether the pool is full | Stricter: a slow disk passed for a full pool |
+| `kill` waits for the ports, the fleet's `crash` for the locks, and `room_for_a_crowd` for its turn; reads outlast EINTR; three cases wait for their setup | Yes. No workload or assertion has changed, and an end of file still fails a read |

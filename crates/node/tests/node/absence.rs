@@ -61,7 +61,8 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     forward(detour, holder.node.listen_address().unwrap());
     eventually("it has caught up", || wiped.request("GET", "/v1/digest", b"").0 == 200);
     assert_eq!(wiped.request("GET", &path_of(&earlier), b"").0, 200);
-    assert_eq!(wiped.verdict(&earlier), "accepted");
+    // Its copy has only just come, and may have yet to be synced.
+    wiped.repeat(&earlier, &["disk is falling behind"]);
 
     let never_sent = Transaction::new(earlier.id().created_ms, &[], b"never sent").unwrap();
     eventually("it denies", || wiped.request("GET", &path_of(&never_sent), b"").0 == 404);

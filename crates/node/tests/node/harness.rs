@@ -82,14 +82,16 @@ impl TestNode {
         self.json("POST", "/v1/transactions", transaction.bytes())["code"].take()
     }
 
-    /// The first `code` that is not `busy`.
-    pub fn verdict(&self, transaction: &Transaction) -> Value {
-        let mut code = Value::Null;
-        eventually("the node is not busy", || {
-            code = self.submit(transaction);
-            code != "busy"
+    /// Submits a repeat, which must be accepted. It may get `busy` first, but only with one of these `excuses`, or if the
+    /// machine has held the node up until a time limit ran out.
+    pub fn repeat(&self, transaction: &Transaction, excuses: &[&str]) {
+        eventually("the repeat is accepted", || {
+            let (began, answer) = (Instant::now(), self.json("POST", "/v1/transactions", transaction.bytes()));
+            let says = |words: &[&str]| words.iter().any(|it| answer["detail"].as_str().unwrap().contains(it));
+            let was_held_up = || began.elapsed().as_millis() >= 500 && says(&["processor time", "cannot be read"]);
+            assert!(answer["code"] == "accepted" || says(excuses) || was_held_up(), "{answer}");
+            answer["code"] == "accepted"
         });
-        code
     }
 
     /// The first answer to a GET that is not 503: a node with peers may stop being ready whenever it is held up.

@@ -191,8 +191,8 @@ fn a_disk_in_trouble_means_busy_until_it_recovers() {
         assert_eq!(node.submit(&unsaved), "busy");
         eventually("the node says why", || node.json("GET", "/v1/status", b"")["busy"].is_string());
         assert_eq!([node.submit(&unsaved), node.submit(&payment(100))], ["busy", "busy"]);
-        // A starved node may fail to read a repeat back in time. The second answer shows that the trouble has lasted.
-        assert_eq!([node.verdict(&saved), node.submit(&unsaved)], ["accepted", "busy"]);
+        node.repeat(&saved, &[]);
+        assert_eq!(node.submit(&unsaved), "busy", "the trouble has not lasted");
         node.faults.set_disk(Health::Sound);
         node.accept(&unsaved);
         node.accept(&payment(100));
