@@ -130,6 +130,10 @@ impl Folder {
         Times::decode(self.checksum(segment), &bytes)
     }
 
+    pub fn enrolled(&self) -> BTreeSet<u64> {
+        self.roll.lock().expect(POISONED).clone()
+    }
+
     /// Changes the [roll](manifest), and syncs it.
     pub fn change_roll(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> Result<(), DiskError> {
         let mut roll = self.roll.lock().expect(POISONED);

@@ -45,11 +45,33 @@ impl Writer {
         }
         let gaps = self.shared.catalog().ancestry.gaps();
         gaps.into_iter().try_for_each(|segment| self.folder.record_gap(segment))?;
+        self.enter_last_segment()?;
+        self.strike_missing_segments()?;
         let file = self.folder.record_run(&self.shared.runs, self.segment.number())?;
         let mut catalog = self.shared.catalog();
         self.segment.set_file(file);
         catalog.set_writing(self.segment.number());
         self.shared.compactor_bell.notify_one();
+        Ok(())
+    }
+
+    /// The start may have had no room for that. One that is not entered, and not the newest, is taken for struck out.
+    fn enter_last_segment(&self) -> Result<(), DiskError> {
+        let catalog = self.shared.catalog();
+        let Some(last) = catalog.unfinished().map(|segment| segment.number()) else { return Ok(()) };
+        let count = catalog.usage(last).rows as u32;
+        drop(catalog);
+        self.folder.set_count(last, Some(count)).map_err(DiskError::stalled)
+    }
+
+    /// Nor may it have had room to record their loss. A file that came back would then get a place that streams have passed.
+    fn strike_missing_segments(&self) -> Result<(), DiskError> {
+        let enrolled = self.folder.enrolled();
+        for missing in enrolled.into_iter().filter(|&number| self.shared.catalog().segment(number).is_none()) {
+            self.folder.record_gap(missing)?;
+            self.folder.set_count(missing, None).map_err(DiskError::stalled)?;
+            self.folder.change_roll(|roll| _ = roll.remove(&missing))?;
+        }
         Ok(())
     }
 

@@ -252,3 +252,35 @@ fn nor_what_it_has_lost_far_into_an_end_that_begins_well() {
     assert!(!store.is_synced(lost[999].id()), "it counts as synced, but is not on the disk");
     assert_holds(&store, &held);
 }
+
+#[test]
+fn a_segment_that_a_full_disk_kept_out_of_the_manifest_is_entered_once_there_is_room() {
+    let (mut disk, full) =
+        (SimulatedDisk::default(), || Faults { has_no_inodes: true, takes_no_writes: true, ..Faults::default() });
+    let held = [START_MS, START_MS + 100].map(|from_ms| fill(&mut open(&disk, START_MS), from_ms, 10, 400)).concat();
+    for _ in 0..2 {
+        disk = SimulatedDisk::holding(disk.image());
+        disk.set_faults(full());
+        let store = open(&disk, START_MS);
+        assert_holds(&store, &held);
+        disk.set_faults(Faults::default());
+        eventually("the run has its file", || store.tidy().is_ok());
+    }
+}
+
+/// Else the file would have its old place if it came back, though streams have passed that.
+#[test]
+fn so_is_a_missing_one_struck_out() {
+    let disk = SimulatedDisk::default();
+    let held = [START_MS, START_MS + 100].map(|from_ms| fill(&mut open(&disk, START_MS), from_ms, 10, 400));
+    let name = disk.segments().remove(0);
+    disk.try_move(&name, "elsewhere").unwrap();
+    disk.set_faults(Faults { has_no_inodes: true, ..Faults::default() });
+    let store = open(&disk, START_MS);
+    disk.set_faults(Faults::default());
+    eventually("the run has its file", || store.tidy().is_ok());
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    drop(store);
+    disk.try_move("elsewhere", &name).unwrap();
+    assert_eq!(admitted(&open(&disk, START_MS), Some(cursor)), held[0]);
+}
