@@ -10,3 +10,4 @@
   - A first hop that was always slow ended the search for a better one, and so made a sound node `busy`.
   - Receipts that waited on their way back were blamed on the uplink. The stamps of echoes tell the two directions apart. But excusing every echo that came back late left two thin nodes on one link at 17 s, so it must also have gone out promptly.
   - Sending one copy as soon as a receipt was overdue by the least round trip took `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` from 7,360 exchanges to 9,076. A cold start tripped it, and an announced batch takes a round trip more than a pushed one, so the node stayed in that state. It now goes by the usual round trip, and gives a new load 1.5 s.
+- **Attacked:** 100 random stories turned a line thin and then sound again, with a restart, a hold-up or a stop at that moment, and in some all peers but one swallowed everything. Nothing was lost: the slowest took 7 s, and every handover was true and took under 4 s. The two costs are [T24](bug-T24-busy-though-no-honest-peer-hears.md).

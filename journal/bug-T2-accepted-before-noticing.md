@@ -9,3 +9,4 @@
 - **Cost.** During a hiccup of over a third of a second, batches take a round trip more and have one first hop.
 - **Failed attempts.** Forgetting a batch after 5 s let new ones starve it: 43 s on real nodes. Taking a full send buffer for evidence made a node `busy` in a one-way cut. Not closing links was slower on most seeds.
   At first, the queue that the window keeps passed for a longer path after 10 s, and so widened the window. In one run the others' payments then took 25 s to reach the node (`the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path`).
+- **Attacked:** the others' payments came late too ([T23](bug-T23-late-behind-its-own-queue.md)). The story that is expected to fail takes 13 to 16 s in eight timings: three copies of the first half second are in the queue before any receipt is overdue, and they and what is accepted are 9 s of the line.

@@ -435,3 +435,12 @@ This is its author's account, and awaits a check by someone else.
 | `what_no_peer_has_confirmed…` sends the same bytes until they are accepted | Yes. The counts are exact as before |
 | `fill` asks the status whether the pool is full | Stricter: a slow disk passed for a full pool |
 | `kill` waits for the ports, the fleet's `crash` for the locks, and `room_for_a_crowd` for its turn; reads outlast EINTR; three cases wait for their setup | Yes. No workload or assertion has changed, and an end of file still fails a read |
+## Correctness: thin uplinks
+
+| Change | Verdict |
+|---|---|
+| T1's and T3's two stories and two scenarios are no longer expected to fail | As strict: the same inputs, seeds and limits |
+| `a_small_network_is_not_busy_without_cause` has moved to `busy.rs` | Stricter: the same four seeds, and every promise |
+| `a_listener_whose_line_turns_thin_says_busy_in_time` is now `so_does_a_listener_that_is_linked_both_ways` | The same inputs and limits, and still expected to fail |
+| The stories of slow peers in `thin_uplinks.rs` count only `busy` for the uplink | They are new, and are named for that |
+| The body of `and_it_keeps_up_with_the_traffic_of_others_meanwhile` has moved into a function | Unchanged, and run with 15 more timings |

@@ -65,7 +65,19 @@ fn a_node_that_is_offered_more_than_its_uplink_carries_accepts_only_what_leaves_
 
 #[test]
 fn and_it_keeps_up_with_the_traffic_of_others_meanwhile() {
+    assert_keeps_up_with_others(Duration::ZERO);
+}
+
+#[test]
+fn and_does_so_whenever_its_line_turns_thin() {
+    (1..16).for_each(|shift| assert_keeps_up_with_others(milliseconds(137) * shift));
+}
+
+fn assert_keeps_up_with_others(wait: Duration) {
     let (mut network, thin) = network_with_follower();
+    if !wait.is_zero() {
+        network.run_for(wait);
+    }
     network.limit_uplink(thin, 50_000);
     assert_in_time(&mut network, (30, seconds(10)), &[thin], |network| {
         let others: Vec<_> = (0..500).map(|_| network.transaction()).collect();

@@ -1,6 +1,7 @@
 //! A node whose uplink turns too thin says `busy` in time, and one whose uplink is sound does not.
 
-use tidewire_protocol::{Busy, Config, Message, Verdict};
+use std::time::Duration;
+use tidewire_protocol::{Busy, Config, Input, Message, Verdict};
 
 use crate::network::Network;
 use crate::overload::payment;
@@ -131,4 +132,99 @@ fn a_node_that_is_cut_off_just_after_late_receipts_goes_on_accepting() {
         _ => {}
     };
     assert_eq!(refused(harm), 0);
+}
+
+/// Offers a node 3,500 payments a second, in batches. Returns how many it has blamed on its uplink.
+fn turned_away(network: &mut Network, node: usize, duration: Duration) -> usize {
+    let mut count = 0;
+    for _ in 0..duration.as_millis() / 20 {
+        for _ in 0..70 {
+            let payment = payment(network);
+            let ticket = network.submit(node, &payment);
+            count += usize::from(network.verdict(ticket) == Some(Verdict::Busy(Busy::Uplink)));
+        }
+        network.run_for(milliseconds(20));
+    }
+    count
+}
+
+/// Peers that fall behind drop announcements, and give no receipts for those.
+#[test]
+fn large_batches_that_peers_have_dropped_do_not_hold_the_window_shut() {
+    let mut network = Network::mesh(5, |_, _| {});
+    turned_away(&mut network, ALICE, milliseconds(2140));
+    (1..5).for_each(|peer| network.pause(peer));
+    turned_away(&mut network, ALICE, milliseconds(1400));
+    (1..5).for_each(|peer| network.resume_slowly(peer));
+    turned_away(&mut network, ALICE, seconds(7));
+    assert_eq!(turned_away(&mut network, ALICE, seconds(3)), 0);
+}
+
+/// A node that has been busy for its uplink, and its only peer.
+fn thin_pair() -> (Network, usize) {
+    let mut network = Network::mesh(1, |_, _| {});
+    let thin = network.join(dialler(), &[ALICE]);
+    network.run_for(seconds(5));
+    network.limit_uplink(thin, 100_000);
+    assert!(turned_away(&mut network, thin, seconds(4)) > 0);
+    (network, thin)
+}
+
+#[test]
+fn a_node_whose_uplink_was_thin_accepts_as_soon_as_it_has_no_peer() {
+    let (mut network, thin) = thin_pair();
+    network.cut_off([thin]);
+    network.tell(thin, Input::Closed(network.status(thin).peers[0].link));
+    assert_eq!(turned_away(&mut network, thin, seconds(3)), 0);
+}
+
+/// What the node has accepted, before and during the cut, must arrive too.
+#[test]
+fn and_within_seven_seconds_of_a_silent_cut() {
+    let (mut network, thin) = thin_pair();
+    network.cut_off([thin]);
+    turned_away(&mut network, thin, seconds(7));
+    assert_eq!(turned_away(&mut network, thin, seconds(5)), 0);
+    network.limit_uplink(thin, 100_000_000);
+    network.heal();
+    network.run_for(seconds(30));
+    assert_eq!(network.pool(ALICE).admitted().len(), network.pool(thin).admitted().len());
+}
+
+/// A known issue: `journal/bug-T24-busy-though-no-honest-peer-hears.md`.
+#[test]
+#[should_panic(expected = "busy though cut off")]
+fn and_sooner() {
+    let (mut network, thin) = thin_pair();
+    network.cut_off([thin]);
+    turned_away(&mut network, thin, seconds(2));
+    assert_eq!(turned_away(&mut network, thin, seconds(2)), 0, "busy though cut off");
+}
+
+/// How many submissions a listener blames on its uplink once so many strangers give it no receipts.
+fn turned_away_for_strangers(mut network: Network, count: usize) -> usize {
+    let strangers: Vec<_> = (0..count).map(|_| network.join(dialler(), &[ALICE])).collect();
+    network.run_for(seconds(5));
+    turned_away(&mut network, ALICE, seconds(1));
+    for stranger in strangers {
+        network.intercept(stranger, |_, message| match message {
+            Message::Ack { credit, .. } => Some(Message::Ack { credit, receipts: Vec::new() }),
+            other => Some(other),
+        });
+    }
+    turned_away(&mut network, ALICE, seconds(5))
+}
+
+#[test]
+fn strangers_cannot_feign_a_thin_uplink_at_a_listener_with_one_honest_peer() {
+    for seeds in [[&[BOB][..], &[]], [&[], &[ALICE]]] {
+        assert_eq!(turned_away_for_strangers(Network::new(&seeds, |_, _| {}), 15), 0, "with {seeds:?}");
+    }
+}
+
+/// A known issue: `journal/bug-T24-busy-though-no-honest-peer-hears.md`.
+#[test]
+#[should_panic(expected = "strangers have shut it")]
+fn nor_at_one_with_none() {
+    assert_eq!(turned_away_for_strangers(Network::mesh(1, |_, _| {}), 4), 0, "strangers have shut it");
 }
