@@ -2,7 +2,7 @@
 
 - **The problem.** A transaction that a damaged disk has lost is fetched again from peers, and appended to the log. So the API listed it after its children. Meanwhile a new descendant was `accepted`, with an ancestor that was on no disk of the node.
 - **The choice.** After damage the store reads the log from there on, and looks up every parent. One that lies behind its child is listed ahead of that child. While one is missing,
-  the check waits, and so do the API's streams that have read past the damage, and the OKs for children. A scrub reads the whole pool in half a `ttl`, so that damage is found even where nobody reads.
+  the check waits, and so do the API's streams that have read past the damage, and the OKs for children. After 5 s [only its descendants do](bug-N23-lost-parent-stalls-streams.md). A scrub reads the whole pool in half a `ttl`, so that damage is found even where nobody reads.
 - **The number.** The check takes 1.6 µs of processor time for each transaction behind the damage, and nothing while there is none. The scrub takes 0.35% of a core at the peak.
 
 ## How we knew
@@ -11,7 +11,7 @@
 
 ## The options
 
-Only the last was built. The others fail on a case, and not on a number.
+Only the last was built at first. The others fail on a case, and not on a number. The third and fourth have since been added to it, with a bound, for a parent that does not come back.
 
 | | |
 |---|---|
@@ -30,7 +30,7 @@ what is left. Its cursors say where it overran the check, and a follower that re
 ## What it costs
 
 Two million transactions of 400 B in memory, half with a parent from the last ten seconds, and the first one damaged; a development build on a busy machine. The check took 3.2 s of processor time, and 5.3 s in all.
-At that rate a full pool of 50 million that is damaged at its oldest end takes one or two minutes, in which the node is not ready and confirms no child. If the only copy of a parent is destroyed, that lasts until it expires.
+At that rate a full pool of 50 million that is damaged at its oldest end takes one or two minutes, in which the node is not ready and confirms no child. If the only copy of a parent is destroyed, the node stays unready until it expires.
 
 ## The scrub
 

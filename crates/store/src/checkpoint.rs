@@ -89,7 +89,7 @@ impl FromStr for Checkpoint {
         if fingerprints.len() != ranges(&span).count() {
             return Err(MalformedCursor);
         }
-        let end = Cursor { run, position, last_hidden: None, course: Course::Straight };
+        let end = Cursor { run, position, last_hidden: None, course: Course::Straight, debt: None };
         Ok(Self { end, span, salt, fingerprints: fingerprints.to_vec(), text: text.into() })
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Compactor {
     quarantine: Mutex<Quarantine>,
     /// How long a pass of the scrub is to take, once the owner has said.
     pub scrub_period: OnceLock<Duration>,
+    /// How long the check after damage stops for a lost parent, once the owner has said.
+    pub patience: OnceLock<Duration>,
 }
 
 enum Job {
@@ -89,6 +91,7 @@ impl Compactor {
             ancestry_check: AncestryCheck::new().into(),
             quarantine: Mutex::default(),
             scrub_period: OnceLock::new(),
+            patience: OnceLock::new(),
         }
     }
 
@@ -180,7 +183,7 @@ impl Compactor {
     /// Goes on with the check that follows damage, for about so long. Returns whether it could go on at once.
     pub fn check_ancestry(&self, time: Duration) -> bool {
         let (mut check, began) = (self.ancestry_check.lock().expect(POISONED), Instant::now());
-        while check.step(&self.shared) {
+        while check.step(&self.shared, self.patience.get().copied().unwrap_or(Duration::MAX)) {
             if began.elapsed() >= time || self.shared.is_closing() {
                 return true;
             }
