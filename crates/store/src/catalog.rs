@@ -400,6 +400,13 @@ impl Catalog {
         self.stats.disk_bytes
     }
 
+    /// The bytes of what is hidden but kept, and of the segments that are about to be deleted, as when that has just ended.
+    pub fn kept_for_peers(&self) -> u64 {
+        let hidden = self.slices.range(self.kept_from..self.floor).flat_map(|(_, contents)| &contents.shares);
+        let dead = self.finished().filter(|filed| filed.usage.alive == 0).map(|filed| filed.usage.size);
+        hidden.map(|(_, share)| share.disk_bytes()).chain(dead).sum()
+    }
+
     pub fn unsealed_rows(&self) -> u64 {
         self.unsealed_rows
     }

@@ -364,6 +364,6 @@ fn worth_compacting<'a>(catalog: &'a Catalog, config: &Config) -> Option<&'a Fil
     let best = candidates.max_by_key(|filed| filed.dead() * 1024 / filed.usage.size)?;
     let dead: u64 = catalog.finished().map(|filed| filed.dead()).sum();
     let wasteful = dead > (catalog.size() - dead) / DEAD_FRACTION;
-    let pressed = config.room_on_disk(catalog.size()) != Room::Plenty && best.dead() >= best.usage.alive;
+    let pressed = config.room_on_disk(catalog.size(), 0) != Room::Plenty && best.dead() >= best.usage.alive;
     (wasteful || pressed).then_some(best)
 }

@@ -99,12 +99,15 @@ impl Config {
         size < self.max_size / 5 * 4
     }
 
-    /// The room left by the size of the pool.
-    pub(crate) fn room_on_disk(&self, size: u64) -> Room {
+    /// The room left by the size of the pool, of which so much is only kept for peers.
+    ///
+    /// Any stranger can have that kept. So it takes the peers' reserve, up to half of it, before it takes the clients' room.
+    pub(crate) fn room_on_disk(&self, size: u64, kept_for_peers: u64) -> Room {
         // The compactor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,
         // and by what was buffered before it.
         let limit = self.max_size - self.segment_size() - MIB / 4;
-        Room::below(size, limit - limit / 16, limit, Shortage::PoolFull)
+        let reserve = limit / 16;
+        Room::below(size, limit - reserve + kept_for_peers.min(reserve / 2), limit, Shortage::PoolFull)
     }
 }
 

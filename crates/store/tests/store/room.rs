@@ -39,6 +39,39 @@ fn a_full_pool_refuses_clients_first_and_never_outgrows_its_size() {
     }
 }
 
+/// Inserts for as long as clients may, and returns how many.
+fn fill_for_clients(store: &mut Store, first: usize, stamp: impl Fn(usize) -> u64) -> usize {
+    let insert = |serial: &usize| {
+        let has_room = store.room() == Room::Plenty;
+        has_room.then(|| store.insert(&transaction(stamp(*serial), *serial, 400), START_MS)).is_some()
+    };
+    (first..).take_while(insert).count()
+}
+
+/// A full pool, of which so many expire, and are kept because a stranger asks about them. Returns how many clients may add.
+fn room_while_keeping(expired: usize) -> usize {
+    let mut store = open(&SimulatedDisk::default(), START_MS);
+    let held = fill_for_clients(&mut store, 0, |serial| START_MS + if serial < expired { 0 } else { 5_000 });
+    store.hide_before(floor_at(START_MS + SPAN_MS + 2_000));
+    let added = fill_for_clients(&mut store, held, |_| START_MS + 5_000);
+    assert_eq!(store.room(), Room::PeersOnly(Shortage::PoolFull));
+    added
+}
+
+/// With the defaults it is a sixtieth of the pool, which holds about 7,500 here.
+#[test]
+fn what_is_kept_only_for_peers_takes_no_room_from_clients() {
+    let added = room_while_keeping(125);
+    assert!((120..=130).contains(&added), "clients could add {added}");
+}
+
+#[test]
+#[should_panic(expected = "clients could add only")]
+fn nor_does_it_if_the_clock_error_is_a_large_part_of_the_ttl() {
+    let added = room_while_keeping(2_500);
+    assert!(added >= 2_400, "clients could add only {added}");
+}
+
 #[test]
 fn survivors_pin_no_segments_and_keep_their_order_and_cursors() {
     let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
