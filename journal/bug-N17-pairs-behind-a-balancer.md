@@ -1,6 +1,6 @@
 # N17: without discovery, listeners behind one load balancer could stay two pairs for good
 
-- **State:** fixed.
+- **State:** fixed, unless `--outbound` allows no more links than there are seeds. A balancer that always gives a client the same listener leaves a node no way to find another, and so has no fix.
 - **How it showed:** Four listeners had `--no-discovery`, and one load balancer for their only seed. In 1 of the 120 stories
   that attacked [N8](bug-N8-seed-that-led-to-itself.md), it paired them off. In the test it does so on purpose, and 15 minutes
   later the payments had not crossed.
@@ -14,3 +14,6 @@
   Groups that the balancer makes at the start stay apart for 30 s or more.
 - **Failed attempts:** Dialling at fixed times never joined the pairs: the balancer went round, and gave each node the same peer every time.
   Ending the one link now and then, to draw again, was not built. It would cut nodes off whose seed is one machine.
+- **Attacked:** Two triangles behind two balancers met only after 302 s. Now every listener with fewer than four outbound links, that others dial, tries first after 30 s: `so_do_groups_in_which_each_has_two_links`.
+  With `--outbound 2` they never meet, and the test after that one is expected to fail. In ten minutes of rotation under load, with seven settings of the limits, no node went over a limit, was unready or busy,
+  and no payment took a second. A catch-up of eight minutes was no slower for it. Plain seeds, the node's own address among them, kept their links for half an hour wherever listeners had room.

@@ -128,6 +128,30 @@ fn so_do_those_that_have_no_other_address() {
     }
 }
 
+/// Their two seeds are load balancers, which at first make two triangles of them. Returns the seconds until those meet.
+fn triangles_meet(outbound: usize) -> usize {
+    let mut network = Network::new(&[&[] as &[usize]; 8], |_, config| config.outbound = outbound);
+    for (node, turn) in (0..6).flat_map(|node| [(node, 0), (node, 1)]) {
+        network.balance(6 + turn, &[node / 3 * 3 + (node + 1 + turn) % 3]);
+        network.introduce(node, 6 + turn);
+        network.run_for(milliseconds(500));
+    }
+    (6..8).for_each(|balancer| network.balance(balancer, &[0, 1, 2, 3, 4, 5, 3, 1, 4]));
+    time_to_meet(&mut network, 6)
+}
+
+#[test]
+fn so_do_groups_in_which_each_has_two_links() {
+    let took = triangles_meet(32);
+    assert!(took <= 70, "{took} s");
+}
+
+#[test]
+#[should_panic(expected = "they are still apart")]
+fn also_if_that_is_all_the_links_that_they_may_have() {
+    triangles_meet(2);
+}
+
 #[test]
 fn a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links() {
     let mut network = behind_a_balancer(12, 1, |_| {});
