@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::{PATIENCE, RETRY_PAUSE, SHARE_MIN, UNBROKEN_MAX};
+use super::{PATIENCE, RETRY_PAUSE, SAMPLE_PAUSE, SAMPLE_SIZE, SHARE_MIN, UNBROKEN_MAX};
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
@@ -19,8 +19,9 @@ pub(super) struct Account {
     pub newest_awaited: Slice,
     /// How much more of what is new from it may be orphans, before that is taken to hold nothing else.
     pub unbroken_left: usize,
-    /// If something new from it has ever been admitted, how long after such a run it gets another chance, and when that is.
-    retry: Option<(Duration, Option<Instant>)>,
+    /// If something new from it has ever been admitted, how long after such a run it gets another. Otherwise it is sampled.
+    retry_pause: Option<Duration>,
+    retry_at: Option<Instant>,
     /// Since when it has been over its share, and no catch-up has been under way that could bring those parents.
     stalled_since: Option<Instant>,
     /// That has lasted for [`PATIENCE`].
@@ -46,7 +47,7 @@ impl Account {
     }
 
     pub fn new_admitted(&mut self) {
-        (self.unbroken_left, self.retry) = (UNBROKEN_MAX, Some((RETRY_PAUSE, None)));
+        (self.unbroken_left, self.retry_pause, self.retry_at) = (UNBROKEN_MAX, Some(RETRY_PAUSE), None);
     }
 
     pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
@@ -54,10 +55,10 @@ impl Account {
         let is_stalled = self.is_over(is_crowded) && !is_coming;
         self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
         self.is_given_up = self.stalled_since.is_some_and(|since| now - since >= PATIENCE);
-        if let Some((pause, at)) = self.retry.as_mut().filter(|_| is_coming && self.unbroken_left == 0)
-            && now >= *at.get_or_insert(now + *pause)
-        {
-            (self.unbroken_left, *pause, *at) = (UNBROKEN_MAX, 2 * *pause, None);
+        let pause = self.retry_pause.unwrap_or(SAMPLE_PAUSE);
+        if is_coming && self.unbroken_left == 0 && now >= *self.retry_at.get_or_insert(now + pause) {
+            self.unbroken_left = if self.retry_pause.is_some() { UNBROKEN_MAX } else { SAMPLE_SIZE };
+            (self.retry_pause, self.retry_at) = (self.retry_pause.map(|pause| 2 * pause), None);
         }
         self.forgotten.take_if(|&mut (_, left)| self.stubs <= left / 2);
     }
