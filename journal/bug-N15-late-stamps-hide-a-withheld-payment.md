@@ -9,3 +9,4 @@
 - **Cost.** On slow processors, 6,499 pulls in place of 5,075 (100 nodes, 2,000 tx/s). The proof is charged to the peer's budget.
 - **Failed attempts.** Pulling every such claim made that about 14,000, and so did putting it off for up to 3 s first. Leaving out the peers whose answers queue kept the cost down, but the slowest then took 10.8 s.
   Pulling over a thin uplink too made others' payments take 11 s in place of 7 in `and_it_keeps_up_with_the_traffic_of_others_meanwhile`.
+- **Attacked:** With a thin uplink as well, payments take 8 to over 25 s, and no less if those slices are pulled. That is [T22](bug-T22-siege-behind-a-thin-uplink.md), which needs no late stamps.

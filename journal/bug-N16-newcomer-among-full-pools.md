@@ -1,6 +1,6 @@
 # N16: a new node whose clock is behind did not catch up from peers that were nearly full
 
-- **State.** Fixed, if some peer has this fix. One of 0.1.0 keeps nothing that has expired.
+- **State.** Partly fixed. Some peer must have this fix, since one of 0.1.0 keeps nothing that has expired. And if what it keeps is over 3% of its pool, it can turn clients away for that.
 - **How it showed.** At 7,000 tx/s in chains that are older than the `ttl`, a new node whose clock was 9.9 s behind held nothing after a minute, and had fetched 434 MB.
   It began once the clock was behind by more traffic than the orphans' room holds, which is from 5 s at that rate.
 - **Cause.** The oldest parents have expired at its peers but not by its own clock, so all their descendants are orphans. Somebody has to keep as much traffic as the clock is behind.
@@ -10,6 +10,8 @@
 - **Test.** `chains::a_newcomer_*_from_a_peer_that_has_no_room_to_spare`, at 9.9 s and at 119.9 s behind; `audit/cases/newcomer_among_full_pools.py`.
   There a real node that is 19 s behind is ready within 30 s, where it held nothing after 120 s.
 - **Cost.** The newcomer first waits for as long as its clock is behind, and may have to twice, as when its peers restart meanwhile. In stories it fetched up to 5.4 times what it came to hold.
-  Until it has caught up, and for up to 30 s more, its peers have less room: 1.6% less with the defaults. In the real case, whose clock error is half the `ttl`, the peer turned clients away meanwhile.
-  A stranger can bring that about too.
+  Until it has caught up, and for up to 30 s more, what its peers keep takes up to half of the room that they reserve for peers, and only then their clients' room. With the defaults and a steady load it is 1.6% of the pool, and fits.
+  In the real case, whose clock error is half the `ttl`, the peer turned clients away meanwhile. A stranger can bring that about too.
 - **Failed attempts.** None was built. Keeping the orphans on the newcomer's disk would work with any peer, but takes a second store.
+- **Attacked:** All that was kept came out of the clients' room, so a stranger could make any pool that was within 1.6% of full say `busy`. Now it comes out of the peers' reserve first: `what_is_kept_only_for_peers_takes_no_room_from_clients`.
+  To keep no more than fits there would undo the fix for a short `ttl`, and nothing tells a stranger from a newcomer. The test after that one, and `chains::or_from_one_that_keeps_nothing_that_has_expired`, are expected to fail.

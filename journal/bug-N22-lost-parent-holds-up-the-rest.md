@@ -1,11 +1,15 @@
 # N22: one parent that is lost for good holds up payments that have nothing to do with it
 
-- **State:** open.
+- **State:** fixed, unless the lost parents have over 262,144 descendants. Then all waits as it did.
 - **How it showed:** A node had the only copy of a parent and its child, and one bit of the parent was flipped. It then admitted a payment from a peer, and served it by its ID.
   But a new follower had not been given it after 30 s, a child of it got `busy`, and the node was not ready. With the child damaged instead, the follower got it and its child was accepted.
-- **Cause:** The [check after damage](parents-after-damage.md) stops at the first parent that is missing, until that is back or has expired, which can take two hours.
-  Streams that have crossed the damage go no further than the check, and no child is confirmed before it ends. Only that parent's descendants need to wait.
-- **Fix:** None. It needs the set of those descendants, which can be most of the pool. The runbook's way out is to set the pool aside.
-- **Test:** The case `lost_parent_holds_up_strangers`, which is expected to fail.
-- **Cost:** None.
-- **Failed attempts:** None has been made.
+  Among three real nodes under load, p99 was 139 s, and 79 of 1,538 requests got `busy`.
+- **Cause:** The [check after damage](parents-after-damage.md) stopped at the first parent that was missing, until that was back or had expired, which can take two hours.
+  Streams that had crossed the damage went no further than the check, and no child was confirmed before it ended. Only that parent's descendants need to wait.
+- **Fix:** After 5 s the check [holds those back](../docs/store.md#parents-after-damage) and goes on. They are listed once the parent is back or has expired. A child is confirmed once the check has passed it.
+  Among the three nodes, p99 is now 0.8 s, and no promise that was checked is broken.
+- **Test:** `a_parent_that_nobody_has_holds_up_only_its_descendants`; the store's `so_they_do_when_the_descendants_of_what_is_lost_are_held_back`, which also passed 1,500 seeds, and the last five in its file;
+  the case `lost_parent_holds_up_strangers`. Of those five, `nor_should_others_wait_for_so_many` is expected to fail.
+- **Cost:** Until the parent is back or has expired, the node is still not ready and refuses a whole listing. Its children and streams wait for the compactor's next round, about half a second.
+  Released payments come out of their order of admission. A cursor that has passed over some is longer, 0.1.0 refuses it, and after a restart or more damage it repeats all that came after the first of them.
+- **Failed attempts:** None. To lift the bound, the descendants would have to be kept on the disk.

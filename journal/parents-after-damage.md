@@ -2,7 +2,7 @@
 
 - **The problem.** A transaction that a damaged disk has lost is fetched again from peers, and appended to the log. So the API listed it after its children. Meanwhile a new descendant was `accepted`, with an ancestor that was on no disk of the node.
 - **The choice.** After damage the store reads the log from there on, and looks up every parent. One that lies behind its child is listed ahead of that child. While one is missing,
-  the check waits, and so do the API's streams that have read past the damage, and the OKs for children. After 5 s [only its descendants do](bug-N23-lost-parent-stalls-streams.md). A scrub reads the whole pool in half a `ttl`, so that damage is found even where nobody reads.
+  the check waits, and so do the API's streams that have read past the damage, and the OKs for children. After 5 s [only its descendants do](bug-N22-lost-parent-holds-up-the-rest.md). A scrub reads the whole pool in half a `ttl`, so that damage is found even where nobody reads.
 - **The number.** The check takes 1.6 µs of processor time for each transaction behind the damage, and nothing while there is none. The scrub takes 0.35% of a core at the peak.
 
 ## How we knew

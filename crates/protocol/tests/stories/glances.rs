@@ -69,3 +69,26 @@ fn the_bound_under_siege_holds_while_the_honest_peers_answers_queue_too() {
     let worst = worst_under_siege(300);
     assert!(worst < 78 + 15, "one took {worst} tenths of a second");
 }
+
+/// No stamp is late here. It is the thin uplink that slows the probes, and the pulls behind them.
+#[test]
+#[should_panic(expected = "it has not come")]
+fn the_bound_under_siege_holds_behind_a_thin_uplink() {
+    let (mut network, victim, peers) = node_with_32_peers();
+    network.limit_uplink(victim, 20_000);
+    network.offer(victim, 1500, seconds(15));
+    let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
+    for &peer in &peers {
+        let interceptor = if peer == honest { never_announce } else { withhold_bodies };
+        network.intercept(peer, move |to, message| if to == victim { interceptor(to, message) } else { Some(message) });
+    }
+    let mut payments = Vec::new();
+    for second in 0..30_usize {
+        payments.push(network.transaction());
+        network.accept(honest, &payments[second]);
+        network.load(&peers[..1], 400, milliseconds(500));
+        network.offer(victim, 1500, milliseconds(500));
+        let due = second.checked_sub(9).map(|made_in| &payments[made_in]);
+        assert!(due.is_none_or(|due| network.holds(victim, due)), "after 10 s it has not come, in second {second}");
+    }
+}
