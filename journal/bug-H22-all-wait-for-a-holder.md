@@ -14,3 +14,7 @@
   `audit/cases/all_wait_for_a_holder_that_is_back.py` and the audit's `doubt`. For the pseudonym, `recovery::so_is_one_that_only_dials` and the test after it.
 - **Cost.** The inbound link of a peer that the node also dials now leaves a debt that binds like an outbound one's. One message of 18 bytes for each link, and the file `secret`.
   A listener can tell that a dialler at one IP address has been there before.
+- **Attacked.** A peer that was back with a new key before its dead link had closed ended its own debt without being compared with, and the node denied
+  (`a_debt_is_not_ended_by_its_peer_being_back_with_a_new_key_before_the_old_link_has_closed`). Every link of that peer is now opened again, however it is known.
+  A listener sees the same pseudonym from any IP address, so it could have matched a node behind Tor with the same node dialling directly. The secret now differs for each proxy
+  (`a_node_behind_a_proxy_is_not_the_one_that_dialled_directly`). Clones of one disk, with one path and behind one IP address, still pass for each other.

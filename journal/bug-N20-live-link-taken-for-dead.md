@@ -6,3 +6,4 @@
 - **Fix:** A node that is sent such a message answers with a KeepAlive, if it has sent nothing on that link for 4 s.
 - **Test:** That story, unchanged, and `a_peer_that_sends_only_what_needs_no_answer_still_hears_that_its_link_lives`.
 - **Cost:** At most one message of 2 bytes in 4 s on a link.
+- **Attacked:** Two ends cannot keep each other answering, since each has just spoken. Links to real nodes of 0.1.0 held under load.

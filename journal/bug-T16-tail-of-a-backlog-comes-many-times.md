@@ -6,3 +6,4 @@
 - **Fix:** Each slow answer of that peer begins the wait anew, for four times as long as it queued.
 - **Test:** That story, unchanged, which took 86 s just before the fix. It now takes 69 s, and 68 to 77 s at eight timings, with 8 to 23 twice.
 - **Cost:** Strangers that take turns at owing a slice can keep a slow peer from it for that time after each answer. They could already make it rest for twice as long.
+- **Attacked:** Its story was run again, and nothing more.

@@ -1,6 +1,6 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
-- **State:** fixed.
+- **State:** partly fixed. See the end.
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
 - **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs` and the folder beside it: a node denies, and says that it is ready, only while it has [present proof](../docs/promises.md#what-ready-means) that it is whole. Nothing is latched.
@@ -41,3 +41,13 @@
     With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s. A late stamp in the flood looks like a payment that a fault held up,
     so it puts the last look off until the timeout, which each further absence, or delivery of something open, starts again. Among 20 nodes in a story, with a restart every 6 s, a return took 3 s with right clocks,
     5 to 32 s with 5% of them up to 90 s wrong, and 30 to 32 s with half.
+- **Attacked again:** Real nodes of 0.1.0 and of this version ran together under load, through upgrades, a downgrade, pauses, wipes and a common crash. None of this version denied anything, and all ended with one digest.
+  An inbound peer's Unfed counts for nothing, and no ring keeps the number up. [Two holes](bug-W23-full-node-forgets.md) were in what a full node owes.
+- **Still open:**
+  - A range that a peer gave only a count and a hash of is forgotten once the node has a sample from a later slice. One payment that both sides of a partition took is enough. A wiped node whose link to the only holder
+    lasted 0.4 to 0.7 s then denied 2,000 payments; from 0.8 s on it did not. The node knows that it has not covered that range, so this is not something that no node could know.
+    `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment` is expected to fail.
+    Demanding the same hash of every range was tried. That story then passes, but `a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` fails: among late stamps, an
+    ordinary departure leaves the node unable to deny until expiry. A fix has to tell a subset from another set without the peer, which no fingerprint of a wide range does.
+  - By reading: a sample is one transaction of its slice, so a peer's own can hide behind a shared one. What a peer shows to a whole node that has room is owed only by counts.
+    And a line of `debts.txt` that is damaged, or cannot be read at the start, is logged and then forgotten.

@@ -7,3 +7,4 @@
 - **Test:** `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat`.
 - **Cost:** None. A new folder that has yet to meet a peer has no evidence, and still trusts its clock.
 - **Failed attempts:** The same rule inside the protocol failed a test of the simulator, which counts those verdicts. The driver applies it, as the API does the one for old stamps.
+- **Attacked:** By reading. No hole was found.

@@ -6,3 +6,4 @@
 - **Fix:** It is `partial` if the node had not caught up at either end of the wait.
 - **Test:** `a_page_that_has_waited_says_if_the_node_was_cut_off_meanwhile`.
 - **Cost:** None.
+- **Attacked:** By reading. No hole was found.

@@ -6,3 +6,4 @@
 - **Fix:** If peers say that the wall clock is behind, hiding goes by the earlier of their time and the reckoning. Deleting still goes by the wall clock.
 - **Test:** `a_clock_that_peers_know_to_have_been_set_back_revives_nothing`.
 - **Cost:** None. Until a peer has told it the time, as just after a start, a node still takes the earlier clock, since its reckoning may be what is wrong.
+- **Attacked:** By reading. Peers can move hiding only as far as the node's own reckoning, and deleting not at all. No hole was found.

@@ -2,6 +2,7 @@
 
 use sha2::{Digest, Sha256};
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use tracing::warn;
@@ -9,7 +10,10 @@ use tracing::warn;
 use crate::small_file;
 
 /// Makes the file if there is none. Without it the node is only not known again, so no trouble with it stops the node.
-pub(crate) fn load(data_dir: &Path) -> Option<[u8; 32]> {
+///
+/// It differs for each `proxy` and for none. Or a listener would learn the address of a node that hides behind one, if
+/// that had ever dialled it directly.
+pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32]> {
     let path = data_dir.join("secret");
     let read = || {
         let text = match small_file::read(&path)? {
@@ -24,7 +28,8 @@ pub(crate) fn load(data_dir: &Path) -> Option<[u8; 32]> {
         io::Result::Ok(Sha256::new().chain_update(text).chain_update(path.canonicalize()?.as_os_str().as_bytes()))
     };
     let hasher = read().inspect_err(|error| warn!(path = %path.display(), "cannot keep the node's secret: {error}"));
-    hasher.ok().map(|hasher| hasher.finalize().into())
+    let route = proxy.map_or_else(String::new, |proxy| format!(" through {proxy}"));
+    hasher.ok().map(|hasher| hasher.chain_update(route).finalize().into())
 }
 
 #[cfg(test)]
@@ -34,9 +39,17 @@ mod tests {
     #[test]
     fn a_folder_keeps_its_secret_and_a_copy_has_another() {
         let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let secret = load(folder.path()).unwrap();
+        let secret = load(folder.path(), None).unwrap();
         std::fs::copy(folder.path().join("secret"), copy.path().join("secret")).unwrap();
-        assert_eq!(load(folder.path()), Some(secret));
-        assert_ne!(load(copy.path()).unwrap(), secret);
+        assert_eq!(load(folder.path(), None), Some(secret));
+        assert_ne!(load(copy.path(), None).unwrap(), secret);
+    }
+
+    #[test]
+    fn a_node_behind_a_proxy_is_not_the_one_that_dialled_directly() {
+        let (folder, proxy) = (tempfile::tempdir().unwrap(), "127.0.0.1:9050".parse().ok());
+        let secret = load(folder.path(), proxy).unwrap();
+        assert_ne!(load(folder.path(), None).unwrap(), secret);
+        assert_eq!(load(folder.path(), proxy), Some(secret));
     }
 }

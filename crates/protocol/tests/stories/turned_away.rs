@@ -1,7 +1,9 @@
 //! What a peer shows to a node that has no room is owed like anything else that is shown.
 
 use tidewire_protocol::{Config, Room};
+use tidewire_transaction::Transaction;
 
+use crate::interceptors::is_delivery;
 use crate::network::Network;
 use crate::*;
 
@@ -50,5 +52,116 @@ fn a_node_that_was_full_does_not_deny_what_an_outbound_peer_showed_it_before_lea
 fn nor_what_an_inbound_one_did_if_it_has_no_others() {
     for (full_for_s, leave) in [20, 45, 100].into_iter().flat_map(|time| LEAVINGS.map(|leave| (time, leave))) {
         lose_the_holder(&[&[BOB], &[], &[BOB]], full_for_s, leave);
+    }
+}
+
+/// Bob is full, and the only way between Alice and Carol, who takes more payments in each moment in which Alice takes any.
+fn full_between_two_holders(network: &mut Network, full_for_s: u64) -> Vec<Transaction> {
+    network.pool(BOB).room = Room::Full;
+    let mut hers = Vec::new();
+    network.load(&[CAROL], 400, seconds(1));
+    for _ in 0..60 {
+        hers.extend(network.load(&[ALICE], 20, milliseconds(50)));
+        network.load(&[CAROL], 400, milliseconds(50));
+    }
+    network.load(&[CAROL], 400, seconds(1));
+    network.run_for(seconds(full_for_s));
+    hers
+}
+
+/// Bob dials all the others, who dial nobody.
+fn star(others: &[usize]) -> Network {
+    let seeds: Vec<_> = (0..=others.len()).map(|node| if node == BOB { others } else { &[] }).collect();
+    let mut network = Network::new(&seeds, |_, config: &mut Config| config.discovers = false);
+    network.run_for(seconds(5));
+    network
+}
+
+#[track_caller]
+fn assert_owed_until_she_is_back(network: &mut Network, hers: &[Transaction]) {
+    network.pool(BOB).room = Room::Plenty;
+    for step in 0..600 {
+        network.run_for(milliseconds(100));
+        assert!(!network.denies_any(BOB, hers), "he denies after {step} tenths of a second");
+    }
+    network.heal();
+    network.tenths_until_whole(&[ALICE, BOB, CAROL]);
+    network.assert_everywhere(hers);
+}
+
+#[test]
+fn what_was_shown_to_a_full_node_is_not_made_up_for_by_as_many_others() {
+    for (full_for_s, leave) in [8, 45, 100].into_iter().flat_map(|time| LEAVINGS.map(|leave| (time, leave))) {
+        let mut network = star(&[ALICE, CAROL]);
+        let hers = full_between_two_holders(&mut network, full_for_s);
+        leave(&mut network);
+        assert_owed_until_she_is_back(&mut network, &hers);
+    }
+}
+
+#[test]
+fn nor_if_the_node_has_been_full_since_an_absence() {
+    for full_for_s in [8, 45, 100] {
+        let mut network = star(&[ALICE, CAROL]);
+        network.cut_off([BOB]);
+        let shared = network.transaction();
+        [ALICE, CAROL].into_iter().for_each(|node| network.accept(node, &shared));
+        network.run_for(seconds(15));
+        network.pool(BOB).room = Room::Full;
+        network.heal();
+        network.run_for(seconds(20));
+        let hers = full_between_two_holders(&mut network, full_for_s);
+        network.cut_off([ALICE]);
+        assert_owed_until_she_is_back(&mut network, &hers);
+    }
+}
+
+#[test]
+fn it_is_owed_while_her_dead_link_lasts_though_most_peers_have_been_covered() {
+    let mut network = star(&[ALICE, CAROL, 3, 4]);
+    let hers = full_between_two_holders(&mut network, 8);
+    network.cut_off([ALICE]);
+    assert_owed_until_she_is_back(&mut network, &hers);
+}
+
+#[test]
+fn a_peer_that_showed_a_full_node_only_what_the_others_have_may_leave_for_good() {
+    for leaves_after in [0, 1, 5].map(seconds) {
+        let mut network = Network::mesh(4, |_, _| {});
+        let late = |it: &mut Network| it.stamped(it.now_ms() - it.now_ms() % 3 * 9000, &[]);
+        network.pool(BOB).room = Room::Full;
+        network.load_with(&[ALICE, CAROL], 200, seconds(20), late);
+        network.pool(BOB).room = Room::Plenty;
+        network.load_with(&[ALICE], 200, leaves_after, late);
+        network.cut_off([CAROL]);
+        network.load_with(&[ALICE], 200, seconds(15), late);
+        network.tenths_until_whole(&[BOB]);
+    }
+}
+
+#[test]
+fn one_of_several_peers_that_stays_and_delivers_nothing_is_waited_for_only_for_a_while() {
+    let mut network = star(&[ALICE, CAROL, 3, 4]);
+    network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+    full_between_two_holders(&mut network, 8);
+    network.pool(BOB).room = Room::Plenty;
+    network.run_for(seconds(35));
+    assert!(network.is_whole(BOB));
+}
+
+#[test]
+fn a_debt_is_not_ended_by_its_peer_being_back_with_a_new_key_before_the_old_link_has_closed() {
+    let mut network = Network::new(&[&[BOB], &[], &[BOB], &[BOB], &[BOB]], |_, config| config.discovers = false);
+    network.run_for(seconds(5));
+    let hers = full_between_two_holders(&mut network, 20);
+    network.pool(BOB).room = Room::Plenty;
+    network.cut_off([ALICE]);
+    network.restart_with_new_key(ALICE);
+    network.run_for(seconds(3));
+    network.heal();
+    network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+    for step in 0..600 {
+        network.run_for(milliseconds(100));
+        assert!(!network.denies_any(BOB, &hers), "he denies after {step} tenths of a second");
     }
 }
