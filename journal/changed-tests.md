@@ -444,3 +444,9 @@ This is its author's account, and awaits a check by someone else.
 | `a_listener_whose_line_turns_thin_says_busy_in_time` is now `so_does_a_listener_that_is_linked_both_ways` | The same inputs and limits, and still expected to fail |
 | The stories of slow peers in `thin_uplinks.rs` count only `busy` for the uplink | They are new, and are named for that |
 | The body of `and_it_keeps_up_with_the_traffic_of_others_meanwhile` has moved into a function | Unchanged, and run with 15 more timings |
+## Correctness: what a node owes, and its strays
+
+| Change | As strict? |
+|---|---|
+| `after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed` empties the list of strays, and restarts once more | Yes. The payments and the 30 s are the same, and the list would have passed it without a skim. It fails with skims switched off |
+| The expected failures of W1, N5 and H22 are plain tests | Yes, but W1 was not wholly fixed, and has an expected failure again |

@@ -94,7 +94,7 @@ struct LinkFlags {
     /// The most links to accept
     #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = RelayConfig::default().max_inbound)]
     max_inbound: usize,
-    /// The most to send to all peers together in a second, written like 12MB. Live relay comes before history. Comparisons can exceed a very low limit [default: no limit]
+    /// The most to send to all peers together in a second, written like 12MB. Live relay comes before history [default: no limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_upload)]
     max_upload: Option<NonZeroU64>,
     /// Dial peers through this SOCKS5 proxy, such as Tor's
