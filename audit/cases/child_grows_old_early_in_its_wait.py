@@ -1,0 +1,20 @@
+"""T18: A node that is cut off says `busy` to a new child that came in time, if its stamp grows too old in the first 3 s of its wait.
+
+The parent is with a peer that is frozen for 1.5 s. With --control the clock may be wrong by more than that.
+"""
+
+import signal
+import sys
+import threading
+
+from harness import CONTROL, Node, make
+
+flags = ["--max-clock-error", "20s" if CONTROL else "1s", "--no-discovery"]
+peer = Node("peer", *flags, listens=True).start()
+parent = peer.pay(make())
+peer.process.send_signal(signal.SIGSTOP)
+node = Node("cut off", *flags).start(peer)
+threading.Timer(1.5, peer.process.send_signal, [signal.SIGCONT]).start()
+answer = node.json("/v1/transactions", make([parent]))
+print(answer)
+sys.exit(0 if answer.get("code") in ("accepted", "missing_parents") else 1)
