@@ -44,11 +44,12 @@ impl Checker {
         let now = listing.start.max(listing.end.saturating_sub(Duration::from_millis(CLOCK_SLACK_MS)));
         let record = &mut *self.nodes[node].lock();
         // What has expired need not be listed again, and keeps the standing that it had.
-        record.held = record.held.ones().filter(|&serial| self.has_expired(&self.entries[serial].id, now)).collect();
+        record.held =
+            record.held.ones().filter(|&serial| self.has_expired_at(node, &self.entries[serial].id, now)).collect();
         record.lapsed = record.held.clone();
         record.orphans.intersect_with(&record.held);
         for id in ids {
-            if self.has_expired(&id, now) {
+            if self.has_expired_at(node, &id, now) {
                 self.serial(&id).into_iter().for_each(|serial| _ = super::take(&mut record.lapsed, serial));
             } else {
                 self.hold(now, node, record, &id);
@@ -59,7 +60,7 @@ impl Checker {
         }
         for &(serial, at) in &record.promised {
             let id = self.entries[serial].id;
-            if at < listing.start && !record.held.contains(serial) && !self.has_expired(&id, now) {
+            if at < listing.start && !record.held.contains(serial) && !self.has_expired_at(node, &id, now) {
                 self.breach(Rule::Durable, now, node, format!("lost {id}, which it had accepted at {at:.1?}"));
             }
         }
@@ -87,7 +88,7 @@ impl Checker {
         let record = &mut *self.nodes[node].lock();
         record.comebacks += 1;
         let lacking = due.difference(&record.held).chain(gained).map(|serial| &self.entries[serial]);
-        let mut lacking = lacking.filter(|entry| !self.has_expired(&entry.id, now));
+        let mut lacking = lacking.filter(|entry| !self.has_expired_at(node, &entry.id, now));
         if let Some(&Acceptance { at, node: origin }) = lacking.next().and_then(|first| first.accepted.get()) {
             let (kind, missed, release) = (fault.kind.name(), 1 + lacking.count(), self.last_fault_end(origin, now));
             let what = format!(
@@ -148,7 +149,7 @@ impl Checker {
         record.jumps += 1;
         for &(serial, at) in record.promised.iter().filter(|&&(serial, at)| at < now && !listed.contains(serial)) {
             let id = self.entries[serial].id;
-            if id.sample_number().is_multiple_of(sample) && !self.has_expired(&id, now) {
+            if id.sample_number().is_multiple_of(sample) && !self.has_expired_at(node, &id, now) {
                 self.breach(Rule::Expiry, now, node, format!("dropped {id}, which it had accepted at {at:.1?}"));
             }
         }

@@ -167,3 +167,14 @@ fn memory_that_keeps_growing_is_not_flat() {
     let flat: Vec<_> = report.verdicts.iter().filter(|it| it.promise == "flat").map(|it| it.kept).collect();
     assert_eq!(flat, [false, true]);
 }
+
+#[test]
+fn a_clock_that_was_set_ahead_excuses_only_its_own_node_and_only_by_as_much() {
+    for (node, error_ms, is_lost) in [(0, 9000, false), (0, 3000, true), (0, -9000, true), (1, 9000, true)] {
+        let run = Run::new("load.families = 0\nnode.ttl = '100s'\nnode.max_clock_error = '5s'");
+        run.relay_soundly();
+        run.checker.clock_set(node, error_ms);
+        run.checker.listed(97 * SECOND, 0, 1, run.ids().skip(1));
+        assert_eq!(run.broken().contains(&"durable".into()), is_lost, "{error_ms} ms at node {node}");
+    }
+}
