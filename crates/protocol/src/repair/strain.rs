@@ -9,8 +9,8 @@
 //! 2. **Afterwards it *spares* the peers that say that they are still catching up,** for as long as those answers queue.
 //!    The slowest would otherwise be searched by all that have finished. With no queues, they may be waiting for just that.
 //!
-//! Strangers can feed a node a backlog, but cannot make those answers queue, short of overloading it. And both rules end
-//! after [`YIELD_MAX`], until the node has gone a while without strain.
+//! The signs can be faked: any stranger can feed a node a backlog, and honest lines may queue. So both rules end
+//! [`YIELD_MAX`] after the first sign, and do not apply again until there has been none for [`CALM_MIN`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,10 +24,11 @@ const BACKLOG_FROM: f64 = 100.0;
 const BACKLOG_FROM_SHARE: f64 = 0.25;
 /// One slow peer is its own affair.
 const QUEUEING_MIN: usize = 2;
-/// For how long after the last sign each rule holds. The second lasts as long as a heal may take.
+/// For how long after the last sign a rule holds.
 const STRAINED_FOR: Duration = Duration::from_secs(3);
-const SPARING_FOR: Duration = Duration::from_secs(30);
-const YIELD_MAX: Duration = Duration::from_secs(60);
+/// A heal may take 30 s, and what only a sweep can find needs the rest.
+const YIELD_MAX: Duration = Duration::from_secs(20);
+const CALM_MIN: Duration = Duration::from_secs(30);
 /// Nodes that are catching up wait for each other to be covered, so a peer that is spared is still compared with this often.
 const SPARED_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -50,7 +51,7 @@ impl Strain {
 
     /// `flooded` is the transactions a second that come in other ways than by pulls.
     pub fn tick(&mut self, now: Instant, links: &Links, flooded: f64) {
-        if self.signs.take_if(|(_, last)| now - *last >= SPARING_FOR).is_some() {
+        if self.signs.take_if(|(_, last)| now - *last >= CALM_MIN).is_some() {
             self.compared_at.clear();
         }
         let queueing = links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
@@ -117,7 +118,7 @@ mod tests {
     }
 
     #[test]
-    fn a_strain_that_never_ends_is_yielded_to_for_a_minute() {
-        assert_eq!(strained_seconds(2), 60);
+    fn a_strain_that_never_ends_is_yielded_to_for_twenty_seconds() {
+        assert_eq!(strained_seconds(2), 20);
     }
 }

@@ -11,16 +11,16 @@ use crate::network::Network;
 use crate::{ALICE, BOB, milliseconds, seconds};
 
 /// A stranger that has dialled one listener, and answers its pulls with transactions of its own.
-struct Feeder {
+pub struct Feeder {
     node: usize,
     listener: usize,
     pulls: Kept,
-    stock: Vec<Transaction>,
+    pub stock: Vec<Transaction>,
     is_wanted: bool,
 }
 
 impl Feeder {
-    fn new(network: &mut Network, listener: usize) -> Self {
+    pub fn new(network: &mut Network, listener: usize) -> Self {
         let node = network.join(Config { discovers: false, upstream: 0, ..Config::default() }, &[listener]);
         network.run_for(seconds(5));
         network.make_puppet(node);
@@ -28,7 +28,7 @@ impl Feeder {
         Self { node, listener, pulls, stock: Vec::new(), is_wanted: false }
     }
 
-    fn act(&mut self, network: &mut Network) {
+    pub fn act(&mut self, network: &mut Network) {
         if !self.stock.is_empty() && !std::mem::replace(&mut self.is_wanted, true) {
             let whole = Fingerprint { count: 30_000, hash: 1 };
             let slice = Slice::containing(network.now_ms() - 7_000_000);
