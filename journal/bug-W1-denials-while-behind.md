@@ -41,6 +41,8 @@
     With a fault every 2.5 s among 50 nodes, and wrong clocks at clients and nodes, a return took up to 82 s. A late stamp in the flood looks like a payment that a fault held up,
     so it puts the last look off until the timeout, which each further absence, or delivery of something open, starts again. Among 20 nodes in a story, with a restart every 6 s, a return took 3 s with right clocks,
     5 to 32 s with 5% of them up to 90 s wrong, and 30 to 32 s with half.
+    In `churn.toml` on 16 simulated nodes whose clocks are up to 14 s wrong, seed 2, the faults began before any node was whole, and then no node was vouched for in all its five minutes.
+    A debt of a peer that was no longer linked then kept one node unready for the last 46 s of the run. With clocks that jump every 20 s, five were. No answer was wrong in ten such runs.
 - **Attacked again:** Real nodes of 0.1.0 and of this version ran together under load, through upgrades, a downgrade, pauses, wipes and a common crash. None of this version denied anything, and all ended with one digest.
   An inbound peer's Unfed counts for nothing, and no ring keeps the number up. [Two holes](bug-W23-full-node-forgets.md) were in what a full node owes.
 - **Still open:**

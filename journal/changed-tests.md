@@ -450,3 +450,12 @@ This is its author's account, and awaits a check by someone else.
 |---|---|
 | `after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed` empties the list of strays, and restarts once more | Yes. The payments and the 30 s are the same, and the list would have passed it without a skim. It fails with skims switched off |
 | The expected failures of W1, N5 and H22 are plain tests | Yes, but W1 was not wholly fixed, and has an expected failure again |
+
+## Correctness: heals and the simulator's judge
+
+| Change | Verdict |
+|---|---|
+| `growth.rs` shares a helper between two scenarios | As strict: the same scenario, sizes, seed, limit and expected message |
+| `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | Stricter. Not yet checked by anyone but its author, like the two below |
+| The liars of `hostile_network` also send `Unfed` and `Pseudonym` | The same seeds and assertions, but the seeds now draw other runs |
+| The judge is told of the errors that `--node-clock-error` gives | It excuses only the node whose clock it is, and only what exceeds 1.5 s, so the search's runs that outlast a `ttl` are judged as before |
