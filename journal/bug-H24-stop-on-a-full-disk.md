@@ -6,3 +6,4 @@
 - **Fix:** It is a warning, since none of it had been confirmed. A failed sync still gives status 1.
 - **Test:** `a_full_disk_does_not_make_a_stop_fail`.
 - **Cost:** None.
+- **Attacked:** only by reading, which found no hole.

@@ -21,3 +21,4 @@
   properties in `envelope.rs`.
 - **Cost of that:** a payment that is dated over two minutes ahead may be wrapped again by a bridge whose node got it over a minute
   late, as after a partition or on a new node. A child of it that crosses later may then become two transactions as well.
+- **Attacked a third time:** only by reading `lasts`, which found no hole.

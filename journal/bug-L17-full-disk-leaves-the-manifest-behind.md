@@ -7,3 +7,4 @@
 - **Fix:** The writer makes up for both before it makes the run's first file.
 - **Test:** `a_segment_that_a_full_disk_kept_out_of_the_manifest_is_entered_once_there_is_room` and the next, in the store's `room.rs`. Those two faults are not among the seeded ones in the repository.
 - **Cost:** One more listing of the folder at a start.
+- **Left:** A kill during a segment's deletion, and then a start on such a disk, can have a later start report that dead segment as missing (seed 218624473 with those faults). Nothing is lost.

@@ -13,3 +13,4 @@
   `nor_do_they_by_saying_that_it_is_later` is expected to fail. Its other history is `one_netgroup_that_shares_a_wrong_clock_does_not_keep_the_others_from_refuting_it`.
 - **Cost:** Such a node, if it really is ahead, accepts payments whose children no other node takes until their stamp has come.
 - **Failed attempts:** Never being `busy` while most outbound links agree passes the expected failure, and fails its other history.
+- **Attacked:** only by reading, which found no hole.

@@ -8,3 +8,4 @@
 - **Cost:** None. A new folder that has yet to meet a peer has no evidence, and still trusts its clock.
 - **Failed attempts:** The same rule inside the protocol failed a test of the simulator, which counts those verdicts. The driver applies it, as the API does the one for old stamps.
 - **Attacked:** By reading. No hole was found.
+- **Also, by reading:** A node with a new folder, no peer yet and a clock that is behind still says `clock` to a stamp that looks too new. The contract asks for that: with no evidence it trusts its clock, and only a stamp that is too old gets `busy`.

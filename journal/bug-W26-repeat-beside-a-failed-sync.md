@@ -6,3 +6,4 @@
 - **Fix:** It applies only to those that needed it. A repeat is read back, as ever.
 - **Test:** `so_are_those_of_the_batch_that_first_meets_the_trouble`.
 - **Cost:** None.
+- **Attacked:** only by reading, which found no hole.
