@@ -1,6 +1,7 @@
 //! A node says `busy` when it cannot deliver in time, and only then.
 
 use rayon::prelude::*;
+use std::ops::RangeInclusive;
 use tidewire_scenario::{Outcome, Plan, Scenario};
 use tidewire_sim::Machines;
 use tidewire_sim::search::Case;
@@ -56,23 +57,36 @@ fn a_hiccup_on_long_paths_is_no_reason_to_be_busy() {
     }
 }
 
+/// A known issue: `journal/bug-T25-a-burst-on-cold-links.md`.
 #[test]
-fn clients_that_keep_trying_do_not_make_an_overload_late() {
-    for seed in 1..=2 {
-        let scenario = Scenario::parse(include_str!("../../../scenarios/overload-patient-clients.toml"), &[]).unwrap();
-        let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
-        assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "delivery"), "delivery was late\n{report}");
+#[should_panic(expected = "busy without cause")]
+fn a_burst_on_cold_links_does_not_pass_for_an_overload() {
+    for seed in [18223, 19429, 3350] {
+        let report = Case::draw(seed).run();
+        assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "busy"), "busy without cause\n{report}");
     }
 }
 
-/// A known issue: `journal/bug-T12-overload-cpu-is-later.md`.
+/// An overload is slow to simulate. So unless `ALL_SEEDS` is set, only those are run that have failed before.
+fn seeds(all: RangeInclusive<u64>, hard: [u64; 2]) -> Vec<u64> {
+    if std::env::var_os("ALL_SEEDS").is_some() { all.collect() } else { hard.into() }
+}
+
 #[test]
-#[should_panic(expected = "BROKEN")]
+fn clients_that_keep_trying_do_not_make_an_overload_late() {
+    seeds(1..=12, [6, 9]).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::parse(include_str!("../../../scenarios/overload-patient-clients.toml"), &[]).unwrap();
+        let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
+        assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "delivery"), "delivery was late\n{report}");
+    });
+}
+
+#[test]
 fn a_surge_beyond_the_processors_keeps_its_limits() {
-    let shrunk = ["network.nodes=30", "node.outbound=8"].map(|change| change.parse().unwrap());
-    for seed in 1..=16 {
+    seeds(1..=16, [1, 2]).into_par_iter().for_each(|seed| {
+        let shrunk = ["network.nodes=30", "node.outbound=8"].map(|change| change.parse().unwrap());
         let scenario = Scenario::parse(include_str!("../../../scenarios/overload-cpu.toml"), &shrunk).unwrap();
         let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
         assert_eq!(report.outcome, Outcome::Pass, "{report}");
-    }
+    });
 }

@@ -1,7 +1,7 @@
 //! What clients may submit whatever strangers say: a token bucket for a little more than their usual rate.
 //!
 //! It grows for as long as the node is held on hearsay, so liars can slow a rise in the load, and cannot stop it.
-//! It shrinks only while the node is shut, since the network may no longer carry even the usual rate.
+//! It shrinks only while the node is shut, since the network may no longer carry even the usual rate. No hearsay keeps it there.
 
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use crate::Instant;
 
 /// It doubles in so long while the node is held, and returns as fast afterwards.
 const DOUBLES_IN: Duration = Duration::from_secs(20);
-/// It halves in so long while the node is shut.
+/// It halves in so long while the node is shut, and then doubles in so long until it is the usual rate again.
 const HALVES_IN: Duration = Duration::from_secs(7);
+const RESTORED_DOUBLES_IN: Duration = Duration::from_secs(2);
 const DOUBLINGS_MIN: f64 = -2.0;
 const DOUBLINGS_MAX: f64 = 16.0;
 /// The bucket holds a second of its rate and so many more, since few submissions come unevenly.
@@ -32,9 +33,10 @@ impl Reserve {
         let step = elapsed.div_duration_f64(DOUBLES_IN);
         self.doublings = match response {
             Response::Shut => (self.doublings - elapsed.div_duration_f64(HALVES_IN)).max(DOUBLINGS_MIN),
+            _ if self.doublings < 0.0 => (self.doublings + elapsed.div_duration_f64(RESTORED_DOUBLES_IN)).min(0.0),
             Response::Hold if was_shut => self.doublings,
             Response::Hold => (self.doublings + step).min(DOUBLINGS_MAX),
-            Response::Open => self.doublings - self.doublings.clamp(-step, step),
+            Response::Open => (self.doublings - step).max(0.0),
         };
         let rate = usual * self.doublings.exp2();
         self.tokens = match response {

@@ -142,13 +142,38 @@ fn one_dialler_that_is_behind_raises_the_alarm_only_for_a_while_after_an_overloa
 }
 
 #[test]
-fn a_full_uplink_is_a_vote_and_shuts_the_node_only_if_its_peers_vote_too() {
+fn a_full_uplink_is_a_vote_and_shuts_the_node_only_if_its_peers_vote_too_and_one_is_behind() {
     let mut node = Hearsay::new();
     node.load.is_uplink_full = true;
     assert_eq!(node.refused(15, 1000, Symptom::None), 0);
     assert_eq!(node.admission.backpressure, Backpressure { is_behind: false, sees_overload: true });
     node.sound(true);
+    assert_eq!(node.refused(30, 1000, Symptom::Mild), 0);
+    node.bench.peer(LinkId(1)).backpressure.is_behind = true;
     assert_eq!(node.refused(1, 1000, Symptom::None), 1000);
+}
+
+#[test]
+fn hearsay_after_a_real_overload_does_not_keep_clients_below_their_usual_rate() {
+    let mut node = after_an_overload(15);
+    node.refused(1, 1000, Symptom::None);
+    node.sound(true);
+    node.refused(8, 1000, Symptom::Pulling);
+    assert_eq!(node.refused(30, 1000, Symptom::Pulling), 0);
+}
+
+#[test]
+fn an_alarm_soon_after_an_overload_is_heeded_however_light_the_flood() {
+    let mut node = Hearsay::new();
+    node.refused(15, 100, Symptom::None);
+    node.refused(3, 300, Symptom::None);
+    node.sound(true);
+    node.refused(1, 300, Symptom::Severe);
+    node.sound(false);
+    node.refused(8, 300, Symptom::None);
+    node.sound(true);
+    let accepted = 3000 - node.refused(10, 300, Symptom::Pulling);
+    assert!((1000..1500).contains(&accepted), "{accepted}");
 }
 
 #[test]

@@ -26,6 +26,8 @@ const CAUTIOUSLY_DOUBLES_IN: Duration = Duration::from_secs(20);
 /// While the flood is below this part of what it was in the alarm, it doubles in so long.
 const ROOM_BELOW: f64 = 0.7;
 const WITH_ROOM_DOUBLES_IN: Duration = Duration::from_secs(3);
+/// For so long after an alarm the flood is low only because the throttles were shut.
+const ROOM_SHOWS_AFTER: Duration = Duration::from_secs(5);
 /// After so long without an alarm the network may carry far more than it did, and the share doubles in so long.
 const CAUTIOUS_FOR: Duration = Duration::from_secs(30);
 const LATER_DOUBLES_IN: Duration = Duration::from_secs(4);
@@ -146,7 +148,7 @@ impl Throttle {
         }
         let doubles_in = match now - overload.until {
             _ if self.share < safe_share => DOUBLES_IN,
-            _ if self.flooded < ROOM_BELOW * overload.carried => WITH_ROOM_DOUBLES_IN,
+            calm if calm >= ROOM_SHOWS_AFTER && self.flooded < ROOM_BELOW * overload.carried => WITH_ROOM_DOUBLES_IN,
             calm if calm < CAUTIOUS_FOR => CAUTIOUSLY_DOUBLES_IN,
             _ => LATER_DOUBLES_IN,
         };

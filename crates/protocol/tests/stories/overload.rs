@@ -1,11 +1,11 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Backpressure, Parts};
+use tidewire_protocol::wire::{Backpressure, Outcome, Parts, Pull};
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
 use tidewire_transaction::Transaction;
 
-use crate::interceptors::never_announce;
+use crate::interceptors::{never_announce, pull_everything};
 use crate::network::Network;
 use crate::*;
 
@@ -183,4 +183,31 @@ fn a_burst_at_a_node_that_only_dials_leaves_by_the_first_hop() {
     let pulled: u64 = LISTENERS.into_iter().map(|node| network.events(node, Event::Repaired)).sum();
     // They all share one slice, so a few collide.
     assert!(network.status(follower).unbroadcast == 0 && pulled < 100, "{pulled} were pulled");
+}
+
+#[test]
+fn a_listener_whose_links_are_backed_up_sends_pulls_elsewhere_but_not_in_an_overload() {
+    let refusals = |sees_overload| {
+        let mut network = Network::new(&[&[1, 2, 3], &[], &[], &[]], |_, config| config.discovers = false);
+        let pullers = [(); 6].map(|()| network.join(Config { discovers: false, ..Config::default() }, &[ALICE]));
+        network.run_for(seconds(5));
+        network.load_with(&[BOB], 500, seconds(10), payment);
+        network.run_for(seconds(2));
+        pullers.into_iter().for_each(|puller| network.make_puppet(puller));
+        network.limit_uplink(ALICE, 50_000);
+        let word = Message::Backpressure(Backpressure { is_behind: false, sees_overload });
+        (1..4).for_each(|peer| network.forge(peer, ALICE, word.clone()));
+        let is_refusal = |it: &Message| matches!(it, Message::PullEnd(ends) if ends.contains(&Outcome::Refused));
+        let refusals = network.overhear(ALICE, move |_, message| is_refusal(message));
+        let Message::Pull(pull) = pull_everything(network.now_ms() - 3000, 200) else { unreachable!() };
+        let pull = Message::Pull(Pull { insists: false, ..pull });
+        for _ in 0..2 {
+            pullers.into_iter().for_each(|puller| network.forge(puller, ALICE, pull.clone()));
+            network.run_for(seconds(2));
+        }
+        network.run_for(seconds(25));
+        refusals.take().len()
+    };
+    assert!(refusals(false) > 0);
+    assert_eq!(refusals(true), 0);
 }

@@ -96,3 +96,28 @@ fn it_opens_sooner_while_the_flood_is_far_below_what_was_carried() {
     });
     assert!(full < 10 && slack == 20, "{full} and {slack}");
 }
+
+#[test]
+fn a_flood_that_is_low_just_after_an_alarm_is_no_sign_of_room() {
+    let [full, slack] = [2000.0, 1000.0].map(|flooded| {
+        let (mut bench, mut throttle) = (Bench::new(0), Throttle::new());
+        run(&mut bench, &mut throttle, false, 10, 10);
+        run(&mut bench, &mut throttle, false, 2, 100);
+        throttle.flooded = 2000.0;
+        run(&mut bench, &mut throttle, true, 4, 100);
+        throttle.flooded = flooded;
+        run(&mut bench, &mut throttle, false, 4, 100)
+    });
+    assert_eq!(slack, full);
+}
+
+#[test]
+fn what_a_full_uplink_turns_away_does_not_become_usual() {
+    let (mut bench, mut throttle) = (Bench::new(0), Throttle::new());
+    for _ in 0..15 * 20 {
+        bench.pass(ms(50));
+        (0..50).for_each(|number| throttle.submitted(bench.now(), number < 5));
+        throttle.update(&mut bench.context, false);
+    }
+    assert!((100.0..150.0).contains(&throttle.usual()), "{}", throttle.usual());
+}

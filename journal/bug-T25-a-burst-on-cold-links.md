@@ -1,0 +1,11 @@
+# T25: a burst on cold links passes for an overload
+
+- **State.** Open.
+- **How it showed.** Seeds 19429, 18223 and 3350 of the search, with 3 to 8 nodes whose lines and processors had room, had 54%, 12% and 0.4% of `busy`.
+- **Cause.** After restarts or a cut, clients that have been waiting offer several times the usual load to links whose windows are small. Announcements wait for over 1.5 s, though no answer is queued.
+  Or a peer that was silent answers again, and all of the silence counts as lag at once. With two or three outbound peers, that is enough for an alarm.
+  A node that has just started knows no usual rate, so it reopens cautiously, and retries keep it `busy` for 15 s and more.
+- **Test.** `a_burst_on_cold_links_does_not_pass_for_an_overload` is expected to fail.
+- **Failed attempts.** Extending [T17's rule](bug-T17-long-paths-pass-for-overload.md) to short paths whose answers are prompt took seed 19429 to 39%, along with other changes. Counting the wait only from when the window last grew left it at 55%. Neither helped the other two.
+- **Other seeds.** 2001571 (8%) and 2783 (2%) are [the uplink's](bug-T3-busy-with-an-idle-uplink.md). In 2001353 (38%), 2001845 (34%) and 2001002 (2%) no throttle shut and no uplink was full.
+  There, wipes had lost the parents of many submissions. Those three have not been traced further.
