@@ -6,3 +6,4 @@
 - **Fix.** On a path of over 250 ms there is no lag while deliveries still grow by a fifth in three round trips (`measure/growth.rs`). Nor is a wait for the first answer one.
 - **Test.** `distant_peers_do_not_make_a_small_network_busy`.
 - **Cost.** On such paths a real overload shows three round trips later.
+- **Attacked:** with seventeen seeds of the search that had been `busy` without cause. Nine pass. The same can still happen on shorter paths, which is [T25](bug-T25-a-burst-on-cold-links.md).

@@ -16,8 +16,14 @@
   5. It counts what was let in.
 - **Measured.** The eight real nodes took 6.4, 11.2 and 4.7 s at p99 on three seeds, and the scenario 9.3 to 9.8 s on four, with constants near the final ones.
   Thirty real nodes on four cores, offered 20,000 tx/s by clients that try for a minute, delivered all and kept their links, but took 19.6 s. That run has not been traced.
-- **Test.** `clients_that_keep_trying_do_not_make_an_overload_late`, and one for each rule of admission in `admission/tests.rs` and `admission/throttle/tests.rs`. The fourth and fifth have none of their own.
-- **Cost.** The starved nodes accepted 200,000 to 275,000 in 35 s, and 280,000 to 330,000 before. After a real overload strangers can hold a node below its usual rate [for a while](../docs/threat-model.md#what-is-not-defended).
+- **Test.** `clients_that_keep_trying_do_not_make_an_overload_late`, on twelve seeds [if asked](../docs/simulator.md), and one for each rule of admission in `admission/tests.rs` and `admission/throttle/tests.rs`.
+  The fourth has `a_listener_whose_links_are_backed_up_sends_pulls_elsewhere_but_not_in_an_overload`. Each was seen to fail with its rule undone.
+- **Cost.** The starved nodes accepted 200,000 to 275,000 in 35 s, and 280,000 to 330,000 before. For 30 s after a real overload strangers can [hold a node to its usual rate](../docs/threat-model.md#what-is-not-defended) under any flood.
   If the network recovers under an unchanged load, reopening is slow for 30 s.
 - **Failed attempts.** A safe rate alone helped only in the simulator. Slowing down at a part of the flood's peak, or shrinking the share while the node lags: shares drifted apart, and `busy` outlasted surges by over 10 s.
   Letting half of the votes raise a second alarm missed the throughput of `overload-fivefold-start.toml`.
+- **Attacked:** of the scenario's twelve seeds, 6 and 9 were still late, with 16.4 and 21.9 s, and 7 resumed late. Two more causes were found and fixed:
+  6. A flood that was low only because the throttles had been shut passed for room, so they overshot the safe rate within seconds. Room now counts from 5 s after an alarm.
+  7. Under a light flood, listeners took the next alarm for hearsay, and stayed open while nodes that only dial were behind. For 30 s after a node was shut, every alarm is now plausible.
+
+  All twelve then kept every limit, with 7.8 to 12.6 s. The five other `overload-*.toml` that load the processors passed at 30 nodes and 8 links, on seed 1. See [H4](bug-H4-false-alarm.md) for what strangers could do.
