@@ -236,7 +236,11 @@ impl Catalog {
 
     /// Whether a segment is damaged, or may have a bad sector.
     pub fn needs_repair(&self, number: u64) -> bool {
-        self.failed_reads.contains_key(&number) || self.damaged_segments.contains(&number)
+        self.failed_reads.contains_key(&number) || self.is_damaged(number)
+    }
+
+    pub fn is_damaged(&self, number: u64) -> bool {
+        self.damaged_segments.contains(&number)
     }
 
     pub fn has_damaged_segment(&self) -> bool {
