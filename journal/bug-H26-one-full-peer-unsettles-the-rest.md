@@ -1,12 +1,15 @@
 # H26: one full pool and one restart kept a small network in doubt
 
-- **State:** open. The fixes of W1 brought it: `4d7d72a` passes the case.
+- **State:** fixed, where the full node cuts nobody off. The fixes of W1 brought it: `4d7d72a` passes the case.
 - **How it showed:** In the audit's `full`, a node that had had no fault was not ready for 10 s, until a full peer had room again.
   In the case, one of two listeners is full and the other restarts. That one was not ready for about 30 s, and both it and a third node with no fault said `not_ready`
   in place of 404 for all the 60 s that were watched. The two held everything. At `a4ae6b4` only the restarted one was affected.
-- **Cause:** By the [rules](../docs/promises.md#what-ready-means), and not traced in the code: a node whose outbound peers are all catching up waits until they have covered theirs, which a full one cannot do until expiry.
-  The third then finds all its outbound peers behind, though one of them holds all that it does.
-- **Fix:** None yet. A full peer can show all that it holds, and what it lacks is with the very nodes that wait for it, but it cannot tell them that.
-- **Test:** The case `one_full_peer_unsettles_the_rest`, which is expected to fail.
-- **Cost:** None.
-- **Failed attempts:** None has been made.
+- **Cause:** A full node says that it doubts until it has room. A node that dials only that one then cannot end a catch-up, and is unfed even without a restart, which it passes on.
+  That is right if the full node has a peer whose payments cannot get past it. Nothing told the two cases apart.
+- **Fix:** A full node names its other peers, by [the message Sources](../docs/protocol.md#catching-up). A node that hears from all of them itself *bypasses* it, and takes their word in place of its doubt (`readiness/bypass.rs`).
+- **Test:** `protocol: bypass.rs`, whose first story fails without the fix, while the others show where a 404 would still be wrong. The case `one_full_peer_unsettles_the_rest` passes, with 1 s of doubt at the third node.
+- **Cost:** A new message, and a full node's peers learn a little about each other. The 503 stays while the full node has a peer that is not shared, has more than 33, or is owed something by one that has left,
+  and for 30 s after a peer of either has left. With two full nodes, one that is bypassed can leave a node unfed that has a sound outbound peer too: that was so in 6 of 2,400 random networks of three to six nodes.
+  A full peer that cuts nobody off no longer hides, by chance, what a node would deny if that peer had room. That is what lies behind a second full node which only dials in.
+- **Failed attempts:** Those random networks, run with and without the message, and the stories found four ways to a wrong 404 in earlier forms. A peer that restarts was dropped from the names at once. A full node that had just started
+  named too few. Only the named peers' word was taken, and not that of the node's others. And a bypassed peer's doubt kept that of a restarting one from being remembered.

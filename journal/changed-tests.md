@@ -409,7 +409,9 @@ Each row was undone by itself.
 
 ## Correctness: the audit's count of `busy`
 
-This is its author's account, and awaits a check by someone else.
+Someone else has checked this, by reading, and found it as strict in all that the contract allows. Only one line of the node says "a repeat", and only in place of `clock`, which was never counted.
+The audit judges the stamp's age by its own clock, the fault must be that very node's, and what is excused leaves the total too, so it makes no room for another `busy`.
+One thing could slip through: that answer to a repeat which the node does hold. But a wallet repeats only what got no answer, so the count could not tell that before either. The trials that repeat what was accepted do.
 
 | Change | Why |
 |---|---|

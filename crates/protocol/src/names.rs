@@ -9,7 +9,7 @@ use tidewire_transaction::{Slice, TransactionId};
 
 /// The first 128 bits of a SHA-256. Making two transactions share them takes 2^64 hashes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Key([u64; 2]);
+pub struct Key(pub(crate) [u64; 2]);
 
 impl Key {
     /// The key of a transaction's hash, or of a digest.

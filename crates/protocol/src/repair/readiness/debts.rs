@@ -24,7 +24,7 @@ use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 /// Those of outbound peers are kept first, and then those that were borne out.
 const DEBTS_MAX: usize = 64;
 /// Long enough for a peer to restart, and for the link to be made again.
-const RETURN_TIME: Duration = Duration::from_secs(10);
+pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
@@ -149,6 +149,13 @@ impl Debts {
     /// Whether no peer of any kind is missed.
     pub fn is_empty(&self, now: Instant) -> bool {
         !self.binds(now, false, None)
+    }
+
+    /// All peers that are missed, unless it is not known who some are.
+    pub fn debtors(&self, now: Instant) -> Option<impl Iterator<Item = &Identity>> {
+        let are_known = now >= self.outbound_unheard_until.max(self.inbound_unheard_until) && self.last_doubt(now) == 0;
+        let unheard = self.unheard.iter().filter(move |it| now < it.until).map(|it| &it.peer);
+        are_known.then(|| self.list.iter().map(|debt| &debt.debtor).chain(unheard))
     }
 
     pub fn has_any(&self) -> bool {

@@ -54,8 +54,15 @@ impl Node {
     fn is_ready(&mut self, now: Instant, claimants: &[LinkId]) -> bool {
         self.readiness.answered(ALICE, now, Duration::ZERO);
         let (present, is_far_behind, has_claims) = (slice_before(0), self.is_far_behind, |it| claimants.contains(&it));
-        let signs =
-            Signs { present, is_dialling: false, is_far_behind, has_no_slots: Vec::new(), supplier: None, has_claims };
+        let signs = Signs {
+            present,
+            is_dialling: false,
+            is_far_behind,
+            has_no_slots: Vec::new(),
+            silent: Vec::new(),
+            supplier: None,
+            has_claims,
+        };
         self.readiness.tick(now, &mut self.holdings, &signs);
         self.readiness.is_fit()
     }

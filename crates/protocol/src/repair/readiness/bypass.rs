@@ -1,0 +1,97 @@
+//! Whether a full peer stands between the node and anybody.
+//!
+//! A full node doubts until it has room, since its other peers may hold what cannot pass it. So it names those peers, its
+//! *sources*. A node that hears from all of them itself *bypasses* it: it takes their word in place of that doubt, and
+//! still has to cover what the full one holds.
+
+use std::collections::VecDeque;
+
+use super::Readiness;
+use super::absence::TIMEOUT;
+use super::debts::RETURN_TIME;
+use super::identity::Identity;
+use super::witness::Witness;
+use crate::wire::{SOURCES_MAX, Source};
+use crate::{Instant, Key, LinkId, NodeKey, Salt};
+
+#[derive(Default)]
+pub(super) struct Bypass {
+    /// The sources that the peer has named, and those that it has been told of.
+    named: Option<Vec<Source>>,
+    told: Option<Vec<Source>>,
+    /// The node's own links to the former, if it has one to each.
+    pub links: Option<Vec<LinkId>>,
+}
+
+/// The peers that have left lately, oldest first, and until when each is still a source. It may only be restarting.
+#[derive(Default)]
+pub(super) struct Departed(VecDeque<(Identity, Instant)>);
+
+impl Departed {
+    pub fn add(&mut self, now: Instant, peer: &Identity) {
+        self.0.retain(|(other, until)| now < *until && !other.is(peer));
+        // Those that are left are still too many to name.
+        if self.0.len() > SOURCES_MAX + 1 {
+            self.0.pop_front();
+        }
+        self.0.push_back((peer.clone(), now + TIMEOUT));
+    }
+}
+
+impl Readiness {
+    /// A peer has named its sources, or taken that back.
+    pub fn peer_sources(&mut self, link: LinkId, sources: Option<Vec<Source>>) {
+        let Some(Witness { bypass, .. }) = self.witnesses.get_mut(&link) else { return };
+        (bypass.named, bypass.links) = (sources, None);
+    }
+
+    /// The same of the node, if this peer has yet to be told of it.
+    pub fn sources_news_for(&mut self, now: Instant, link: LinkId) -> Option<Option<Vec<Source>>> {
+        let sources = self.sources(now, self.witnesses.get(&link).filter(|it| it.heeds_doubt())?);
+        let told = &mut self.witnesses.get_mut(&link)?.bypass.told;
+        (std::mem::replace(told, sources.clone()) != sources).then_some(sources)
+    }
+
+    /// `silent` are the links that may have died.
+    pub(super) fn find_bypasses(&mut self, now: Instant, silent: &[LinkId]) {
+        let links_to = |named: &[Source], salt: &Salt| {
+            // A peer that has shown more than has come from it is no way round.
+            let is_live = |link, peer: &Witness| !silent.contains(link) && !peer.lag.is_overdue(now);
+            let link_to = |&name: &Source| {
+                let mut twins = self.witnesses.iter().filter(|(_, it)| source(it.identity.key, salt) == name);
+                twins.find(|(link, it)| is_live(link, it)).map(|(&link, _)| link)
+            };
+            named.iter().map(link_to).collect::<Option<_>>()
+        };
+        let found: Vec<_> = self.witnesses.values().map(|it| links_to(it.bypass.named.as_ref()?, &it.salt)).collect();
+        self.witnesses.values_mut().zip(found).for_each(|(witness, links)| witness.bypass.links = links);
+    }
+
+    /// Those that have left lately, and are not back.
+    pub(super) fn departed(&self, now: Instant) -> impl Iterator<Item = &Identity> {
+        let lately = self.departed.0.iter().filter(move |(_, until)| now < *until).map(|(peer, _)| peer);
+        lately.filter(|peer| !self.witnesses.values().any(|it| it.identity.is(peer)))
+    }
+
+    /// All others that a full node may lack something of, those that have gone included, unless it cannot name them all.
+    fn sources(&self, now: Instant, receiver: &Witness) -> Option<Vec<Source>> {
+        // There may be two links to each.
+        let has_too_many = self.witnesses.len() > 2 * (SOURCES_MAX + 1);
+        let awaits_links = self.awaits_dials || now - self.started_at < RETURN_TIME;
+        if !(self.is_full || self.was_full) || awaits_links || has_too_many {
+            return None;
+        }
+        let linked = || self.witnesses.values().map(|witness| &witness.identity);
+        let debtors = self.debts.debtors(now)?.filter(|peer| !linked().any(|it| it.is(peer)));
+        let mut keys: Vec<_> = linked().chain(debtors).chain(self.departed(now)).map(|peer| peer.key).collect();
+        keys.retain(|&key| key != receiver.identity.key);
+        keys.sort_unstable();
+        keys.dedup();
+        (keys.len() <= SOURCES_MAX).then(|| keys.into_iter().map(|key| source(key, &receiver.salt)).collect())
+    }
+}
+
+fn source(key: NodeKey, salt: &Salt) -> Source {
+    let word = |from: usize| u64::from_le_bytes(std::array::from_fn(|at| key.0[from + at]));
+    Source(salt.hash(Key([word(0), word(8)])))
+}
