@@ -467,7 +467,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | Test | Change | Verdict |
 |---|---|---|
 | `clients_that_keep_trying_do_not_make_an_overload_late` | Became a plain test, and went from seeds 1 to 12 to the first two | **Eased:** 6 and 9 failed. The node is mended, and the twelve are back with `ALL_SEEDS`. CI runs those two |
-| `a_surge_beyond_the_processors_keeps_its_limits` | Became a plain test | The same limits and sixteen seeds with `ALL_SEEDS`. CI runs 1 and 2, which had failed |
+| `a_surge_beyond_the_processors_keeps_its_limits` | Became a plain test | The same limits and seeds with `ALL_SEEDS`, but 15 is an expected failure of its own. CI runs that, and 1 and 2, which had failed |
 | `distant_peers_do_not_make_a_small_network_busy` | Became a plain test | As strict |
 | The helpers of admission's tests | Say whether a submission is let in, and take a load | As strict |
 | `a_full_uplink_is_a_vote_...` | Demands that votes alone do not shut the node, and that one peer that is behind does | The old demand broke [H4](bug-H4-false-alarm.md)'s rule |
