@@ -6,3 +6,4 @@
 - **Fix:** All are saved side by side, and `uptime` is not synced.
 - **Test:** The case `slow_syncs_drag_out_a_stop`.
 - **Cost:** None. Two syncs in a row still follow the 5 s for handing on, and four if a save was under way. Not waiting for them could lose what the node owes.
+- **Attacked:** With syncs of a second and four clients submitting, who got `busy`, four stops took 2.8 to 3.0 s.

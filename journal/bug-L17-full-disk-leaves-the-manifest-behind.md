@@ -8,3 +8,4 @@
 - **Test:** `a_segment_that_a_full_disk_kept_out_of_the_manifest_is_entered_once_there_is_room` and the next, in the store's `room.rs`. Those two faults are not among the seeded ones in the repository.
 - **Cost:** One more listing of the folder at a start.
 - **Left:** A kill during a segment's deletion, and then a start on such a disk, can have a later start report that dead segment as missing (seed 218624473 with those faults). Nothing is lost.
+- **Attacked:** only by reading. If a dead segment is deleted just as the writer compares the roll with the catalog, it could record a gap for that segment. That loses nothing, and was not seen.

@@ -7,3 +7,4 @@
 - **Fix:** Rewriting a segment ends its filters and the locators of its slices, and none is kept that was built from a file that has been replaced.
 - **Test:** `what_a_repair_brings_back_is_found_again_however_often_it_was_missed_before`, in the store's `vanishing.rs`. The filters have none.
 - **Cost:** They are built again after a rewrite, if they pay.
+- **Attacked:** by reading, and with the seeded faults on a slowed disk. Neither found a hole.

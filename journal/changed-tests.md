@@ -471,3 +471,11 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `distant_peers_do_not_make_a_small_network_busy` | Became a plain test | As strict |
 | The helpers of admission's tests | Say whether a submission is let in, and take a load | As strict |
 | `a_full_uplink_is_a_vote_...` | Demands that votes alone do not shut the node, and that one peer that is behind does | The old demand broke [H4](bug-H4-false-alarm.md)'s rule |
+
+## Correctness: the store's tightened model
+
+| Change | Verdict |
+|---|---|
+| `faults.rs` excuses a lost later copy only if that had gone, or a rewrite was under way | Stricter, and no race was found. A copy is judged while the draft exists, and the model looks after the fault, so it sees the draft or its result. A judgement after the fault reads the faulty file. A slow test thread can only excuse more. 100 runs of CI's seeds on a slowed disk passed |
+| It excuses the same after an outage of the earlier file | As strict as is right: that was the only copy, and it must still be there once the outage is over |
+| `the_time_is_saved_even_if_no_file_can_be_made` | As strict: `saved_ms` is what the file holds, and the same number is demanded. No clock has a part in it. That it becomes `time_ms` is shown by `the_downtime_is_added_as_far_as_the_wall_clock_bears_it_out` |

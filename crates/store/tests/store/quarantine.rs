@@ -162,10 +162,23 @@ fn a_follower_is_given_what_comes_back_with_its_file_or_from_peers() {
 /// As `mv` does it from another file system, which then removes the original.
 #[test]
 fn a_file_is_not_removed_while_it_is_still_being_copied_back() {
+    copy_back_in_halves(false);
+}
+
+#[test]
+#[should_panic(expected = "the second half has been destroyed")]
+fn nor_should_it_be_if_it_has_its_full_size_from_the_start() {
+    copy_back_in_halves(true);
+}
+
+fn copy_back_in_halves(is_preallocated: bool) {
     let (disk, name, held) = closed_pool(true);
     let whole = disk.try_remove(&name).unwrap();
     let mut store = open(&disk, START_MS);
     let (copy, (head, rest)) = (disk.create("copy").unwrap(), whole.split_at(50 * RECORD_SIZE));
+    if is_preallocated {
+        copy.write(0, &vec![0; whole.len()]).unwrap();
+    }
     copy.write(0, head).unwrap();
     disk.rename("copy", &name).unwrap();
     eventually("its first half has been read", || {
