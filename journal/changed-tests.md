@@ -479,3 +479,17 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `faults.rs` excuses a lost later copy only if that had gone, or a rewrite was under way | Stricter, and no race was found. A copy is judged while the draft exists, and the model looks after the fault, so it sees the draft or its result. A judgement after the fault reads the faulty file. A slow test thread can only excuse more. 100 runs of CI's seeds on a slowed disk passed |
 | It excuses the same after an outage of the earlier file | As strict as is right: that was the only copy, and it must still be there once the outage is over |
 | `the_time_is_saved_even_if_no_file_can_be_made` | As strict: `saved_ms` is what the file holds, and the same number is demanded. No clock has a part in it. That it becomes `time_ms` is shown by `the_downtime_is_added_as_far_as_the_wall_clock_bears_it_out` |
+## Correctness: a second reading
+
+The overload's tests above, and the two that were restored in `7eaa693`, against `a4ae6b4`. By reading alone, by someone who wrote none of them.
+
+| Test | Could a defect now pass? |
+|---|---|
+| `clients_that_keep_trying_do_not_make_an_overload_late` | Not with `ALL_SEEDS`: the scenario, the limit and the twelve seeds are the same. **CI tries only two**, and nothing runs the other ten unless asked |
+| `a_surge_beyond_the_processors_keeps_its_limits` | Likewise, with two of fifteen. As an expected failure it had demanded nothing of any seed |
+| `busy_ends_soon_after_every_surge` | **Yes, on its one seed.** It expects any `BROKEN`, as the test that it came from did, so a late or lost transaction would pass for the late end of `busy`. It should name the limit |
+| `distant_peers_do_not_make_a_small_network_busy` | No. Only its mark as an expected failure has gone |
+| The helpers of admission's tests | No. The load is the default unless a test sets it, and the older tests keep their assertions |
+| `a_full_uplink_is_a_vote_…` | No. Its last assertion has gained a condition, but the case that it gave up is now held to the opposite, which is H4's rule |
+| `a_disk_in_trouble_means_busy_until_it_recovers` | Hardly. A repeat that is refused at once, or waits for the hung sync, fails it, and the trouble is shown to have lasted. Only a stall of half a second that ends by itself passes |
+| `a_wiped_node_denies_nothing_until_it_has_caught_up` | Not the one that it is there for: `clock`, or a `busy` for not having caught up, fails it at once. **It is looser in one way:** "disk is falling behind" is excused however soon it comes, for up to 60 s, and those words are also in the refusal of a full pool. The test above excuses neither |
