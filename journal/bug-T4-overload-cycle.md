@@ -1,6 +1,6 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. The cycle is gone in the simulator. Eight real nodes missed the 15 s in one run of three, and thirty in their only one. No test shows that.
+- **State.** Partly fixed. The cycle is gone in the simulator. Eight real nodes missed the 15 s in one run of three, and thirty in their only one. The case `starved_nodes_deliver_late` shows the first, and is expected to fail.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -28,3 +28,5 @@
 
   All twelve then kept every limit, with 7.8 to 12.6 s. The five other `overload-*.toml` that load the processors passed at 30 nodes and 8 links, on seed 1. See [H4](bug-H4-false-alarm.md) for what strangers could do.
   The eight real nodes then took 8.9, 6.7 and **22.1 s** at p99 on three fresh seeds, and accepted 189,000, 228,000 and 169,000. The last run has not been traced.
+- **What is left** is tried by `audit/cases/run BINARY T4`: that load and quota, on links without delay, up to five times over. CI does not run it, since its verdict depends on the machine's speed.
+  In its first run, on four cores that other work shared, one round took 10.9 s at p99 and the next **19.6 s**.
