@@ -53,3 +53,8 @@
     ordinary departure leaves the node unable to deny until expiry. A fix has to tell a subset from another set without the peer, which no fingerprint of a wide range does.
   - By reading: a sample is one transaction of its slice, so a peer's own can hide behind a shared one. What a peer shows to a whole node that has room is owed only by counts.
     And a line of `debts.txt` that is damaged, or cannot be read at the start, is logged and then forgotten.
+  - A node denies what cannot get past a full peer, for as long as that stays full, if the peer only dials in or the node has another outbound peer that is whole. By the contract's letter it has caught up, since it holds all that its peers do.
+    But no link is cut, the payment is not on its way, and the peer has said that it doubts, so the node could know that it may lack something. `what_lies_behind_a_full_peer_is_not_denied_if_that_is_one_of_several` and
+    `nor_if_it_only_dials_in`, in `protocol: bypass.rs`, are expected to fail. No fix was tried. Believing every such peer would let one stranger, or one small pool, stop a node's denials at no cost.
+    [H26's fix](bug-H26-one-full-peer-unsettles-the-rest.md) uncovers this in some networks with two full nodes, where the other one used to cause a 503 by chance.
+  - In the stories, nodes whose only outbound peer is full denied what lies behind it for up to 1 s after that peer restarted. That has no test of its own.

@@ -458,7 +458,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | Change | Verdict |
 |---|---|
 | `growth.rs` shares a helper between two scenarios | As strict: the same scenario, sizes, seed, limit and expected message |
-| `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | Stricter. Not yet checked by anyone but its author, like the two below |
+| `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | Stricter. [Checked again below](#correctness-full-peers-strain-and-the-judges-clocks) |
 | The liars of `hostile_network` also send `Unfed` and `Pseudonym` | The same seeds and assertions, but the seeds now draw other runs |
 | The judge is told of the errors that `--node-clock-error` gives | It excuses only the node whose clock it is, and only what exceeds 1.5 s, so the search's runs that outlast a `ttl` are judged as before |
 
@@ -493,3 +493,13 @@ The overload's tests above, and the two that were restored in `7eaa693`, against
 | `a_full_uplink_is_a_vote_…` | No. Its last assertion has gained a condition, but the case that it gave up is now held to the opposite, which is H4's rule |
 | `a_disk_in_trouble_means_busy_until_it_recovers` | Hardly. A repeat that is refused at once, or waits for the hung sync, fails it, and the trouble is shown to have lasted. Only a stall of half a second that ends by itself passes |
 | `a_wiped_node_denies_nothing_until_it_has_caught_up` | Not the one that it is there for: `clock`, or a `busy` for not having caught up, fails it at once. **It is looser in one way:** "disk is falling behind" is excused however soon it comes, for up to 60 s, and those words are also in the refusal of a full pool. The test above excuses neither |
+## Correctness: full peers, strain and the judge's clocks
+
+All by reading.
+
+| Change | Verdict |
+|---|---|
+| `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | As strict. It is still an equality over the same five minutes, so it fails if the wait is longer, shorter or begins again. The limit that it pins is tighter |
+| `checker/clocks.rs` | As strict while no clock is set over 1.5 s wrong: the three rules are then the old expressions. Beyond that it is looser, as it must be, and only for that node. With jumping clocks it is looser than it need be: a node's worst error so far excuses it for the rest of the run, also for `clock` answers and after a restart |
+| H26's fix adds two wire vectors, and a field to a unit test's `Signs` | As strict |
+| The liars of `hostile_network` also send `Sources`, and the peers of `arbitrary_messages` that, `Unfed` and `Pseudonym` | The same seeds, steps and assertions, but the seeds now draw other runs. Checked only by its author |
