@@ -29,4 +29,4 @@
   All twelve then kept every limit, with 7.8 to 12.6 s. The five other `overload-*.toml` that load the processors passed at 30 nodes and 8 links, on seed 1. See [H4](bug-H4-false-alarm.md) for what strangers could do.
   The eight real nodes then took 8.9, 6.7 and **22.1 s** at p99 on three fresh seeds, and accepted 189,000, 228,000 and 169,000. The last run has not been traced.
 - **What is left** is tried by `audit/cases/run BINARY T4`: that load and quota, on links without delay, up to five times over. CI does not run it, since its verdict depends on the machine's speed.
-  In its first run, on four cores that other work shared, one round took 10.9 s at p99 and the next **19.6 s**.
+  In its first run, on four cores that other work shared, one round took 10.9 s at p99 and the next **19.6 s**. In its second, the first round took **20.4 s**.
