@@ -19,11 +19,11 @@ use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::shared::Shared;
-use crate::unreadable::Unreadable;
+use crate::unreadable::{Unreadable, read_into};
 
 /// The most that is read at a time, and so that waits for the owner in memory, give or take a record.
 const STEP_BYTES: u32 = 4 << 20;
-/// Somebody may still be copying in a file that turns up with no directory at its end, until it has not grown for so long.
+/// Somebody may still be copying in a file that turns up with no directory at its end, until it has not changed for so long.
 pub(crate) const COPY_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -41,7 +41,9 @@ struct Quarantined {
     /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
     end: Option<Slice>,
     listed_at: Instant,
-    may_grow: bool,
+    /// The CRC of its bytes when it was listed, if somebody may still be copying it in.
+    copy_crc: Option<u32>,
+    has_changed: bool,
     pass: Pass,
     doubt: Doubt,
 }
@@ -80,8 +82,8 @@ impl Quarantine {
         for gone in self.files.extract_if(.., |file| listed.iter().all(|(_, name)| *name != file.name)) {
             folder.forget_reach(&gone.name);
         }
-        // One that has grown is taken in anew.
-        self.files.retain(|file| !file.has_grown());
+        // One that has changed is taken in anew.
+        self.files.retain(|file| !file.has_changed && !file.has_grown());
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
                 let (file, checksum) = (folder.open_quarantined(&name)?, folder.checksum(number));
@@ -91,7 +93,7 @@ impl Quarantine {
                 let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
                 doubt.read_directory(&*file, checksum, size);
                 let (pass, listed_at) = (Pass::default(), Instant::now());
-                let may_grow = self.has_started && !doubt.knows_its_slices();
+                let copy_crc = (self.has_started && !doubt.knows_its_slices()).then(|| crc_of(&*file, size));
                 self.files.push(Quarantined {
                     name,
                     file,
@@ -99,7 +101,8 @@ impl Quarantine {
                     size,
                     end: None,
                     listed_at,
-                    may_grow,
+                    copy_crc,
+                    has_changed: false,
                     pass,
                     doubt,
                 });
@@ -121,7 +124,7 @@ impl Quarantine {
 
     /// Reads on until the owner has something to salvage. Returns whether there is more to do once it has.
     ///
-    /// A file that may yet grow stays for `copy_pause` at least.
+    /// A file that may yet change stays for `copy_pause` at least.
     pub fn advance(&mut self, folder: &Folder, shared: &Shared, copy_pause: Duration) -> bool {
         loop {
             let may_go = |file: &mut Quarantined| file.is_spent(shared) && file.is_complete(copy_pause);
@@ -160,13 +163,32 @@ fn size_of(file: &dyn File) -> io::Result<u32> {
     Ok(file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32)
 }
 
+/// What cannot be read counts as zeros.
+fn crc_of(file: &dyn File, size: u32) -> u32 {
+    let (mut crc, mut buffer) = (crc32fast::Hasher::new(), Vec::new());
+    for offset in (0..size).step_by(STEP_BYTES as usize) {
+        buffer.resize(STEP_BYTES.min(size - offset) as usize, 0);
+        if read_into(file, offset.into(), &mut buffer).is_err() {
+            buffer.fill(0);
+        }
+        crc.update(&buffer);
+    }
+    crc.finalize()
+}
+
 impl Quarantined {
     fn has_grown(&self) -> bool {
         size_of(&*self.file).is_ok_and(|size| size > self.size)
     }
 
-    fn is_complete(&self, copy_pause: Duration) -> bool {
-        !self.may_grow || (self.listed_at.elapsed() >= copy_pause && !self.has_grown())
+    /// Its size alone would not tell, since a copy may be given that first.
+    fn is_complete(&mut self, copy_pause: Duration) -> bool {
+        let Some(crc) = self.copy_crc else { return true };
+        if self.listed_at.elapsed() < copy_pause {
+            return false;
+        }
+        self.has_changed = self.has_changed || self.has_grown() || crc_of(&*self.file, self.size) != crc;
+        !self.has_changed
     }
 
     fn step(&mut self, shared: &Shared) {

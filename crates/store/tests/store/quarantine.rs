@@ -166,9 +166,24 @@ fn a_file_is_not_removed_while_it_is_still_being_copied_back() {
 }
 
 #[test]
-#[should_panic(expected = "the second half has been destroyed")]
-fn nor_should_it_be_if_it_has_its_full_size_from_the_start() {
+fn nor_is_it_if_it_has_its_full_size_from_the_start() {
     copy_back_in_halves(true);
+}
+
+#[test]
+#[should_panic(expected = "the second half has been destroyed")]
+fn nor_should_it_be_if_the_store_starts_meanwhile() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_remove(&name).unwrap();
+    drop(open(&disk, START_MS));
+    let (copy, (head, rest)) = (disk.create(&name).unwrap(), whole.split_at(50 * RECORD_SIZE));
+    copy.write(0, head).unwrap();
+    let mut store = open(&disk, START_MS);
+    assert_eq!(store.contains(held[49].id()), Ok(true));
+
+    copy.write(head.len() as u64, rest).unwrap();
+    salvage(&mut store, &disk, START_MS);
+    assert_eq!(store.contains(held[99].id()), Ok(true), "the second half has been destroyed");
 }
 
 fn copy_back_in_halves(is_preallocated: bool) {
