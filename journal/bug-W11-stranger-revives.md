@@ -15,6 +15,6 @@
   In the other it was down for a minute, its clock came back three hours ahead, and they are honest. Its folder, its clocks and its peers' messages are the same in both.
   In the second it may neither hide nor delete what it accepted, and must serve what it holds, so a 503 is no way out: it would keep a valid payment from its payee for as long as
   the clock stayed wrong. So it serves in the first too, for one lifetime at most. `a_stranger_that_is_a_nodes_only_peer_revives_nothing` is expected to fail. One seed or pin that answers prevents it.
-- **The uptime, attacked:** A container can have an uptime of its own under the same boot ID. A folder that was moved into one, with a clock that was ahead as well, lost an unexpired payment (real nodes, `unshare --time`; no test, since that needs privileges).
-  The offset of a time namespace is now taken off, and an uptime that is not the kernel's own file is not used. Clones of a running virtual machine still look like one boot. See also [L16](bug-L16-clock-set-back-during-a-downtime.md).
+- **The uptime, attacked:** A container can have an uptime of its own under the same boot ID. A folder that was moved into one, with a clock that was ahead as well, lost an unexpired payment (real nodes, `unshare --time`).
+  The offset of a time namespace is now taken off, and an uptime that is not the kernel's own file is not used. Two tests in `downtime.rs` show both, on a stand-in for `/proc`. Clones of a running virtual machine still look like one boot. See also [L16](bug-L16-clock-set-back-during-a-downtime.md).
   The proof above holds.

@@ -18,13 +18,18 @@ pub(crate) struct Uptime {
 
 impl Uptime {
     pub fn now() -> Option<Self> {
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned();
-        let seconds: f64 = fs::read_to_string("/proc/uptime").ok()?.split_whitespace().next()?.parse().ok()?;
+        Self::shown_in(Path::new("/proc"))
+    }
+
+    fn shown_in(proc: &Path) -> Option<Self> {
+        let read = |name| fs::read_to_string(proc.join(name)).ok();
+        let boot_id = read("sys/kernel/random/boot_id")?.trim().to_owned();
+        let seconds: f64 = read("uptime")?.split_whitespace().next()?.parse().ok()?;
         // A folder may move between containers, which can have an uptime of their own: as a file, or as an offset.
-        let device = |path| fs::metadata(path).ok().map(|about| about.dev());
-        let offset = boot_offset(&fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default());
+        let device = |name| fs::metadata(proc.join(name)).ok().map(|about| about.dev());
+        let offset = boot_offset(&read("self/timens_offsets").unwrap_or_default());
         let ms = ((seconds - offset) * 1000.0) as u64;
-        (device("/proc/uptime") == device("/proc")).then_some(Self { boot_id, ms })
+        (device("uptime") == device(".")).then_some(Self { boot_id, ms })
     }
 
     /// Records that the node had reached this time by then. If that fails, the next run only knows less.
@@ -51,6 +56,40 @@ fn boot_offset(offsets: &str) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What a process sees of `/proc`. Without offsets, its kernel has no time namespaces.
+    fn proc(uptime: &str, offsets: Option<&str>) -> tempfile::TempDir {
+        let proc = tempfile::tempdir().unwrap();
+        let files =
+            [("sys/kernel/random/boot_id", Some("a\n")), ("uptime", Some(uptime)), ("self/timens_offsets", offsets)];
+        for (path, text) in files.into_iter().filter_map(|(name, text)| Some((proc.path().join(name), text?))) {
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
+        }
+        proc
+    }
+
+    #[test]
+    fn a_move_into_a_time_namespace_is_no_downtime() {
+        let views = [
+            ("500.00 9.00\n", None),
+            ("500.00 9.00\n", Some("monotonic           0         0\nboottime            0         0\n")),
+            ("11300.50 9.00\n", Some("monotonic           7         0\nboottime        10800 500000000\n")),
+            ("100.25 9.00\n", Some("monotonic           0         0\nboottime         -400 250000000\n")),
+        ];
+        for (uptime, offsets) in views {
+            let uptime = Uptime::shown_in(proc(uptime, offsets).path());
+            assert_eq!(uptime, Some(Uptime { boot_id: "a".into(), ms: 500_000 }), "{offsets:?}");
+        }
+    }
+
+    /// A link stands in for the mount, which would take privileges.
+    #[test]
+    fn an_uptime_that_is_mounted_from_elsewhere_is_not_believed() {
+        let proc = proc("", None);
+        fs::remove_file(proc.path().join("uptime")).unwrap();
+        std::os::unix::fs::symlink("/proc/uptime", proc.path().join("uptime")).unwrap();
+        assert_eq!(Uptime::shown_in(proc.path()), None);
+    }
 
     #[test]
     fn a_downtime_is_known_only_within_one_boot_and_for_the_time_that_was_saved_with_it() {
