@@ -80,6 +80,19 @@ fn a_stream_starts_now_or_at_a_time_of_admission_whatever_the_stamps() {
 }
 
 #[test]
+fn a_stream_from_a_time_that_has_come_skips_nothing_if_the_clock_is_then_set_back() {
+    let node = TestNode::start(|_| {});
+    node.faults.clock_ahead_ms.store(30_000, SeqCst);
+    let mut stream = Lines::open(&node, &format!("/v1/admissions?from={}", node.faults.unix_ms()));
+    node.faults.clock_ahead_ms.store(0, SeqCst);
+    let [first, second] = [(); 2].map(|()| payment(100));
+    node.accept(&first);
+    node.faults.clock_ahead_ms.store(30_000, SeqCst);
+    node.accept(&second);
+    assert_eq!(ids(&stream.take(1)), ids_of(&[first]));
+}
+
+#[test]
 fn a_time_that_has_yet_to_come_is_not_forgotten_on_resuming() {
     let node = TestNode::start(|_| {});
     let page = |query: &str| node.json("GET", &format!("/v1/admissions/page?{query}"), b"");
