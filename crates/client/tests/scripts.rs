@@ -136,6 +136,27 @@ async fn a_payment_is_not_invalid_because_its_second_envelope_is() {
     assert_eq!(receipt.unwrap().superseded, []);
 }
 
+/// Behind a load balancer the status is another node's, and a node's own clock can be put right between the two requests.
+#[tokio::test]
+async fn a_payment_is_not_wrapped_anew_on_the_word_of_a_wrong_clock_that_another_seems_to_confirm() {
+    for ahead_ms in [-3_600_000, 3_600_000] {
+        let count = AtomicUsize::new(0);
+        let balancer = node(move |request, body| {
+            if request.contains("/v1/status") {
+                let rest = r#""transactions":0,"peers":{"outbound":0,"inbound":0}"#;
+                let time_ms = now_ms() + 1000 * count.load(SeqCst) as u64;
+                return reply(200, format!(r#"{{"time_ms":{time_ms},{rest}}}"#));
+            }
+            let id = *Transaction::parse(body.into()).unwrap().id();
+            match count.fetch_add(1, SeqCst) {
+                0 => reply(422, format!(r#"{{"code":"clock","time_ms":{}}}"#, now_ms().strict_add_signed(ahead_ms))),
+                _ => reply(200, format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":9}}"#)),
+            }
+        });
+        assert_eq!(Network::new([balancer.await]).submit(&[], b"payment").await.unwrap().superseded, []);
+    }
+}
+
 #[tokio::test]
 async fn a_follower_opens_a_new_stream_if_one_falls_silent_at_an_address_that_is_ready() {
     let count = AtomicUsize::new(0);
