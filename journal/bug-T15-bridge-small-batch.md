@@ -10,3 +10,4 @@
 - **Cost:** On a line of under 8 kbit/s the bridge may start over sooner. With a batch of 60 kB or more it still waits 90 s.
 - **Attacked:** The first fix gave a batch its share of a minute by the largest one's size. At 172 kbit/s a batch of 1 MB takes 50 s and was
   given 44, so the bridge started over after each, and read the whole pool again. The case `bridge_gives_up_on_a_thin_line` shows that.
+- **Attacked again:** The time allowed is right, but a batch that needs more than the node's minute never got through: [N23](bug-N23-bridge-full-batch.md).

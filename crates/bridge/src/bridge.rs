@@ -6,7 +6,8 @@
 //!
 //! A node may stop being ready at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
 //!
-//! After any failure it starts over, and both nodes tell it again what they hold.
+//! After any failure it starts over, and both nodes tell it again what they hold. So it does when its node has
+//! [restarted, or had its clock set](crate::epoch).
 
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{HashMap, VecDeque};
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use crate::envelope::{STEP_MS, lasts};
+use crate::epoch::Epoch;
 use crate::index::Index;
 use crate::{Payment, PaymentId, envelope, legacy};
 
@@ -31,6 +33,12 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_millis(1);
 /// How long a node lets a batch of any size take to arrive.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(60);
+/// Batches are sized to take so long at most, or a backlog would never get through a thin line.
+const BATCH_TIME: Duration = Duration::from_secs(15);
+/// The first batch ends with the payment that takes it past this. That is [`BATCH_TIME`] at 8 kbit/s.
+const BATCH_BYTES_MIN: usize = 15_000;
+/// A small batch may pass as a burst, and so says little about a much larger one.
+const BATCH_GROWTH_MAX: f64 = 4.0;
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -52,8 +60,8 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
             sender.send(reader.receive().await?).await?;
         }
     };
-    let bridge =
-        Bridge { node, lifetime, legacy, inbox, waiting: VecDeque::new(), index: Index::default(), cursor: None };
+    let (waiting, epoch, index, cursor) = Default::default();
+    let bridge = Bridge { node, lifetime, legacy, inbox, waiting, batch_bytes: BATCH_BYTES_MIN, epoch, index, cursor };
     tokio::select! {
         end = read => end,
         end = bridge.carry() => end,
@@ -64,12 +72,24 @@ async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<
     timeout(limit, request).await.with_context(|| format!("the node has not answered in {} s", limit.as_secs()))
 }
 
-async fn lifetime_of(node: &Client) -> Result<Lifetime> {
+/// Two numbers from one status.
+async fn status_of(node: &Client, [first, second]: [&str; 2]) -> Result<[u64; 2]> {
     let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
     let number = |name| status[name].as_u64().with_context(|| format!("the node's status has no {name}"));
-    let lifetime = Lifetime { ttl_ms: number("ttl_ms")?, max_clock_error_ms: number("max_clock_error_ms")? };
+    Ok([number(first)?, number(second)?])
+}
+
+async fn lifetime_of(node: &Client) -> Result<Lifetime> {
+    let [ttl_ms, max_clock_error_ms] = status_of(node, ["ttl_ms", "max_clock_error_ms"]).await?;
+    let lifetime = Lifetime { ttl_ms, max_clock_error_ms };
     ensure!(lifetime.max_clock_error_ms >= STEP_MS, "the network's max-clock-error must be at least {STEP_MS} ms");
     Ok(lifetime)
+}
+
+/// The size at which a batch is full, after one of this size has taken so long.
+fn next_batch_bytes(size: usize, took: Duration) -> usize {
+    let growth = BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX);
+    BATCH_BYTES_MIN.max((size as f64 * growth) as usize)
 }
 
 struct Bridge<'a> {
@@ -79,6 +99,9 @@ struct Bridge<'a> {
     inbox: mpsc::Receiver<Payment>,
     /// Up to a batch of payments from the legacy node that Tidewire may lack, parents first.
     waiting: VecDeque<Payment>,
+    /// The next batch is full at this size.
+    batch_bytes: usize,
+    epoch: Epoch,
     index: Index,
     /// How far the node's admissions have been read.
     cursor: Option<String>,
@@ -91,11 +114,9 @@ impl Bridge<'_> {
             self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(room));
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
 
-            // A node that is cut off or catching up may lack an envelope that the others have.
-            let is_ready = within(ANSWER_TIMEOUT, self.node.readiness()).await?? == Readiness::Ready;
-            let now_ms = within(ANSWER_TIMEOUT, self.node.status()).await??.time_ms;
+            let (is_ready, now_ms) = (self.is_ready().await?, self.time_ms().await?);
             self.index.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            if !is_ready || !self.read_to_end(now_ms).await? {
+            if !is_ready || !self.read_all(now_ms).await? {
                 self.follow_for(RETRY_INTERVAL, now_ms).await?;
             } else if !self.carry_to_tidewire(now_ms).await? {
                 sleep(RETRY_INTERVAL).await;
@@ -105,10 +126,35 @@ impl Bridge<'_> {
         }
     }
 
-    /// Carries over all that the node has admitted. Returns whether it vouched for that being all.
-    async fn read_to_end(&mut self, now_ms: u64) -> Result<bool> {
+    /// A node that is cut off or catching up may lack an envelope that the others have.
+    async fn is_ready(&self) -> Result<bool> {
+        Ok(within(ANSWER_TIMEOUT, self.node.readiness()).await?? == Readiness::Ready)
+    }
+
+    async fn time_ms(&mut self) -> Result<u64> {
+        let asked_at = Instant::now();
+        let [time_ms, uptime_ms] = status_of(self.node, ["time_ms", "uptime_ms"]).await?;
+        let is_the_same = self.epoch.continues(time_ms, uptime_ms, asked_at.elapsed());
+        ensure!(is_the_same, "the node has restarted, or its clock has been set");
+        Ok(time_ms)
+    }
+
+    /// Carries over all that the node has admitted. Returns whether that is all that it can get.
+    ///
+    /// A node that is ready may vouch for no listing until expiry, if one peer shows what it never sends. By then every
+    /// payment that waited would be too old to cross, which is worse than a second envelope.
+    async fn read_all(&mut self, now_ms: u64) -> Result<bool> {
+        if self.read_to_end(self.query(false), now_ms).await? {
+            return Ok(true);
+        }
+        Ok(self.is_ready().await?
+            && self.read_to_end(AdmissionsQuery { partial: true, ..self.query(false) }, now_ms).await?)
+    }
+
+    /// Carries over what a listing has. Returns whether it came to its end.
+    async fn read_to_end(&mut self, query: AdmissionsQuery, now_ms: u64) -> Result<bool> {
         // A node that is no longer ready refuses the listing, or breaks it off. Any other trouble shows again next.
-        let Ok(mut admissions) = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(false))).await? else {
+        let Ok(mut admissions) = within(ANSWER_TIMEOUT, self.node.admissions(&query)).await? else {
             return Ok(false);
         };
         loop {
@@ -119,7 +165,7 @@ impl Bridge<'_> {
         }
     }
 
-    /// Carries over what comes in this time. A partial listing would not do, since it may give a child without its parent.
+    /// Carries over what comes in this time. While a node is not ready, a partial listing may give a child without its parent.
     async fn follow_for(&mut self, time: Duration, now_ms: u64) -> Result<()> {
         let mut admissions = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(true))).await??;
         let deadline = Instant::now() + time;
@@ -163,7 +209,9 @@ impl Bridge<'_> {
         }
         let size: usize = transactions.iter().map(Transaction::size).sum();
         let upload_time = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * size as u32);
+        let sent_at = Instant::now();
         let answers = within(ANSWER_TIMEOUT + upload_time, self.node.submit_batch(&transactions)).await??;
+        self.batch_bytes = next_batch_bytes(size, sent_at.elapsed());
         let mut is_final = true;
         for (payment, answer) in payments.into_iter().zip(answers).rev() {
             match answer {
@@ -191,7 +239,7 @@ impl Bridge<'_> {
     fn wrap_batch(&mut self, now_ms: u64) -> (Vec<Payment>, Vec<Transaction>) {
         let (mut payments, mut transactions, mut wrapped) = (Vec::new(), Vec::new(), HashMap::new());
         let mut size = 0;
-        while size + 4 + Transaction::SIZE_MAX <= BATCH_BYTES_MAX
+        while size <= self.batch_bytes.min(BATCH_BYTES_MAX - 4 - Transaction::SIZE_MAX)
             && let Some(payment) = self.waiting.pop_front()
         {
             let can_be_named =
@@ -216,5 +264,20 @@ impl Bridge<'_> {
 
     fn has_indexed_any(&self, child: &Payment, missing: &[TransactionId]) -> bool {
         child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| missing.contains(&carrier))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_grow_to_what_a_line_carries_well_within_the_nodes_minute() {
+        for bytes_per_second in [1000, 21_500, 250_000] {
+            let time = |size: usize| Duration::from_secs_f64(0.2 + size as f64 / f64::from(bytes_per_second));
+            let sizes = std::iter::successors(Some(BATCH_BYTES_MIN), |&size| Some(next_batch_bytes(size, time(size))));
+            let times: Vec<_> = sizes.take(6).map(time).collect();
+            assert!(times.iter().all(|&time| time < UPLOAD_TIME_MAX / 3) && times[5] > BATCH_TIME / 2, "{times:?}");
+        }
     }
 }

@@ -13,6 +13,7 @@
 
 mod bridge;
 mod envelope;
+mod epoch;
 mod index;
 pub mod legacy;
 mod payment;

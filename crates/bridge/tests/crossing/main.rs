@@ -1,6 +1,7 @@
 //! Payments cross between real processes, while some of those are killed and paused.
 
 mod networks;
+mod troubles;
 
 use networks::{Networks, carrier, now_ms};
 use rustix::process::Signal;

@@ -203,7 +203,7 @@ pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
-async fn read_until_all(mut reader: legacy::Reader, payments: &[Payment]) -> Vec<Payment> {
+pub async fn read_until_all(mut reader: legacy::Reader, payments: &[Payment]) -> Vec<Payment> {
     let (mut wanted, mut pool): (HashSet<_>, _) = (payments.iter().map(Payment::id).collect(), Vec::new());
     while !wanted.is_empty() {
         let payment =
@@ -214,7 +214,7 @@ async fn read_until_all(mut reader: legacy::Reader, payments: &[Payment]) -> Vec
     pool
 }
 
-async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         if let Some(result) = attempt().await {

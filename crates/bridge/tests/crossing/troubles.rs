@@ -1,0 +1,185 @@
+//! One bridge, whose node has troubles that break no connection. All of it runs in this process.
+
+use parking_lot::Mutex;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+use tempfile::TempDir;
+use tidewire_bridge::{Payment, legacy, stand_in};
+use tidewire_client::{AdmissionsQuery, Answer, Client};
+use tidewire_node::{Config, Directory, Node, POOL_FOLDER, WallClock};
+use tidewire_transaction::Transaction;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::networks::{now_ms, read_until_all, until};
+
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+struct Clock {
+    ahead_ms: AtomicU64,
+}
+
+impl WallClock for Clock {
+    fn unix_ms(&self) -> u64 {
+        now_ms() + self.ahead_ms.load(SeqCst)
+    }
+}
+
+/// A lone node with a new folder.
+fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Box::new(Directory::lock(&folder.path().join(POOL_FOLDER)).unwrap());
+    let config = Config { listen: None, ..Config::local(folder.path()) };
+    (Node::start_on(config, disk, clock.clone()).unwrap(), folder)
+}
+
+/// Whether a request is answered 503 in place of the node, by its first line and the size of its body.
+type Refuses = fn(&str, usize) -> bool;
+
+/// What lies between the bridge and its node.
+struct Proxy {
+    node: Mutex<SocketAddr>,
+    refuses: Refuses,
+    /// How often the bridge has asked for the node's status, as it does in each round.
+    rounds: AtomicU64,
+}
+
+impl Proxy {
+    /// Passes on one request, and closes once the node has.
+    async fn serve(self: Arc<Self>, bridge: TcpStream) -> Option<()> {
+        let (mut bridge, mut head) = (BufReader::new(bridge), String::new());
+        while !head.ends_with("\r\n\r\n") {
+            bridge.read_line(&mut head).await.ok().filter(|&size| size > 0)?;
+        }
+        let size = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; size.unwrap_or(0)];
+        bridge.read_exact(&mut body).await.ok()?;
+        self.rounds.fetch_add(head.starts_with("GET /v1/status").into(), SeqCst);
+        if (self.refuses)(head.lines().next()?, body.len()) {
+            return bridge.write_all(b"HTTP/1.1 503 Refused\r\nconnection: close\r\n\r\n").await.ok();
+        }
+        let address = *self.node.lock();
+        let (mut node, head) =
+            (TcpStream::connect(address).await.ok()?, head.replacen("\r\n", "\r\nconnection: close\r\n", 1));
+        node.write_all(&[head.as_bytes(), &body].concat()).await.ok()?;
+        tokio::io::copy(&mut node, &mut bridge).await.ok().map(drop)
+    }
+}
+
+struct Crossing {
+    proxy: Arc<Proxy>,
+    legacy: String,
+}
+
+impl Crossing {
+    /// Starts the bridge once the legacy node has this backlog.
+    async fn start(node: &Node, refuses: Refuses, backlog: &[Payment]) -> Self {
+        let [api, legacy] =
+            [TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await].map(Result::unwrap);
+        let proxy = Arc::new(Proxy { node: node.api_address().into(), refuses, rounds: 0.into() });
+        let crossing = Self { proxy: proxy.clone(), legacy: legacy.local_addr().unwrap().to_string() };
+        let (client, address) = (Client::new(&api.local_addr().unwrap().to_string()).unwrap(), crossing.legacy.clone());
+        tokio::spawn(stand_in::run(legacy, Vec::new()));
+        tokio::spawn(async move {
+            while let Ok((bridge, _)) = api.accept().await {
+                tokio::spawn(proxy.clone().serve(bridge));
+            }
+        });
+        crossing.pay_on_legacy(backlog).await;
+        tokio::spawn(async move { tidewire_bridge::run(client, &address).await });
+        crossing
+    }
+
+    async fn pay_on_legacy(&self, payments: &[Payment]) {
+        let (reader, mut writer) = legacy::dial(&self.legacy).await.unwrap();
+        writer.send(payments).await.unwrap();
+        read_until_all(reader, payments).await;
+    }
+
+    /// Waits until the bridge has begun and ended a few more rounds.
+    async fn let_it_work(&self) {
+        let enough = self.proxy.rounds.load(SeqCst) + 4;
+        until("the bridge has gone round", async || (self.proxy.rounds.load(SeqCst) >= enough).then_some(())).await;
+    }
+
+    /// The transaction that carries a payment, once the node has one.
+    async fn carrier_of(&self, payment: &Payment) -> Transaction {
+        let (client, query) = (self.client(), AdmissionsQuery { bodies: true, ..AdmissionsQuery::default() });
+        let find = async || {
+            let mut admissions = client.admissions(&query).await.ok()?;
+            loop {
+                let bodies = admissions.next().await.ok()??.into_iter().filter_map(|admission| admission.body);
+                let mut transactions = bodies.map(|body| Transaction::parse(body).unwrap());
+                if let Some(carrier) = transactions.find(|it| it.payload() == payment.bytes()) {
+                    return Some(carrier);
+                }
+            }
+        };
+        until("the payment has crossed", find).await
+    }
+
+    /// One that goes straight to the node.
+    fn client(&self) -> Client {
+        Client::new(&self.proxy.node.lock().to_string()).unwrap()
+    }
+}
+
+fn payment(terms: &[u8]) -> Payment {
+    Payment::new(now_ms(), &[], terms).unwrap()
+}
+
+/// As when it is killed between two requests, and is back before the next.
+#[tokio::test]
+async fn what_a_node_has_lost_in_a_restart_that_failed_no_request_crosses_again() {
+    let ((first, _folder), lost) = (start_node(&Arc::default()), payment(b"lost"));
+    let crossing = Crossing::start(&first, |_, _| false, std::slice::from_ref(&lost)).await;
+    crossing.carrier_of(&lost).await;
+    crossing.let_it_work().await;
+    // Two starts within a moment pass for one.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let (second, _folder) = start_node(&Arc::default());
+    *crossing.proxy.node.lock() = second.api_address();
+    crossing.carrier_of(&lost).await;
+}
+
+#[tokio::test]
+async fn once_a_nodes_clock_is_put_right_all_crosses_that_it_made_look_too_old() {
+    let (clock, parent) = (Arc::default(), payment(b"parent"));
+    let (node, _folder) = start_node(&clock);
+    let crossing = Crossing::start(&node, |_, _| false, std::slice::from_ref(&parent)).await;
+    let parents_id = *crossing.carrier_of(&parent).await.id();
+
+    clock.ahead_ms.store(3 * HOUR_MS, SeqCst);
+    let child = Payment::new(now_ms(), &[parent.id()], b"child").unwrap();
+    crossing.pay_on_legacy(std::slice::from_ref(&child)).await;
+    crossing.let_it_work().await;
+    clock.ahead_ms.store(0, SeqCst);
+    assert!(crossing.carrier_of(&child).await.parents().eq([parents_id]));
+}
+
+/// A peer that shows more than it sends can keep it so until expiry, and so can a file that cannot be read.
+#[tokio::test]
+async fn a_node_that_is_ready_but_vouches_for_no_listing_holds_up_neither_direction() {
+    let ((node, _folder), [leaving, coming]) = (start_node(&Arc::default()), [b"1", b"2"].map(|terms| payment(terms)));
+    let refuses: Refuses = |request, _| request.contains("follow=false") && !request.contains("partial=true");
+    let crossing = Crossing::start(&node, refuses, std::slice::from_ref(&coming)).await;
+    let (client, envelope) = (crossing.client(), Transaction::new(leaving.time_ms(), &[], leaving.bytes()).unwrap());
+    let submit = async || matches!(client.submit(&envelope).await, Ok(Answer::Accepted { .. })).then_some(());
+    until("it is accepted", submit).await;
+    let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    read_until_all(reader, &[leaving]).await;
+    crossing.carrier_of(&coming).await;
+}
+
+/// A node lets a body take a minute, so a line that is thin enough never gets a full batch through.
+#[tokio::test]
+async fn a_backlog_crosses_though_no_full_batch_would() {
+    let (node, _folder) = start_node(&Arc::default());
+    let backlog: Vec<_> = (0..=u8::MAX).map(|serial| payment(&[serial; 1000])).collect();
+    let crossing = Crossing::start(&node, |_, size| size > 100_000, &backlog).await;
+    crossing.carrier_of(backlog.last().unwrap()).await;
+}
