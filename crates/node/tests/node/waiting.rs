@@ -118,6 +118,24 @@ fn a_payee_hears_of_its_own_payments_and_no_others_in_every_form() {
     assert!(node.json("GET", "/v1/admissions?key=07", b"")["detail"].as_str().unwrap().contains("8 hex digits"));
 }
 
+/// The wait is too short for the watcher, which looks only now and then.
+#[test]
+fn a_page_for_a_key_does_not_say_that_there_is_no_more_before_all_has_been_looked_at() {
+    let (node, _) = start();
+    let page = |query: &str| node.json("GET", &format!("/v1/admissions/page?key={}&wait=1ms&{query}", key(7)), b"");
+    let mut last = page("from=now");
+    for payment in std::iter::repeat_with(|| payment_to(7)).take(30) {
+        node.accept(&payment);
+        let mut given = Vec::new();
+        eventually("there is no more", || {
+            last = page(&format!("after={}", last["next"].as_str().unwrap()));
+            given.extend(ids(last["admissions"].as_array().unwrap()));
+            last["more"] == false
+        });
+        assert_eq!(given, ids_of(&[payment]));
+    }
+}
+
 fn sorted(mut ids: Vec<String>) -> Vec<String> {
     ids.sort();
     ids
