@@ -32,6 +32,7 @@ pub(crate) struct Catalog {
     pub ancestry: Ancestry,
     pub salvage: Salvage,
     quarantined_bytes: u64,
+    partial_bytes: u64,
     /// The first slice that is not hidden.
     floor: Slice,
     /// The first slice that is not dead. Never above the floor.
@@ -102,6 +103,7 @@ impl Catalog {
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
             quarantined_bytes: 0,
+            partial_bytes: 0,
             floor,
             kept_from: Slice(0),
             writing: 0,
@@ -259,6 +261,11 @@ impl Catalog {
     pub fn set_quarantined_bytes(&mut self, bytes: u64) {
         self.stats.disk_bytes += bytes;
         self.stats.disk_bytes -= std::mem::replace(&mut self.quarantined_bytes, bytes);
+    }
+
+    pub fn set_partial_bytes(&mut self, bytes: u64) {
+        self.stats.disk_bytes += bytes;
+        self.stats.disk_bytes -= std::mem::replace(&mut self.partial_bytes, bytes);
     }
 
     /// Has the owner told of a slice that has gained something by salvage, as it is of a loss.

@@ -15,8 +15,9 @@ use crate::doubt::Reach;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
-use crate::quarantine::{COPY_PAUSE_MAX, Quarantine};
-use crate::record::Scanner;
+use crate::partial::{Fingerprint, Pace, Partials, count_room, size_of};
+use crate::quarantine::Quarantine;
+use crate::record::{RECORD_SIZE_MAX, Scanner};
 use crate::rows::Rows;
 use crate::scrub::Scrub;
 use crate::segment::Segment;
@@ -37,6 +38,8 @@ const DEAD_BYTES_MIN: u64 = 32 * 1024;
 /// The flood is still in a segment's last slices when it ends, and a look-up in a sealed one is a read.
 const SEALING_DELAY: Duration = Duration::from_millis(750);
 const COPY_SIZE: usize = 256 * 1024;
+/// A copy that was given its full size first lacks a page at least. Less is rot, which is not worth keeping the file for.
+const HOLE_SIZE_MIN: u32 = 4096;
 
 pub(crate) struct Compactor {
     shared: Arc<Shared>,
@@ -45,6 +48,8 @@ pub(crate) struct Compactor {
     ancestry_check: Mutex<AncestryCheck>,
     /// Locked after the folder.
     quarantine: Mutex<Quarantine>,
+    /// Likewise.
+    partials: Mutex<Partials>,
     /// How long a pass of the scrub is to take, once the owner has said.
     pub scrub_period: OnceLock<Duration>,
     /// How long the check after damage stops for a lost parent, once the owner has said.
@@ -55,6 +60,19 @@ enum Job {
     Delete,
     Seal,
     Rewrite,
+}
+
+/// What the file is that a rewrite replaces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Original {
+    /// The draft has all that it will ever hold.
+    Spent,
+    /// The draft has all that it holds now.
+    Partial(Fingerprint),
+    /// It may hold more than the segment did.
+    Unread,
+    /// It has bad sectors.
+    Unreadable,
 }
 
 /// What to do about a segment that cannot be read in full.
@@ -90,6 +108,7 @@ impl Compactor {
             folder: folder.into(),
             ancestry_check: AncestryCheck::new().into(),
             quarantine: Mutex::default(),
+            partials: Mutex::default(),
             scrub_period: OnceLock::new(),
             patience: OnceLock::new(),
         }
@@ -100,7 +119,7 @@ impl Compactor {
         let mut scrub = Scrub::new();
         while !self.shared.is_closing() {
             if files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
-                self.check_files();
+                self.check_files(Pace::Usual);
                 files_checked_at = Instant::now();
             }
             let outcome = self.work(match stalled_on {
@@ -114,7 +133,7 @@ impl Compactor {
             stalled_on = outcome.err().map(|Stall { segment, .. }| {
                 stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
             });
-            self.salvage(COPY_PAUSE_MAX);
+            self.salvage();
             self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period));
             if self.check_ancestry(TICK) {
                 continue;
@@ -131,21 +150,21 @@ impl Compactor {
         }
     }
 
-    /// Has the segments repaired whose files have been removed or cut short. One that was only removed is still open,
+    /// Has the segments repaired whose files have been removed, cut short or replaced. One that was only removed is still open,
     /// so rewriting it loses nothing.
-    pub fn check_files(&self) {
+    pub fn check_files(&self, pace: Pace) {
         let folder = self.folder.lock().expect(POISONED);
         if self.shared.tail().failure().is_some() {
             // A rewrite may have been left half done.
             return;
         }
         let catalog = self.shared.catalog();
-        let finished = catalog.finished().map(|filed| (filed.segment.clone(), filed.segment.file_size_min()));
-        let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0))).collect();
+        let finished = catalog.finished().map(|filed| (filed.segment.clone(), filed.segment.file_sizes()));
+        let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0..=u64::MAX))).collect();
         drop(catalog);
-        for (segment, size_min) in segments {
+        for (segment, sizes) in segments {
             let size = folder.open_segment(segment.number()).and_then(|file| file.size());
-            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| size < size_min) {
+            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| !sizes.contains(&size)) {
                 self.shared.report_damage(&segment);
             }
         }
@@ -153,21 +172,29 @@ impl Compactor {
             self.shared.note_failure(error);
         }
         self.quarantine_returned_files(&folder);
+        // If this or the listing fails, the next check will do it.
+        let _ = self.partials.lock().expect(POISONED).review(&folder, &self.shared, pace);
         let mut quarantine = self.quarantine.lock().expect(POISONED);
         quarantine.retry();
-        // If this fails, the next check will do it.
         let _ = quarantine.list(&folder, &self.shared, None);
     }
 
+    /// Takes in what earlier runs have set aside.
+    pub fn take_in_set_aside(&self) -> std::io::Result<()> {
+        let folder = self.folder.lock().expect(POISONED);
+        self.partials.lock().expect(POISONED).review(&folder, &self.shared, Pace::Usual)?;
+        self.list_quarantine(&folder, None)
+    }
+
     /// Takes in the files that the folder has in quarantine.
-    pub fn list_quarantine(&self, folder: &Folder, known: Option<(String, Reach)>) -> std::io::Result<()> {
+    fn list_quarantine(&self, folder: &Folder, known: Option<(String, Reach)>) -> std::io::Result<()> {
         self.quarantine.lock().expect(POISONED).list(folder, &self.shared, known)
     }
 
     /// Finds more for the owner to salvage. Returns whether there will be more to do once it has.
-    pub fn salvage(&self, copy_pause: Duration) -> bool {
+    pub fn salvage(&self) -> bool {
         let folder = self.folder.lock().expect(POISONED);
-        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared, copy_pause)
+        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared)
     }
 
     fn quarantine_returned_files(&self, folder: &Folder) {
@@ -244,6 +271,10 @@ impl Compactor {
         folder.change_roll(|roll| _ = roll.remove(&segment.number()))?;
         folder.set_count(segment.number(), None).map_err(DiskError::stalled)?;
         folder.sync().map_err(DiskError::failed)?;
+        if may_be_copied_in(folder, segment) {
+            folder.quarantine(segment.number())?;
+            self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
+        }
         folder.remove_segment(segment.number()).map_err(DiskError::stalled)?;
         self.shared.catalog().remove(segment.number());
         Ok(())
@@ -261,23 +292,25 @@ impl Compactor {
     fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
         let draft = folder.create_draft().map_err(DiskError::stalled)?;
         let mut unreadable = Unreadable::default();
-        let mut records = match may_give_up {
-            false => segment.scan(0..u32::MAX),
-            true => segment.scan(0..u32::MAX).reading_around(&mut unreadable),
-        };
+        let is_suspect = self.shared.catalog().is_damaged(segment.number()) || segment.was_found_lacking();
+        let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
+        // An older form of the file has records where streams have passed. So all are left to be salvaged.
+        let is_older_form = fingerprint.is_none() && segment.is_compacted() && has_outgrown(segment);
+        let records = segment.scan(0..if is_older_form { 0 } else { u32::MAX });
+        let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
         let kept_from = self.shared.catalog().kept_from();
         let needs_repair = || self.shared.catalog().needs_repair(segment.number());
         let is_mending = needs_repair();
         let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
-        let has_skipped = records.take_skipped() > 0;
-        if is_mending && written.is_ok() && !has_skipped && !may_give_up {
+        let skipped = records.take_skipped();
+        if is_mending && written.is_ok() && skipped == 0 && !may_give_up {
             // The disk may have come back just after the read was last tried.
             self.retry_failed_reads();
             if !needs_repair() {
                 return folder.remove_draft().map_err(DiskError::stalled);
             }
         }
-        let has_gap = has_skipped || needs_repair();
+        let has_gap = skipped > 0 || needs_repair();
         let written = written.and_then(|rows| {
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
@@ -286,13 +319,15 @@ impl Compactor {
             folder.add_count(segment.number(), rows.count()).map_err(DiskError::stalled)?;
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
-            if !unreadable.is_empty() {
-                tracing::error!(segment = segment.number(), "sectors cannot be read; keeping their file in quarantine");
-                let reach = self.shared.catalog().reach_of(segment.number());
-                let name = folder.quarantine(segment.number())?;
-                self.list_quarantine(folder, Some((name, reach))).map_err(DiskError::stalled)?;
-            }
-            folder.replace_segment_with_draft(segment.number()).map_err(DiskError::stalled)?;
+            let is_partial = skipped >= HOLE_SIZE_MIN || may_be_copied_in(folder, segment);
+            let original = match fingerprint {
+                _ if !unreadable.is_empty() => Original::Unreadable,
+                _ if is_older_form => Original::Unread,
+                _ if !is_partial || !self.has_room_for_two(segment) => Original::Spent,
+                Some(fingerprint) => Original::Partial(fingerprint),
+                None => Original::Unread,
+            };
+            self.replace_original(folder, segment.number(), original)?;
             Ok((table, listings, rows.times()))
         });
         // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
@@ -311,6 +346,30 @@ impl Compactor {
             tracing::error!(segment = segment.number(), lost, "dropped bad records; what is missing will be fetched");
         }
         Ok(())
+    }
+
+    /// Gives the draft the segment's name.
+    fn replace_original(&self, folder: &Folder, number: u64, original: Original) -> Result<(), DiskError> {
+        let replace = || folder.replace_segment_with_draft(number).map_err(DiskError::stalled);
+        if let Original::Partial(fingerprint) = original
+            && let Some(name) = folder.link_as_partial(number, fingerprint)
+        {
+            let replaced = folder.sync().map_err(DiskError::failed).and_then(|()| replace());
+            // Else each attempt would leave another name.
+            replaced.inspect_err(|_| drop(folder.remove_set_aside(&name)))?;
+            // The next review would count it too.
+            let _ = count_room(folder, &self.shared);
+            return Ok(());
+        }
+        if original != Original::Spent {
+            let reach = (original == Original::Unreadable).then(|| {
+                tracing::error!(segment = number, "sectors cannot be read; keeping their file in quarantine");
+                self.shared.catalog().reach_of(number)
+            });
+            let name = folder.quarantine(number)?;
+            self.list_quarantine(folder, reach.map(|reach| (name, reach))).map_err(DiskError::stalled)?;
+        }
+        replace()
     }
 
     /// Copies the records that are intact and alive, and that no older segment has too.
@@ -348,12 +407,34 @@ impl Compactor {
     }
 }
 
+/// Whether the file that has a segment's name is not as the store left it.
+fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
+    let size = folder.open_segment(segment.number()).and_then(|file| file.size());
+    segment.was_found_lacking() || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
+}
+
+fn has_outgrown(segment: &Segment) -> bool {
+    segment.file().size().is_ok_and(|size| size > *segment.file_sizes().end())
+}
+
+/// `None` if the file has a record that a scan of the segment would not reach, or cannot be read.
+fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
+    let (file, end) = (&**segment.file(), segment.records_end());
+    let fingerprint = Fingerprint::of(file, size_of(file).ok()?)?;
+    let last_offset = end.saturating_sub(RECORD_SIZE_MAX as u32).min(fingerprint.size);
+    let mut records = Scanner::new(file, segment.checksum(), last_offset..fingerprint.size);
+    let has_gained = records.any(|(offset, record)| offset + record.size() > end);
+    (!has_gained && records.check().is_ok()).then_some(fingerprint)
+}
+
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.
 fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
     let first = |job, wanted: &dyn Fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
+    // Sealing writes to the file, where somebody who is copying it in would.
+    let is_lacking = |filed: &Filed| filed.segment.was_found_lacking() || catalog.is_damaged(filed.segment.number());
     first(Job::Delete, &|filed| filed.usage.alive == 0)
-        .or_else(|| first(Job::Seal, &|filed| !filed.segment.is_sealed()))
-        .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_repair(filed.segment.number())))
+        .or_else(|| first(Job::Seal, &|filed| !filed.segment.is_sealed() && !is_lacking(filed)))
+        .or_else(|| first(Job::Rewrite, &|filed| is_lacking(filed) || catalog.needs_repair(filed.segment.number())))
         .or_else(|| Some((Job::Rewrite, worth_compacting(catalog, config)?)))
         .map(|(job, filed)| (job, filed.segment.clone()))
 }

@@ -116,8 +116,9 @@ impl Doubt {
         }
     }
 
-    pub fn knows_its_slices(&self) -> bool {
-        self.slices.is_some()
+    /// How many records the file's directory lists, if it has one.
+    pub fn listed_count(&self) -> Option<u32> {
+        self.table.as_ref().map(Table::count)
     }
 
     /// Whether the pool surely has all that the file has, but for what the file itself shows to be dead.

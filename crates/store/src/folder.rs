@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use crate::error::POISONED;
 use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
 use crate::manifest::{self, Manifest, Watermark};
+use crate::partial::{Fingerprint, PartialName};
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
 use crate::times::Times;
@@ -27,6 +28,7 @@ const GAP_SUFFIX: &str = ".gap";
 /// What the last of those becomes once it is closed.
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
+const PARTIAL_SUFFIX: &str = ".partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
 
@@ -204,17 +206,41 @@ impl Folder {
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
     /// Returns that name.
     pub fn quarantine(&self, number: u64) -> Result<String, DiskError> {
-        let name = format!("{number:012}-{:08x}{QUARANTINE_SUFFIX}", rand::random::<u32>());
-        let old_name = segment_name(number);
+        let name = quarantine_name(number);
+        self.move_durably(&segment_name(number), &name).map(|()| name)
+    }
+
+    pub fn quarantine_again(&self, partial: &PartialName) -> Result<(), DiskError> {
+        self.move_durably(&partial.name, &quarantine_name(partial.segment))
+    }
+
+    /// Makes a file in quarantine a [partial](crate::partial) one.
+    pub fn make_partial(&self, name: &str, number: u64, fingerprint: Fingerprint) -> Result<(), DiskError> {
+        self.move_durably(name, &partial_name(number, fingerprint))
+    }
+
+    /// Gives a segment's file a second name as a partial one, and returns that, unless the file system cannot.
+    ///
+    /// It must keep its own until it is replaced, since no start looks for records in a partial file.
+    pub fn link_as_partial(&self, number: u64, fingerprint: Fingerprint) -> Option<String> {
+        let name = partial_name(number, fingerprint);
+        self.disk.link(&segment_name(number), &name).ok().map(|()| name)
+    }
+
+    fn move_durably(&self, old_name: &str, name: &str) -> Result<(), DiskError> {
         // Not every file system promises that a loss of power during a rename leaves one name or the other.
-        let moved = if self.disk.link(&old_name, &name).is_ok() {
+        let moved = if self.disk.link(old_name, name).is_ok() {
             self.sync().map_err(DiskError::failed)?;
-            self.disk.remove(&old_name)
+            self.disk.remove(old_name)
         } else {
-            self.disk.rename(&old_name, &name)
+            self.disk.rename(old_name, name)
         };
         unless_gone(moved).map_err(DiskError::stalled)?;
-        self.sync().map(|()| name).map_err(DiskError::failed)
+        self.sync().map_err(DiskError::failed)
+    }
+
+    pub fn partial_files(&self) -> io::Result<Vec<PartialName>> {
+        partial_files(&*self.disk)
     }
 
     /// The files in quarantine, oldest first: the number of the segment that each was, and its name.
@@ -222,11 +248,12 @@ impl Folder {
         quarantined(&*self.disk)
     }
 
-    pub fn open_quarantined(&self, name: &str) -> io::Result<Arc<dyn File>> {
+    /// This and the next are for a file that is in quarantine or partial.
+    pub fn open_set_aside(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.disk.open(name)
     }
 
-    pub fn remove_quarantined(&self, name: &str) -> io::Result<()> {
+    pub fn remove_set_aside(&self, name: &str) -> io::Result<()> {
         unless_gone(self.disk.remove(name))
     }
 
@@ -286,6 +313,25 @@ pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
     let mut files: Vec<_> = disk.list()?.into_iter().filter_map(|name| Some((number(&name)?, name))).collect();
     files.sort_unstable();
     Ok(files)
+}
+
+pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
+    let parse = |name: String| {
+        let mut parts = name.strip_suffix(PARTIAL_SUFFIX)?.split('-');
+        let segment = number_before("", parts.next()?)?;
+        let mut numbers = parts.skip(1).map(|digits| u32::from_str_radix(digits, 16).ok());
+        let fingerprint = Fingerprint { size: numbers.next()??, crc: numbers.next()?? };
+        Some(PartialName { name, segment, fingerprint })
+    };
+    Ok(disk.list()?.into_iter().filter_map(parse).collect())
+}
+
+fn quarantine_name(number: u64) -> String {
+    format!("{number:012}-{:08x}{QUARANTINE_SUFFIX}", rand::random::<u32>())
+}
+
+fn partial_name(number: u64, Fingerprint { size, crc }: Fingerprint) -> String {
+    format!("{number:012}-{:08x}-{size:x}-{crc:08x}{PARTIAL_SUFFIX}", rand::random::<u32>())
 }
 
 /// A file that somebody else has removed is no obstacle.

@@ -64,6 +64,10 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     }
     found.check_for_duplicates(&holders);
     found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));
+    for partial in folder::partial_files(disk)? {
+        let has_changed = partial.fingerprint.fits(&*disk.open(&partial.name)?) != Some(true);
+        found.flaws.extend(has_changed.then_some((partial.name, Flaw::Quarantined)));
+    }
     Ok(found)
 }
 

@@ -9,6 +9,7 @@ mod faults;
 mod forgery;
 mod memory;
 mod model;
+mod partial;
 mod power;
 mod quarantine;
 mod real;

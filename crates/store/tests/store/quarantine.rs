@@ -171,8 +171,7 @@ fn nor_is_it_if_it_has_its_full_size_from_the_start() {
 }
 
 #[test]
-#[should_panic(expected = "the second half has been destroyed")]
-fn nor_should_it_be_if_the_store_starts_meanwhile() {
+fn nor_is_it_if_the_store_starts_meanwhile() {
     let (disk, name, held) = closed_pool(true);
     let whole = disk.try_remove(&name).unwrap();
     drop(open(&disk, START_MS));

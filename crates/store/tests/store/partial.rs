@@ -1,0 +1,236 @@
+//! A file that lacks records may be a copy that is still under way. However late the rest comes, the pool gets it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewire_store::{Disk, File, Flaw, Room, Store};
+use tidewire_transaction::Transaction;
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+use crate::verify::findings;
+
+/// In the middle of a record.
+const HALF: usize = 50 * RECORD_SIZE + 100;
+
+/// A segment's file that is being put back under its own name.
+struct Copying {
+    disk: SimulatedDisk,
+    name: String,
+    file: Arc<dyn File>,
+    whole: Vec<u8>,
+    held: Vec<Transaction>,
+}
+
+impl Copying {
+    /// `is_struck` is whether a run has found the file missing.
+    fn begin(is_sealed: bool, is_struck: bool) -> Self {
+        let (disk, name, held) = closed_pool(is_sealed);
+        let whole = disk.try_remove(&name).unwrap();
+        if is_struck {
+            drop(open(&disk, START_MS));
+        }
+        Self { file: disk.create(&name).unwrap(), disk, name, whole, held }
+    }
+
+    fn preallocate(&self) {
+        self.file.truncate(self.whole.len() as u64).unwrap();
+    }
+
+    fn write(&self, part: Range<usize>) {
+        let part = part.start..part.end.min(self.whole.len());
+        self.file.write(part.start as u64, &self.whole[part]).unwrap();
+    }
+
+    /// Has the store read all that is there, and do what it ever would about the file.
+    fn pause(&self, store: &mut Store) {
+        eventually("the store has dealt with it", || {
+            store.reader().read(&all_entries(store));
+            store.expire_before(floor_at(START_MS));
+            store.tidy().unwrap();
+            !store.may_have_more()
+        });
+    }
+
+    #[track_caller]
+    fn assert_arrives(&self, store: &mut Store) {
+        self.pause(store);
+        let mut held = admitted(store, None);
+        held.sort_by_key(|transaction| *transaction.id());
+        assert!(held == self.held, "only {} are left", held.len());
+    }
+
+    fn partial_files(&self) -> Vec<String> {
+        self.disk.list().unwrap().into_iter().filter(|name| name.ends_with(".partial")).collect()
+    }
+}
+
+/// An unsealed file that is not struck passes for the one that was being written.
+#[test]
+fn a_copy_survives_a_start_and_any_pause_wherever_it_has_got_to() {
+    for case in 0..8 {
+        let [is_sealed, is_struck, is_preallocated] = [1, 2, 4].map(|bit| case & bit > 0);
+        for reached in [0, 10, HALF, 99 * RECORD_SIZE] {
+            let copy = Copying::begin(is_sealed, is_struck);
+            is_preallocated.then(|| copy.preallocate());
+            copy.write(0..reached);
+            let mut store = open(&copy.disk, START_MS);
+            copy.pause(&mut store);
+            copy.write(reached..usize::MAX);
+            copy.assert_arrives(&mut store);
+        }
+    }
+}
+
+#[test]
+fn so_does_one_whose_end_comes_first() {
+    for is_struck in [false, true] {
+        let copy = Copying::begin(true, is_struck);
+        copy.write(HALF..usize::MAX);
+        let mut store = open(&copy.disk, START_MS);
+        copy.pause(&mut store);
+        copy.write(0..HALF);
+        copy.assert_arrives(&mut store);
+        assert!(copy.partial_files().is_empty());
+    }
+}
+
+#[test]
+fn and_one_over_the_file_of_a_running_store() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    let mut store = open(&copy.disk, START_MS);
+    copy.file.truncate(0).unwrap();
+    copy.write(0..HALF);
+    copy.pause(&mut store);
+    copy.write(HALF..usize::MAX);
+    copy.assert_arrives(&mut store);
+}
+
+#[test]
+fn and_one_that_a_start_had_no_room_to_deal_with() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..HALF);
+    copy.disk.set_faults(Faults { capacity: Some(copy.disk.size() + 1_000), ..Faults::default() });
+    assert!(open(&copy.disk, START_MS).tidy().is_err());
+    copy.disk.set_faults(Faults::default());
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    copy.write(HALF..usize::MAX);
+    copy.assert_arrives(&mut store);
+}
+
+#[test]
+fn a_running_store_takes_what_it_lacks_from_a_whole_file_that_is_put_in_the_place_of_a_mended_one() {
+    for is_in_place in [false, true] {
+        let copy = Copying::begin(true, false);
+        copy.write(0..usize::MAX);
+        copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+        let mut store = open(&copy.disk, START_MS);
+        copy.pause(&mut store);
+        let cursor = admissions(&store, None).pop().unwrap().cursor;
+        if is_in_place {
+            copy.disk.tamper(&copy.name, |bytes| *bytes = copy.whole.clone());
+        } else {
+            copy.disk.create("copy").unwrap().write(0, &copy.whole).unwrap();
+            copy.disk.rename("copy", &copy.name).unwrap();
+        }
+        copy.assert_arrives(&mut store);
+        assert!(admitted(&store, Some(cursor)).contains(&copy.held[0]), "a follower skips it");
+    }
+}
+
+#[test]
+fn what_a_file_has_gained_is_told_of_until_it_has_been_read_also_after_a_restart() {
+    let copy = Copying::begin(true, true);
+    copy.preallocate();
+    copy.write(0..HALF);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    assert_eq!(findings(&copy.disk), (50, vec![]));
+    copy.disk.change_faults(|faults| faults.frozen = true);
+    copy.disk.tamper(&copy.partial_files()[0], |bytes| *bytes = copy.whole.clone());
+    let (may_have_more, stopped) = (store.may_have_more(), SimulatedDisk::holding(copy.disk.image()));
+    copy.disk.set_faults(Faults::default());
+    assert!(may_have_more);
+    assert_eq!(findings(&stopped), (50, vec![Flaw::Quarantined]));
+    assert_holds(&open(&stopped, START_MS), &copy.held);
+}
+
+#[test]
+fn a_failed_read_does_not_show_that_a_file_is_unchanged() {
+    let copy = Copying::begin(true, true);
+    copy.preallocate();
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    let inode = copy.disk.inode(&copy.partial_files()[0]);
+    copy.disk.set_faults(Faults { unreadable_files: [inode].into(), ..Faults::default() });
+    copy.write(0..usize::MAX);
+    store.tidy().unwrap();
+    assert!(store.may_have_more());
+    copy.disk.set_faults(Faults::default());
+    copy.assert_arrives(&mut store);
+}
+
+#[test]
+fn no_loss_of_power_takes_what_a_partial_file_held() {
+    for is_struck in [false, true] {
+        let mut copy = Copying::begin(true, is_struck);
+        copy.write(0..HALF);
+        copy.file.sync().and_then(|()| copy.disk.sync()).unwrap();
+        copy.disk = copy.disk.recording();
+        let mut store = open(&copy.disk, START_MS);
+        copy.pause(&mut store);
+        copy.write(HALF..usize::MAX);
+        copy.file.sync().unwrap();
+        let completed = copy.disk.moment();
+        copy.assert_arrives(&mut store);
+        for (moment, image) in copy.disk.history().iter().enumerate() {
+            let image = image.after_power_loss(0.5, &mut seeded(moment as u64));
+            let store = open(&SimulatedDisk::holding(image), START_MS);
+            let owed = &copy.held[..if moment < completed { 50 } else { 100 }];
+            assert!(owed.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)), "moment {moment}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_stays_partial_counts_towards_the_pool_and_goes_when_its_room_is_needed() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..HALF);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    assert!(copy.partial_files().len() == 1 && store.reader().stats().disk_bytes >= copy.disk.size() as u64);
+    for serial in 100.. {
+        if store.room() != Room::Plenty {
+            break;
+        }
+        store.insert(&transaction(START_MS, serial, 4_000), START_MS);
+    }
+    store.tidy().unwrap();
+    assert!(copy.partial_files().is_empty());
+}
+
+#[test]
+fn or_else_once_all_that_it_could_hold_has_expired() {
+    let copy = Copying::begin(true, false);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS - 1_000));
+    store.tidy().unwrap();
+    assert_eq!(copy.partial_files().len(), 1);
+    eventually("it has gone", || {
+        store.expire_before(floor_at(START_MS + 5 * SPAN_MS));
+        copy.partial_files().is_empty()
+    });
+}
+
+#[test]
+fn a_flipped_bit_costs_no_room() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+    copy.pause(&mut open(&copy.disk, START_MS));
+    assert!(copy.partial_files().is_empty());
+}
