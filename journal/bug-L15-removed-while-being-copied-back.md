@@ -1,12 +1,13 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** partly fixed: not for a copy during which the node starts, or that pauses for over a minute.
-- **How it showed:** By reading, and then in a test: of a missing file that was put back under a running node, only the half that was there when the node first looked was salvaged.
-  The rest was lost with the file, and `mv` from another file system removes the original.
-- **Cause:** A file in quarantine was read up to the size that it had when it was listed, and then removed.
-- **Fix:** One that has grown is read anew. One that turns up with no directory at its end stays until its size and its CRC have not changed for a minute.
-- **Test:** `a_file_is_not_removed_while_it_is_still_being_copied_back`, in the store's `quarantine.rs`.
-- **Cost:** For that minute it takes its room, and a stop gives no all-clear. A copy that pauses for longer, or during which the node starts, is still cut short, so the runbook says to rename a file into place.
-- **Attacked:** A real node got back 500 of 500 from a file that was copied in thirds, 8 s apart. When that file was given its full size first, it got back 186, and then removed the file.
-  The CRC mends that (`nor_is_it_if_it_has_its_full_size_from_the_start`), for two more readings of the file.
-- **Still open:** `nor_should_it_be_if_the_store_starts_meanwhile` is expected to fail. Not yet tried: the same minute for files that a start finds, which would also delay the all-clear after each salvage at a start.
+- **State:** fixed, unless the node has no room for the file.
+- **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
+  The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
+- **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
+- **Fix:** A file that may lack records is neither written to nor destroyed. It is [kept as partial](../docs/store.md#partial-files) until all that it could hold has expired, and read again whenever it changes.
+  A stop looks at it once more before the all-clear. A running node now also takes what it lacks from a whole file that is put in the place of a mended one, which it used to ignore or destroy.
+- **Test:** The store's `partial.rs`, and `a_file_is_not_removed_while_it_is_still_being_copied_back` with the next two in its `quarantine.rs`.
+- **Cost:** A file that was cut short or has lost a page takes its room for two to three lifetimes, or until that is needed, and is read some forty times. A repair reads its segment twice.
+- **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
+- **Still open:** A file that has not changed for a minute gives way when the pool or the disk is full, and a pool with no room for a segment's copy keeps none. Else one truncation would leave a full node `busy` for hours.
+  `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole of under 4 KiB in a file of the right size passes for rot.

@@ -20,6 +20,7 @@ use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::quarantine::Salvage;
+use crate::repairs::Repairs;
 use crate::segment::Segment;
 use crate::{ReadError, Stats};
 
@@ -39,8 +40,7 @@ pub(crate) struct Catalog {
     kept_from: Slice,
     /// The segment that the writer is in. Those before it are complete and synced, and the compactor's to change.
     writing: u64,
-    /// Those that wait to be rewritten.
-    damaged_segments: BTreeSet<u64>,
+    pub repairs: Repairs,
     damaged_slices: BTreeSet<Slice>,
     /// For each segment, the last read that failed and has not succeeded since.
     failed_reads: BTreeMap<u64, ReadError>,
@@ -107,7 +107,7 @@ impl Catalog {
             floor,
             kept_from: Slice(0),
             writing: 0,
-            damaged_segments: BTreeSet::new(),
+            repairs: Repairs::default(),
             damaged_slices: BTreeSet::new(),
             failed_reads: BTreeMap::new(),
             unsealed_rows: 0,
@@ -160,7 +160,7 @@ impl Catalog {
     /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing], copied_from: Slice) -> u64 {
         let number = rewritten.number();
-        let was_damaged = self.damaged_segments.contains(&number);
+        let was_damaged = self.repairs.contains(number);
         let shares = self.take_out(number);
         self.insert(rewritten, listings, 0);
         // It may have records that could not be found in the original when the shortcuts were built.
@@ -202,11 +202,21 @@ impl Catalog {
 
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.
     pub fn mark_damaged(&mut self, segment: &Segment) -> bool {
-        let news = self.current(segment).is_some() && self.damaged_segments.insert(segment.number());
+        let news = self.current(segment).is_some() && self.repairs.add(segment.number());
         if news {
             self.note_damage(segment.number());
         }
         news
+    }
+
+    /// Whether a stream may step over the damage that it has found in a segment, rather than [wait](crate::repairs).
+    pub fn may_step_over(&mut self, segment: &Segment) -> bool {
+        let number = segment.number();
+        if self.repairs.stop_awaiting(number) {
+            // This voids the steps that are under way, which have begun without a debt.
+            self.ancestry.note_gap(number);
+        }
+        self.current(segment).is_some() && self.repairs.first_overdue_from(number) == Some(number)
     }
 
     /// Counts damage, which may have left no segment to mark.
@@ -242,11 +252,11 @@ impl Catalog {
     }
 
     pub fn is_damaged(&self, number: u64) -> bool {
-        self.damaged_segments.contains(&number)
+        self.repairs.contains(number)
     }
 
     pub fn has_damaged_segment(&self) -> bool {
-        !self.damaged_segments.is_empty()
+        !self.repairs.is_empty()
     }
 
     /// Whether what the pool holds is about to change, for worse or for better.
@@ -449,7 +459,10 @@ impl Catalog {
         let filed = self.segments.remove(&number).expect("only the compactor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
         self.failed_reads.remove(&number);
-        self.damaged_segments.remove(&number);
+        if self.repairs.remove(number) {
+            // This calls in the debts of the streams that have stepped over its damage.
+            self.ancestry.note_gap(number);
+        }
         if !filed.segment.is_sealed() {
             self.unsealed_rows -= filed.usage.rows;
         }

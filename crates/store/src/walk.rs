@@ -65,20 +65,20 @@ impl Walk {
         Some(Reached::End)
     }
 
-    /// The same from the files. It reports the damage that it steps over, and stops at a read that fails, since to go on
-    /// might skip intact records. The disk will come back, or the compactor will give them up.
+    /// The same from the files. It stops at a read that fails, since to go on might skip intact records. The disk will
+    /// come back, or the compactor will give them up. Damage it reports, and that is its limit [for a while](crate::repairs).
     pub fn step_on_disk(
         &mut self,
         shared: &Shared,
         limit: Position,
         mut visit: impl FnMut(&Record) -> bool,
-    ) -> Result<(), ReadError> {
+    ) -> Result<Reached, ReadError> {
         let in_memory_from = shared.tail().start();
         let limit = limit.min(in_memory_from);
         let segment = shared.catalog().first_segment_from(self.after.next().segment());
         let Some(segment) = segment.filter(|segment| segment.start() < limit) else {
             self.after = self.after.max(limit.previous());
-            return Ok(());
+            return Ok(Reached::Midway);
         };
         let (offset, mut on_boundary) = self.starting_point(&segment);
         // What is in memory may not be in the file yet.
@@ -89,18 +89,23 @@ impl Walk {
             let found = scanner.next();
             scanner.check().inspect_err(|error| shared.report_failed_read(&segment, error))?;
             match scanner.take_skipped() {
-                1.. if on_boundary => shared.report_damage(&segment),
+                1.. if on_boundary => {
+                    shared.report_damage(&segment);
+                    if !shared.catalog().may_step_over(&segment) {
+                        return Ok(Reached::Limit);
+                    }
+                }
                 // Either damage or a made-up cursor. Only the start of the file can tell which.
                 2.. => {
                     self.bookmark = bookmark(0);
-                    return Ok(());
+                    return Ok(Reached::Midway);
                 }
                 _ => on_boundary = true,
             }
             let Some((_, record)) = found.as_ref().filter(|(_, record)| record.position < limit) else {
                 self.after = self.after.max(Position::new(segment.number() + 1, 0).min(limit).previous());
                 self.bookmark = found.and_then(|(offset, _)| bookmark(offset));
-                return Ok(());
+                return Ok(Reached::Midway);
             };
             if record.position > self.after {
                 self.after = record.position;
@@ -108,7 +113,7 @@ impl Walk {
             }
         }
         self.bookmark = bookmark(scanner.offset());
-        Ok(())
+        Ok(Reached::Midway)
     }
 
     /// An offset at or before the next record, and whether a record surely begins there.

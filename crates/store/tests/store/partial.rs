@@ -195,8 +195,8 @@ fn no_loss_of_power_takes_what_a_partial_file_held() {
     }
 }
 
-#[test]
-fn a_file_that_stays_partial_counts_towards_the_pool_and_goes_when_its_room_is_needed() {
+/// A store that has been filled until it refuses clients, while a copy pauses.
+fn filled_up() -> (Copying, Store) {
     let copy = Copying::begin(true, false);
     copy.write(0..HALF);
     let mut store = open(&copy.disk, START_MS);
@@ -209,7 +209,12 @@ fn a_file_that_stays_partial_counts_towards_the_pool_and_goes_when_its_room_is_n
         store.insert(&transaction(START_MS, serial, 4_000), START_MS);
     }
     store.tidy().unwrap();
-    assert!(copy.partial_files().is_empty());
+    (copy, store)
+}
+
+#[test]
+fn a_file_that_stays_partial_counts_towards_the_pool_and_goes_when_its_room_is_needed() {
+    assert!(filled_up().0.partial_files().is_empty());
 }
 
 #[test]
@@ -233,4 +238,29 @@ fn a_flipped_bit_costs_no_room() {
     copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
     copy.pause(&mut open(&copy.disk, START_MS));
     assert!(copy.partial_files().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the second half has been destroyed")]
+fn nor_should_a_copy_be_lost_for_want_of_room() {
+    let (copy, mut store) = filled_up();
+    copy.write(HALF..usize::MAX);
+    copy.pause(&mut store);
+    assert_eq!(store.contains(copy.held[99].id()), Ok(true), "the second half has been destroyed");
+}
+
+#[test]
+#[should_panic(expected = "a follower skips it")]
+fn nor_should_a_follower_skip_what_comes_back_in_half_of_an_older_file() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    drop(store);
+    copy.disk.tamper(&copy.name, |bytes| *bytes = copy.whole[..HALF].to_vec());
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    assert!(admitted(&store, Some(cursor)).contains(&copy.held[0]), "a follower skips it");
 }

@@ -83,6 +83,8 @@ pub struct Faults {
     pub unreadable_files: BTreeSet<usize>,
     /// Every change waits.
     pub frozen: bool,
+    /// The reads of the thread with this name wait.
+    pub held_reader: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ struct State {
     faults: Faults,
     size_peak: usize,
     reads: usize,
+    has_held_a_read: bool,
     /// The files that the system's cache holds.
     in_cache: BTreeSet<usize>,
 }
@@ -156,6 +159,10 @@ impl SimulatedDisk {
         self.state().reads
     }
 
+    pub fn has_held_a_read(&self) -> bool {
+        self.state().has_held_a_read
+    }
+
     /// The names of the segments, oldest first.
     pub fn segments(&self) -> Vec<String> {
         self.list().unwrap().into_iter().filter(|name| name.ends_with(".segment")).collect()
@@ -200,6 +207,16 @@ impl SimulatedDisk {
         change(&mut inode.cached);
         inode.durable = inode.cached.clone();
         Some(before)
+    }
+
+    /// Writes durably to a file, whatever has become of its name.
+    pub fn write_behind(&self, inode: usize, offset: usize, bytes: &[u8]) {
+        let mut state = self.state();
+        let inode = Arc::make_mut(&mut state.image.inodes[inode]);
+        for file in [&mut inode.cached, &mut inode.durable] {
+            file.resize(file.len().max(offset + bytes.len()), 0);
+            file[offset..][..bytes.len()].copy_from_slice(bytes);
+        }
     }
 
     /// Removes a file, and returns what it held.
@@ -303,7 +320,13 @@ impl File for SimulatedFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let (mut state, wanted) = (self.disk.state(), offset as usize..offset as usize + buffer.len());
+        let is_held = |state: &mut State| {
+            let is_held = state.faults.held_reader.is_some_and(|name| std::thread::current().name() == Some(name));
+            state.has_held_a_read |= is_held;
+            is_held
+        };
+        let mut state = self.disk.0.1.wait_while(self.disk.state(), is_held).unwrap();
+        let wanted = offset as usize..offset as usize + buffer.len();
         state.reads += 1;
         state.faults.attempt_read()?;
         let is_cold = state.faults.device_fails_reads && !state.in_cache.contains(&self.inode);

@@ -2,11 +2,11 @@
 
 use std::num::NonZeroU64;
 
-use tidewire_store::{Disk, Flaw, Store};
+use tidewire_store::{Cursor, Disk, Flaw, Progress, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
-use crate::simulated::SimulatedDisk;
+use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
 use crate::verify::findings;
 
@@ -264,6 +264,75 @@ fn a_follower_is_given_what_comes_back_with_the_whole_of_a_file_that_was_cut_sho
     drop(store);
     disk.tamper(&name, |bytes| *bytes = whole);
     assert!(admitted(&open(&disk, START_MS), Some(cursor)).ends_with(&held[60..]));
+}
+
+/// What a follower has been given, and the cursor of the last.
+#[derive(Default)]
+struct Followed(Vec<Transaction>, Option<Cursor>);
+
+impl Followed {
+    /// Until it has had this one, or for so many steps.
+    fn follow(&mut self, store: &Store, last: &Transaction, steps: usize) {
+        let (mut stream, mut lines) = (store.reader().admissions(self.1, NonZeroU64::MIN), Vec::new());
+        for _ in 0..steps {
+            if stream.read(&mut lines) == Progress::CaughtUp || lines.iter().any(|line| line.transaction == *last) {
+                break;
+            }
+        }
+        self.1 = lines.last().map(|line| line.cursor.to_string().parse().unwrap()).or(self.1);
+        self.0.extend(lines.into_iter().map(|line| line.transaction));
+    }
+
+    fn assert_gets(&mut self, store: &Store, held: &[Transaction]) {
+        self.0.extend(admitted(store, self.1));
+        assert!(held.iter().all(|transaction| self.0.contains(transaction)), "the follower skipped one");
+    }
+}
+
+/// As `cp` does over a file that is there.
+#[test]
+fn a_follower_skips_nothing_of_a_file_that_is_cut_short_and_whole_again_before_its_repair() {
+    for restarts in [false, true] {
+        let (disk, name, held) = closed_pool(true);
+        let mut store = open(&disk, START_MS);
+        let later = fill(&mut store, START_MS + 500, 1, 200).remove(0);
+        store.tidy().unwrap();
+        disk.change_faults(|faults| faults.has_no_inodes = true);
+        let whole = disk.try_tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE)).unwrap();
+        let mut followed = Followed::default();
+        eventually("it has gone on without the repair", || {
+            followed.follow(&store, &later, 10);
+            followed.0.contains(&later)
+        });
+
+        disk.tamper(&name, |bytes| *bytes = whole);
+        if restarts {
+            store = open(&SimulatedDisk::holding(disk.image()), START_MS);
+        }
+        disk.set_faults(Faults::default());
+        store.tidy().unwrap();
+        followed.assert_gets(&store, &held);
+    }
+}
+
+#[test]
+fn nor_of_one_that_is_replaced_while_it_reads_and_then_damaged() {
+    let (disk, name, held) = closed_pool(true);
+    let (store, original) = (open(&disk, START_MS), disk.inode(&name));
+    store.tidy().unwrap();
+    disk.set_faults(Faults { has_no_inodes: true, held_reader: Some("follower"), ..Faults::default() });
+    disk.tamper(&name, |bytes| bytes[100 * RECORD_SIZE + 50] ^= 1);
+    assert_eq!(store.contains(held[0].id()), Ok(true));
+    assert_eq!(admitted(&store, None), held);
+
+    let mut stream = store.reader().admissions(None, NonZeroU64::MIN);
+    let follower = std::thread::Builder::new().name("follower".into()).spawn(move || drain(&mut stream)).unwrap();
+    eventually("it is reading the file", || disk.has_held_a_read());
+    disk.change_faults(|faults| faults.has_no_inodes = false);
+    store.tidy().unwrap();
+    disk.write_behind(original, 50, &[0; 10]);
+    disk.set_faults(Faults::default());
+    assert_eq!(follower.join().unwrap().len(), held.len(), "the follower skipped one");
 }
 
 #[test]
