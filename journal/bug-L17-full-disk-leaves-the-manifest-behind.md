@@ -7,5 +7,6 @@
 - **Fix:** The writer makes up for both before it makes the run's first file.
 - **Test:** `a_segment_that_a_full_disk_kept_out_of_the_manifest_is_entered_once_there_is_room` and the next, in the store's `room.rs`. Those two faults are not among the seeded ones in the repository.
 - **Cost:** One more listing of the folder at a start.
-- **Left:** A kill during a segment's deletion, and then a start on such a disk, can have a later start report that dead segment as missing (seed 218624473 with those faults). Nothing is lost.
+- **A sibling:** A kill during a segment's deletion, and then a start on such a disk, had a later start report that dead segment as missing (seed 218624473 with those faults). Nothing was lost.
+  The start moved its file to quarantine, and kept its count for want of room for a `.gap`. It now drops the count first: `a_deletion_that_is_cut_short_does_not_pass_for_a_loss_after_a_start_on_a_full_disk`.
 - **Attacked:** only by reading. If a dead segment is deleted just as the writer compares the roll with the catalog, it could record a gap for that segment. That loses nothing, and was not seen.

@@ -1,6 +1,6 @@
 //! Full pools, full disks and slow disks, and the room that expiry gives back.
 
-use tidewire_store::{Config, DiskError, Room, Shortage, Store};
+use tidewire_store::{Config, Disk, DiskError, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::simulated::{Faults, SimulatedDisk};
@@ -316,4 +316,28 @@ fn so_is_a_missing_one_struck_out() {
     drop(store);
     disk.try_move("elsewhere", &name).unwrap();
     assert_eq!(admitted(&open(&disk, START_MS), Some(cursor)), held[0]);
+}
+
+#[test]
+fn a_deletion_that_is_cut_short_does_not_pass_for_a_loss_after_a_start_on_a_full_disk() {
+    let (disk, later_ms) = (SimulatedDisk::default(), START_MS + 2 * SPAN_MS);
+    fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, later_ms, 10, 400);
+    store.tidy().unwrap();
+    // As if it had once lost a record.
+    disk.create(&disk.segments()[0].replace("segment", "gap")).unwrap();
+    let disk = disk.recording();
+    store.expire_before(floor_at(later_ms));
+    store.tidy().unwrap();
+    for (moment, image) in disk.history().into_iter().enumerate() {
+        for takes_no_writes in [false, true] {
+            let disk = SimulatedDisk::holding(image.clone());
+            disk.set_faults(Faults { has_no_inodes: true, takes_no_writes, ..Faults::default() });
+            let on_full_disk = open(&disk, later_ms).reader().stats().damage_found;
+            disk.set_faults(Faults::default());
+            let afterwards = open(&disk, later_ms).reader().stats().damage_found;
+            assert_eq!((on_full_disk, afterwards), (0, 0), "moment {moment}");
+        }
+    }
 }
