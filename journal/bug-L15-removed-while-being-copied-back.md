@@ -10,4 +10,4 @@
 - **Cost:** A file that was cut short or has lost a page takes its room for two to three lifetimes, or until that is needed, and is read some forty times. A repair reads its segment twice.
 - **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
 - **Still open:** A file that has not changed for a minute gives way when the pool or the disk is full, and a pool with no room for a segment's copy keeps none. Else widespread damage could take half the room for hours.
-  `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole of under 4 KiB in a file of the right size passes for rot.
+  `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole in a file of the right size passes for rot if it is under 4 KiB, or the pool is four fifths full.

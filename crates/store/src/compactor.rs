@@ -3,11 +3,11 @@
 //! Expired and damaged records are cleared away by one means: copying the rest of their segment to a new file, which
 //! then takes the old one's name. Records keep their positions, so the order of admission and every cursor survive.
 
+mod rewrite;
+
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
-
-use tidewire_transaction::Slice;
 
 use crate::ancestry_check::AncestryCheck;
 use crate::catalog::{Catalog, Filed};
@@ -15,16 +15,14 @@ use crate::doubt::Reach;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::index::Listing;
-use crate::partial::{Fingerprint, Pace, Partials, count_room, size_of};
+use crate::partial::{Pace, Partials};
 use crate::quarantine::Quarantine;
-use crate::record::{RECORD_SIZE_MAX, Scanner};
-use crate::rows::Rows;
 use crate::scrub::Scrub;
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::table::Table;
 use crate::unreadable::{Unreadable, read_into};
-use crate::{Config, DiskError, File, ReadError, Room};
+use crate::{Config, DiskError, ReadError, Room};
 
 /// How often it looks for expired segments, and retries what a full disk refused.
 const TICK: Duration = Duration::from_millis(500);
@@ -37,9 +35,6 @@ const DEAD_FRACTION: u64 = 10;
 const DEAD_BYTES_MIN: u64 = 32 * 1024;
 /// The flood is still in a segment's last slices when it ends, and a look-up in a sealed one is a read.
 const SEALING_DELAY: Duration = Duration::from_millis(750);
-const COPY_SIZE: usize = 256 * 1024;
-/// A copy that was given its full size first lacks a page at least. Less is rot, which is not worth keeping the file for.
-const HOLE_SIZE_MIN: u32 = 4096;
 
 pub(crate) struct Compactor {
     shared: Arc<Shared>,
@@ -60,19 +55,6 @@ enum Job {
     Delete,
     Seal,
     Rewrite,
-}
-
-/// What the file is that a rewrite replaces.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Original {
-    /// The draft has all that it will ever hold.
-    Spent,
-    /// The draft has all that it holds now.
-    Partial(Fingerprint),
-    /// It may hold more than the segment did.
-    Unread,
-    /// It has bad sectors.
-    Unreadable,
 }
 
 /// What to do about a segment that cannot be read in full.
@@ -289,118 +271,6 @@ impl Compactor {
         Ok(())
     }
 
-    fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
-        let draft = folder.create_draft().map_err(DiskError::stalled)?;
-        let mut unreadable = Unreadable::default();
-        let is_suspect = self.shared.catalog().is_damaged(segment.number()) || segment.was_found_lacking();
-        let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
-        // An older form of the file has records where streams have passed. So all are left to be salvaged.
-        let is_older_form = fingerprint.is_none() && segment.is_compacted() && has_outgrown(segment);
-        let records = segment.scan(0..if is_older_form { 0 } else { u32::MAX });
-        let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
-        let kept_from = self.shared.catalog().kept_from();
-        let needs_repair = || self.shared.catalog().needs_repair(segment.number());
-        let is_mending = needs_repair();
-        let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
-        let skipped = records.take_skipped();
-        if is_mending && written.is_ok() && skipped == 0 && !may_give_up {
-            // The disk may have come back just after the read was last tried.
-            self.retry_failed_reads();
-            if !needs_repair() {
-                return folder.remove_draft().map_err(DiskError::stalled);
-            }
-        }
-        let has_gap = skipped > 0 || needs_repair();
-        let written = written.and_then(|rows| {
-            let listings = self.summarised(rows.listings());
-            let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
-            unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
-            has_gap.then(|| folder.record_gap(segment.number())).transpose()?;
-            folder.add_count(segment.number(), rows.count()).map_err(DiskError::stalled)?;
-            // Else a crash could leave the new file with only the old count, which would look like a loss.
-            folder.sync().map_err(DiskError::failed)?;
-            let is_partial = skipped >= HOLE_SIZE_MIN || may_be_copied_in(folder, segment);
-            let original = match fingerprint {
-                _ if !unreadable.is_empty() => Original::Unreadable,
-                _ if is_older_form => Original::Unread,
-                _ if !is_partial || !self.has_room_for_two(segment) => Original::Spent,
-                Some(fingerprint) => Original::Partial(fingerprint),
-                None => Original::Unread,
-            };
-            self.replace_original(folder, segment.number(), original)?;
-            Ok((table, listings, rows.times()))
-        });
-        // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let (table, listings, times) = written.inspect_err(|_| drop(folder.remove_draft()))?;
-        // Else the damaged original could come back after what it lost had been fetched and stored again.
-        folder.sync().map_err(DiskError::failed)?;
-
-        // An entry that stays is outdone by the new one.
-        let _ = folder.set_count(segment.number(), Some(table.count()));
-        folder.save_times(segment.number(), table.count(), times);
-        let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
-        let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
-        if lost > 0 {
-            // Else followers would be told of what is no longer held, and again when it has been fetched.
-            self.shared.tail().forget_through(segment.number());
-            tracing::error!(segment = segment.number(), lost, "dropped bad records; what is missing will be fetched");
-        }
-        Ok(())
-    }
-
-    /// Gives the draft the segment's name.
-    fn replace_original(&self, folder: &Folder, number: u64, original: Original) -> Result<(), DiskError> {
-        let replace = || folder.replace_segment_with_draft(number).map_err(DiskError::stalled);
-        if let Original::Partial(fingerprint) = original
-            && let Some(name) = folder.link_as_partial(number, fingerprint)
-        {
-            let replaced = folder.sync().map_err(DiskError::failed).and_then(|()| replace());
-            // Else each attempt would leave another name.
-            replaced.inspect_err(|_| drop(folder.remove_set_aside(&name)))?;
-            // The next review would count it too.
-            let _ = count_room(folder, &self.shared);
-            return Ok(());
-        }
-        if original != Original::Spent {
-            let reach = (original == Original::Unreadable).then(|| {
-                tracing::error!(segment = number, "sectors cannot be read; keeping their file in quarantine");
-                self.shared.catalog().reach_of(number)
-            });
-            let name = folder.quarantine(number)?;
-            self.list_quarantine(folder, reach.map(|reach| (name, reach))).map_err(DiskError::stalled)?;
-        }
-        replace()
-    }
-
-    /// Copies the records that are intact and alive, and that no older segment has too.
-    fn copy_survivors(
-        &self,
-        segment: &Segment,
-        records: &mut Scanner,
-        kept_from: Slice,
-        draft: &dyn File,
-    ) -> Result<Rows, DiskError> {
-        let (mut rows, mut buffer) = (Rows::default(), Vec::new());
-        let write =
-            |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
-        let may_repeat = self.shared.catalog().needs_repair(segment.number());
-        for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
-            let id = record.transaction.id();
-            if may_repeat && self.shared.is_held_before(segment.number(), id) == Ok(true) {
-                continue;
-            }
-            record.encode(segment.checksum(), rows.records_end(), &mut buffer);
-            rows.add_record(rows.records_end(), &record);
-            if buffer.len() >= COPY_SIZE {
-                write(&rows, &buffer).map_err(DiskError::stalled)?;
-                buffer.clear();
-            }
-        }
-        records.check().map_err(DiskError::stalled)?;
-        write(&rows, &buffer).map_err(DiskError::stalled)?;
-        Ok(rows)
-    }
-
     fn summarised(&self, mut listings: Vec<Listing>) -> Vec<Listing> {
         listings.iter_mut().for_each(|listing| listing.summary = self.shared.summary(listing.slice).ok());
         listings
@@ -411,20 +281,6 @@ impl Compactor {
 fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
     let size = folder.open_segment(segment.number()).and_then(|file| file.size());
     segment.was_found_lacking() || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
-}
-
-fn has_outgrown(segment: &Segment) -> bool {
-    segment.file().size().is_ok_and(|size| size > *segment.file_sizes().end())
-}
-
-/// `None` if the file has a record that a scan of the segment would not reach, or cannot be read.
-fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
-    let (file, end) = (&**segment.file(), segment.records_end());
-    let fingerprint = Fingerprint::of(file, size_of(file).ok()?)?;
-    let last_offset = end.saturating_sub(RECORD_SIZE_MAX as u32).min(fingerprint.size);
-    let mut records = Scanner::new(file, segment.checksum(), last_offset..fingerprint.size);
-    let has_gained = records.any(|(offset, record)| offset + record.size() > end);
-    (!has_gained && records.check().is_ok()).then_some(fingerprint)
 }
 
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.

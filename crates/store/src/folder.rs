@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::{Buf, BufMut};
 
+use crate::dropped::Dropped;
 use crate::error::POISONED;
 use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
 use crate::manifest::{self, Manifest, Watermark};
@@ -130,6 +131,22 @@ impl Folder {
         let mut bytes = [0; Times::SIZE];
         manifest::open_entry(&*self.disk, segment, count).and_then(|file| file.read(0, &mut bytes)).ok()?;
         Times::decode(self.checksum(segment), &bytes)
+    }
+
+    /// Notes behind the times what a segment has lost. A full disk must not keep it from being mended for that.
+    pub fn save_dropped(&self, segment: u64, count: u32, dropped: &Dropped) -> Result<(), DiskError> {
+        let Ok(entry) = manifest::open_entry(&*self.disk, segment, count) else { return Ok(()) };
+        let bytes = dropped.encode(self.checksum(segment));
+        let written = entry.truncate(Times::SIZE as u64).and_then(|()| entry.write(Times::SIZE as u64, &bytes));
+        written.map_or(Ok(()), |()| entry.sync().map_err(DiskError::failed))
+    }
+
+    pub fn saved_dropped(&self, segment: u64, count: u32) -> Option<Dropped> {
+        let entry = manifest::open_entry(&*self.disk, segment, count).ok()?;
+        let size = (entry.size().ok()? as usize).checked_sub(Times::SIZE).filter(|&size| size > 0)?;
+        let mut bytes = vec![0; size.min(Dropped::SIZE_MAX)];
+        entry.read(Times::SIZE as u64, &mut bytes).ok()?;
+        Dropped::decode(self.checksum(segment), &bytes)
     }
 
     pub fn enrolled(&self) -> BTreeSet<u64> {

@@ -250,17 +250,22 @@ fn nor_should_a_copy_be_lost_for_want_of_room() {
 }
 
 #[test]
-#[should_panic(expected = "a follower skips it")]
-fn nor_should_a_follower_skip_what_comes_back_in_half_of_an_older_file() {
-    let copy = Copying::begin(true, false);
-    copy.write(0..usize::MAX);
-    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
-    let mut store = open(&copy.disk, START_MS);
-    copy.pause(&mut store);
-    let cursor = admissions(&store, None).pop().unwrap().cursor;
-    drop(store);
-    copy.disk.tamper(&copy.name, |bytes| *bytes = copy.whole[..HALF].to_vec());
-    let mut store = open(&copy.disk, START_MS);
-    copy.pause(&mut store);
-    assert!(admitted(&store, Some(cursor)).contains(&copy.held[0]), "a follower skips it");
+fn a_follower_is_given_what_comes_back_in_half_of_an_older_file() {
+    for restarts in [false, true] {
+        let copy = Copying::begin(true, false);
+        copy.write(0..usize::MAX);
+        copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+        let mut store = open(&copy.disk, START_MS);
+        copy.pause(&mut store);
+        let cursor = admissions(&store, None).pop().unwrap().cursor;
+        let stopped = restarts.then(|| SimulatedDisk::holding(copy.disk.image()));
+        let disk = stopped.as_ref().unwrap_or(&copy.disk);
+        disk.tamper(&copy.name, |bytes| *bytes = copy.whole[..HALF].to_vec());
+        if restarts {
+            store = open(disk, START_MS);
+        }
+        copy.pause(&mut store);
+        assert!(admitted(&store, Some(cursor)).contains(&copy.held[0]), "a follower skips it");
+        assert_eq!(store.reader().stats().transactions, 50);
+    }
 }

@@ -1,0 +1,179 @@
+//! Copying what is left of a segment to a new file, and deciding what becomes of the old one.
+
+use std::sync::Arc;
+
+use tidewire_transaction::Slice;
+
+use super::{Compactor, may_be_copied_in};
+use crate::dropped::Dropped;
+use crate::folder::Folder;
+use crate::partial::{Fingerprint, count_room, size_of};
+use crate::record::{RECORD_SIZE_MAX, Scanner};
+use crate::rows::Rows;
+use crate::segment::Segment;
+use crate::table::Table;
+use crate::unreadable::Unreadable;
+use crate::{DiskError, File};
+
+const COPY_SIZE: usize = 256 * 1024;
+/// A copy that was given its full size first lacks a page at least. Less is rot, which is not worth keeping the file for.
+const HOLE_SIZE_MIN: u32 = 4096;
+
+/// What the file is that a rewrite replaces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Original {
+    /// The draft has all that it will ever hold.
+    Spent,
+    /// The draft has all that it holds now.
+    Partial(Fingerprint),
+    /// It may hold more than the segment did.
+    Unread,
+    /// It has bad sectors.
+    Unreadable,
+}
+
+/// What has been copied to the draft.
+struct Survivors {
+    rows: Rows,
+    /// What lies between them.
+    dropped: Dropped,
+    /// Whether the copying stopped at a record that an earlier rewrite had dropped.
+    is_older_form: bool,
+}
+
+impl Compactor {
+    pub(super) fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
+        let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
+        let is_suspect = self.shared.catalog().is_damaged(number) || segment.was_found_lacking();
+        let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
+        let count = self.shared.catalog().usage(number).rows as u32;
+        let dropped = folder.saved_dropped(number, count).unwrap_or_default();
+        let (records, mut unreadable) = (segment.scan(0..u32::MAX), Unreadable::default());
+        let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
+        let kept_from = self.shared.catalog().kept_from();
+        let needs_repair = || self.shared.catalog().needs_repair(number);
+        let is_mending = needs_repair();
+        let written = self.copy_survivors(segment, &mut records, (kept_from, &dropped), &*draft);
+        let skipped = records.take_skipped();
+        if is_mending && written.is_ok() && skipped == 0 && !may_give_up {
+            // The disk may have come back just after the read was last tried.
+            self.retry_failed_reads();
+            if !needs_repair() {
+                return folder.remove_draft().map_err(DiskError::stalled);
+            }
+        }
+        let written = written.and_then(|survivors| {
+            let (rows, has_gap) = (survivors.rows, skipped > 0 || survivors.is_older_form || needs_repair());
+            let listings = self.summarised(rows.listings());
+            let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
+            unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
+            has_gap.then(|| folder.record_gap(number)).transpose()?;
+            folder.add_count(number, rows.count()).map_err(DiskError::stalled)?;
+            if has_gap || !dropped.is_empty() {
+                folder.save_dropped(number, rows.count(), &survivors.dropped)?;
+            }
+            // Else a crash could leave the new file with only the old count, which would look like a loss.
+            folder.sync().map_err(DiskError::failed)?;
+            let original = match fingerprint {
+                _ if !unreadable.is_empty() => Original::Unreadable,
+                _ if survivors.is_older_form => Original::Unread,
+                _ if !self.is_worth_keeping(folder, segment, skipped) => Original::Spent,
+                Some(fingerprint) => Original::Partial(fingerprint),
+                None => Original::Unread,
+            };
+            self.replace_original(folder, number, original)?;
+            Ok((table, listings, rows.times()))
+        });
+        // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
+        let (table, listings, times) = written.inspect_err(|_| drop(folder.remove_draft()))?;
+        // Else the damaged original could come back after what it lost had been fetched and stored again.
+        folder.sync().map_err(DiskError::failed)?;
+
+        // An entry that stays is outdone by the new one.
+        let _ = folder.set_count(number, Some(table.count()));
+        folder.save_times(number, table.count(), times);
+        let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
+        let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
+        if lost > 0 {
+            // Else followers would be told of what is no longer held, and again when it has been fetched.
+            self.shared.tail().forget_through(number);
+            tracing::error!(segment = number, lost, "dropped bad records; what is missing will be fetched");
+        }
+        Ok(())
+    }
+
+    /// Whether more may yet be written to a segment's file, and there is room to wait for that.
+    ///
+    /// A failing disk may leave holes in every file, and those must not fill the pool.
+    fn is_worth_keeping(&self, folder: &Folder, segment: &Segment, skipped: u32) -> bool {
+        let has_hole = skipped >= HOLE_SIZE_MIN && self.shared.config.has_room_to_spare(self.shared.catalog().size());
+        (has_hole || may_be_copied_in(folder, segment)) && self.has_room_for_two(segment)
+    }
+
+    /// Gives the draft the segment's name.
+    fn replace_original(&self, folder: &Folder, number: u64, original: Original) -> Result<(), DiskError> {
+        let replace = || folder.replace_segment_with_draft(number).map_err(DiskError::stalled);
+        if let Original::Partial(fingerprint) = original
+            && let Some(name) = folder.link_as_partial(number, fingerprint)
+        {
+            let replaced = folder.sync().map_err(DiskError::failed).and_then(|()| replace());
+            // Else each attempt would leave another name.
+            replaced.inspect_err(|_| drop(folder.remove_set_aside(&name)))?;
+            // The next review would count it too.
+            let _ = count_room(folder, &self.shared);
+            return Ok(());
+        }
+        if original != Original::Spent {
+            let reach = (original == Original::Unreadable).then(|| {
+                tracing::error!(segment = number, "sectors cannot be read; keeping their file in quarantine");
+                self.shared.catalog().reach_of(number)
+            });
+            let name = folder.quarantine(number)?;
+            self.list_quarantine(folder, reach.map(|reach| (name, reach))).map_err(DiskError::stalled)?;
+        }
+        replace()
+    }
+
+    /// Copies the records that are intact and alive, and that no older segment has too, up to any that was dropped before.
+    fn copy_survivors(
+        &self,
+        segment: &Segment,
+        records: &mut Scanner,
+        (kept_from, dropped_before): (Slice, &Dropped),
+        draft: &dyn File,
+    ) -> Result<Survivors, DiskError> {
+        let (mut rows, mut dropped, mut buffer) = (Rows::default(), Dropped::all(), Vec::new());
+        let write =
+            |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
+        let (may_repeat, mut is_older_form) = (self.shared.catalog().needs_repair(segment.number()), false);
+        for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
+            is_older_form = dropped_before.contains(&record);
+            if is_older_form {
+                break;
+            }
+            if may_repeat && self.shared.is_held_before(segment.number(), record.transaction.id()) == Ok(true) {
+                continue;
+            }
+            record.encode(segment.checksum(), rows.records_end(), &mut buffer);
+            rows.add_record(rows.records_end(), &record);
+            dropped.take_out(&record);
+            if buffer.len() >= COPY_SIZE {
+                write(&rows, &buffer).map_err(DiskError::stalled)?;
+                buffer.clear();
+            }
+        }
+        records.check().map_err(DiskError::stalled)?;
+        write(&rows, &buffer).map_err(DiskError::stalled)?;
+        Ok(Survivors { rows, dropped, is_older_form })
+    }
+}
+
+/// `None` if the file has a record that a scan of the segment would not reach, or cannot be read.
+fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
+    let (file, end) = (&**segment.file(), segment.records_end());
+    let fingerprint = Fingerprint::of(file, size_of(file).ok()?)?;
+    let last_offset = end.saturating_sub(RECORD_SIZE_MAX as u32).min(fingerprint.size);
+    let mut records = Scanner::new(file, segment.checksum(), last_offset..fingerprint.size);
+    let has_gained = records.any(|(offset, record)| offset + record.size() > end);
+    (!has_gained && records.check().is_ok()).then_some(fingerprint)
+}
