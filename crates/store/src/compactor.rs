@@ -161,6 +161,20 @@ impl Compactor {
         let _ = quarantine.list(&folder, &self.shared, None);
     }
 
+    /// Whether a segment's file has come back or been replaced since the last check.
+    pub fn has_overlooked_a_file(&self, folder: &Folder) -> bool {
+        let is_strange = |&number: &u64| {
+            let segment = self.shared.catalog().segment(number);
+            segment.is_none_or(|segment| segment.is_sealed() && may_be_copied_in(folder, &segment))
+        };
+        let look = || folder.segments().map_or(true, |numbers| numbers.iter().any(is_strange));
+        // A job that is under way looks like that too, so that one is waited for.
+        look() && {
+            let _no_job = self.folder.lock().expect(POISONED);
+            look()
+        }
+    }
+
     /// Takes in what earlier runs have set aside.
     pub fn take_in_set_aside(&self) -> std::io::Result<()> {
         let folder = self.folder.lock().expect(POISONED);

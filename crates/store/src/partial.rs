@@ -21,6 +21,8 @@ use crate::{File, Room};
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// A file is read again after this fraction of the time for which it has not changed: some forty times in all.
 const READING_FRACTION: u32 = 4;
+/// A stop must not take long.
+const READ_AT_STOP_MAX: u64 = 256 << 20;
 const READ_SIZE: u32 = 1 << 20;
 
 /// Tells whether a file has changed. Its size alone would not, since a copy may be given that first.
@@ -143,7 +145,7 @@ impl Watched {
 
 /// Makes the partial files count towards the size of the pool.
 pub(crate) fn count_room(folder: &Folder, shared: &Shared) -> io::Result<()> {
-    let bytes = folder.partial_files()?.iter().map(|partial| u64::from(partial.fingerprint.size)).sum();
+    let bytes = total_size(&folder.partial_files()?);
     shared.catalog().set_partial_bytes(bytes);
     Ok(())
 }
@@ -154,15 +156,16 @@ fn is_short_of_room(shared: &Shared) -> bool {
     shared.tail().trouble().is_some() || shared.config.room_on_disk(size, 0) != Room::Plenty
 }
 
-/// Whether every file that is set aside is partial, and still what it was when it was read. False if it takes longer than
-/// `patience` to tell.
-pub(crate) fn all_are_read(folder: &Folder, patience: Duration) -> bool {
-    let began = Instant::now();
-    let is_read = |partial: &PartialName| {
-        let fits = || partial.fingerprint.fits(&*folder.open_set_aside(&partial.name).ok()?);
-        began.elapsed() < patience && fits() == Some(true)
-    };
+/// Whether every file that is set aside is partial, and still what it was when it was read. False if there are too many to tell.
+pub(crate) fn all_are_read(folder: &Folder) -> bool {
+    let fits = |partial: &PartialName| partial.fingerprint.fits(&*folder.open_set_aside(&partial.name).ok()?);
+    let Ok(partials) = folder.partial_files() else { return false };
     // In this order, since one that has changed may be on its way into quarantine.
-    folder.partial_files().is_ok_and(|partials| partials.iter().all(is_read))
+    total_size(&partials) <= READ_AT_STOP_MAX
+        && partials.iter().all(|partial| fits(partial) == Some(true))
         && folder.quarantined().is_ok_and(|files| files.is_empty())
+}
+
+fn total_size(partials: &[PartialName]) -> u64 {
+    partials.iter().map(|partial| u64::from(partial.fingerprint.size)).sum()
 }

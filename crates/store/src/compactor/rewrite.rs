@@ -77,7 +77,7 @@ impl Compactor {
             let original = match fingerprint {
                 _ if !unreadable.is_empty() => Original::Unreadable,
                 _ if survivors.is_older_form => Original::Unread,
-                _ if !self.is_worth_keeping(folder, segment, skipped) => Original::Spent,
+                _ if !self.is_worth_keeping(folder, segment, skipped, fingerprint) => Original::Spent,
                 Some(fingerprint) => Original::Partial(fingerprint),
                 None => Original::Unread,
             };
@@ -102,12 +102,14 @@ impl Compactor {
         Ok(())
     }
 
-    /// Whether more may yet be written to a segment's file, and there is room to wait for that.
+    /// Whether the file that has a segment's name is not what was read, or may yet be written to, and there is room for it.
     ///
     /// A failing disk may leave holes in every file, and those must not fill the pool.
-    fn is_worth_keeping(&self, folder: &Folder, segment: &Segment, skipped: u32) -> bool {
+    fn is_worth_keeping(&self, folder: &Folder, segment: &Segment, skipped: u32, read: Option<Fingerprint>) -> bool {
         let has_hole = skipped >= HOLE_SIZE_MIN && self.shared.config.has_room_to_spare(self.shared.catalog().size());
-        (has_hole || may_be_copied_in(folder, segment)) && self.has_room_for_two(segment)
+        let is_another =
+            || read.and_then(|read| read.fits(&*folder.open_segment(segment.number()).ok()?)) == Some(false);
+        (has_hole || may_be_copied_in(folder, segment) || is_another()) && self.has_room_for_two(segment)
     }
 
     /// Gives the draft the segment's name.

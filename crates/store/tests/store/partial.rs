@@ -269,3 +269,32 @@ fn a_follower_is_given_what_comes_back_in_half_of_an_older_file() {
         assert_eq!(store.reader().stats().transactions, 50);
     }
 }
+
+/// The store looks at its folder only every few seconds, and a stop may come sooner.
+#[test]
+fn a_file_that_has_just_come_back_is_told_of_at_once() {
+    for was_mended in [false, true] {
+        let (disk, name, _) = closed_pool(true);
+        disk.create("copy").unwrap().write(0, &disk.bytes(&name)).unwrap();
+        match was_mended {
+            true => disk.tamper(&name, |bytes| bytes.truncate(HALF)),
+            false => disk.remove(&name).unwrap(),
+        }
+        let store = open(&disk, START_MS);
+        store.tidy().unwrap();
+        assert!(!store.may_have_more());
+        disk.rename("copy", &name).unwrap();
+        assert!(store.may_have_more());
+    }
+}
+
+#[test]
+fn a_repair_does_not_destroy_a_sound_file_that_has_taken_the_name_of_the_damaged_one() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+    let mut store = open(&copy.disk, START_MS);
+    copy.disk.create("copy").unwrap().write(0, &copy.whole).unwrap();
+    copy.disk.rename("copy", &copy.name).unwrap();
+    copy.assert_arrives(&mut store);
+}
