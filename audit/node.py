@@ -61,7 +61,7 @@ class Node:
     # Its life.
 
     def start(self):
-        self.ready_at, self.stopped_at = math.inf, math.inf
+        self.started_at, self.ready_at, self.stopped_at = now(), math.inf, math.inf
         shim = {"LD_PRELOAD": str(Trial.shim), "AUDIT_DIALS": str(self.folder.with_suffix(".dials"))}
         shim["AUDIT_STALLS"] = str(self.folder.with_suffix(".stalls"))
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]

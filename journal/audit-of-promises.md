@@ -112,6 +112,14 @@ The same 538 checks were kept. Eighteen OKs were excused because their only fold
 The slowest delivery at p99 was 0.3 s, in `discovery`, and the slowest after a fault 3.2 s, in `expiry`.
 No trial sets out to give several nodes a thin uplink, so the run looks for harm elsewhere, and does not test the fix itself.
 
+## The run on `0420ad8`
+
+The release build was held to four cores of a busy machine, so the 24 trials ran a dozen at a time, in 194 and 175 s. Nothing was broken.
+
+Seven trials were then added, in which the operator's remedies meet further trouble. Writing `restored` led to [L18](bug-L18-all-clear-overlooks-a-returned-file.md), which it then met under load,
+losing 1,000 OKs, and to [L21](bug-L21-all-clear-overlooks-a-replaced-file.md). The other six broke no promise, each in two runs or more.
+The draft of `restored` held it against a listener that it said `not_ready` while both its outbound peers were cut off, which is [T20](bug-T20-only-outbound-peer-falls-silent.md). That trial and `salvaged` now excuse every node's doubts during a fault.
+
 ## Can it fail?
 
 These were planted once, when the recorder was written.
