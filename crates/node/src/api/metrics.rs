@@ -45,7 +45,7 @@ impl Drop for Timer<'_> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", operation_id = "metrics", tag = "Watching", responses(
     (status = 200, description = "Each has its help text", body = String),
-    (status = 503, description = "`busy`: the node is stopping"),
+    (status = 503, description = "`busy`: the node is stopping, or is held up"),
 ))]
 pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     let snapshot = api.ask(Request::Inspect).await?;

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tidewire_node::{Config, POOL_FOLDER, SystemClock, WallClock, verify};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Health, Tap, TestNode, eventually, framed, payment};
+use crate::harness::{Health, Tap, TestNode, answer, eventually, framed, payment};
 
 /// Enough for several segments of the smallest pool.
 const COUNT: u64 = 1000;
@@ -104,6 +104,23 @@ fn a_node_that_cannot_read_says_so_and_never_that_it_does_not_hold() {
     node.accept(&payment(100));
     let status = node.json("GET", "/v1/status", b"");
     assert!(status["transactions"] == COUNT + 1 && status["damage_found"] == 0, "{status}");
+}
+
+#[test]
+fn a_node_whose_reads_hang_answers_all_the_same() {
+    let held = history();
+    let node = holding(&held);
+    node.faults.set_disk(Health::ReadsHang);
+    let paths =
+        [&format!("/v1/transactions/{}", held[0].id()), "/v1/digest", "/v1/admissions/page", "/v1/admissions?from=1"];
+    let readers = paths.map(|path| (path, node.begin("GET", path, 0)));
+    assert_eq!(node.submit(&held[0]), "busy");
+    for (path, reader) in readers {
+        assert_eq!(answer(reader).map(|(status, _)| status), Some(503), "{path}");
+    }
+    node.faults.set_disk(Health::Sound);
+    node.wait_for(&held[0]);
+    node.accept(&held[0]);
 }
 
 #[test]

@@ -233,6 +233,7 @@ pub enum Health {
     SyncsHang,
     SyncsFail,
     Full,
+    ReadsHang,
     ReadsFail,
     /// Only in the numbered files of earlier runs.
     OldReadsFail,
@@ -253,6 +254,10 @@ impl Faults {
     pub fn set_disk(&self, health: Health) {
         *self.disk.lock().unwrap() = health;
         self.changed.notify_all();
+    }
+
+    fn health_after(&self, hang: Health) -> Health {
+        *self.changed.wait_timeout_while(self.disk.lock().unwrap(), DEADLINE, |health| *health == hang).unwrap().0
     }
 }
 
@@ -297,7 +302,7 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let health = *self.1.disk.lock().unwrap();
+        let health = self.1.health_after(Health::ReadsHang);
         let fails = health == Health::ReadsFail || (health == Health::OldReadsFail && self.2);
         if fails { Err(io::Error::other("the cable is loose")) } else { self.0.read(offset, buffer) }
     }
@@ -312,8 +317,7 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let hangs = |health: &mut Health| *health == Health::SyncsHang;
-        let health = *self.1.changed.wait_timeout_while(self.1.disk.lock().unwrap(), DEADLINE, hangs).unwrap().0;
+        let health = self.1.health_after(Health::SyncsHang);
         if health == Health::SyncsFail { Err(io::Error::other("the platter fell off")) } else { self.0.sync() }
     }
 

@@ -36,6 +36,16 @@ fn none_of_a_batch_is_taken_once_the_whole_has_been_refused() {
 }
 
 #[test]
+fn a_node_whose_relay_stands_still_says_so_when_asked_how_it_is() {
+    let tap = Tap::default();
+    let node = TestNode::start_tapped(&tap, |_| {});
+    let _stall = tap.stall();
+    for (path, asker) in ["/readyz", "/v1/status", "/metrics"].map(|path| (path, node.begin("GET", path, 0))) {
+        assert_eq!(answer(asker).map(|(status, _)| status), Some(503), "{path}");
+    }
+}
+
+#[test]
 fn every_client_in_a_storm_gets_an_answer() {
     let _room = room_for_a_crowd();
     let tap = Tap::default();
