@@ -55,19 +55,40 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
 pub(crate) struct Reserved {
     pub path: PathBuf,
     room: usize,
+    /// An empty file that is there only while this one has some text, so that it can be missed.
+    mark: Option<PathBuf>,
 }
 
 impl Reserved {
     pub fn new(path: PathBuf, room: usize) -> Self {
-        let reserved = Self { path, room };
+        let reserved = Self { path, room, mark: None };
         reserved.set_room_aside();
         reserved
     }
 
+    /// From now on it keeps a mark.
+    pub fn marked(self) -> Self {
+        Self { mark: Some(self.path.with_extension("mark")), ..self }
+    }
+
+    /// Whether the file had some text when it was last saved.
+    pub fn has_mark(&self) -> bool {
+        self.mark.as_ref().is_some_and(|mark| mark.exists())
+    }
+
     /// As [`replace`]. A full disk gets the first lines, as many as there is room for.
     pub fn save(&self, text: &str) -> io::Result<()> {
+        // In this order, no loss of power leaves a mark without a text.
+        if let Some(mark) = self.mark.as_ref().filter(|_| text.is_empty() && self.has_mark()) {
+            fs::remove_file(mark).and_then(|()| sync_folder_of(mark))?;
+        }
         let replaced = replace(&self.path, text).inspect(|()| self.set_room_aside());
-        replaced.or_else(|error| self.save_in_place(text).or(Err(error)))
+        replaced.or_else(|error| self.save_in_place(text).or(Err(error)))?;
+        if let Some(mark) = self.mark.as_ref().filter(|_| !text.is_empty() && !self.has_mark()) {
+            // If that fails, the text is saved all the same, and the next save tries again.
+            let _ = File::create(mark).and_then(|_| sync_folder_of(mark));
+        }
+        Ok(())
     }
 
     pub fn remove(&self) -> io::Result<()> {

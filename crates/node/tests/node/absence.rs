@@ -171,6 +171,25 @@ fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
 }
 
 #[test]
+fn a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves() {
+    let (other, lacking) = (TestNode::start(|_| {}), payment(100));
+    let mut node = TestNode::start(|_| {}).restart(|config| {
+        config.seeds = vec![other.node.listen_address().unwrap().into()];
+        std::fs::write(config.data_dir.join("debts.txt"), "0707 192.0.2.1:7400 deliv").unwrap();
+    });
+    let much_later = Transaction::new(SystemClock.unix_ms() + 3_600_000, &[], b"").unwrap();
+    // The second run has only what the first has saved to go by.
+    for _ in 0..2 {
+        for path in ["/readyz", "/v1/digest"] {
+            eventually("it serves", || node.request("GET", path, b"").0 == 200);
+        }
+        eventually("it denies what is later", || node.request("GET", &path_of(&much_later), b"").0 == 404);
+        assert_eq!(node.request("GET", &path_of(&lacking), b"").0, 503);
+        node = node.restart(|_| {});
+    }
+}
+
+#[test]
 fn what_no_peer_has_confirmed_is_listed_through_restarts_until_a_peer_holds_it() {
     let mut file = PathBuf::new();
     let node = TestNode::start(|config| file = config.data_dir.join("unbroadcast.txt"));

@@ -2,7 +2,7 @@
 //!
 //! A debt ends when the node holds as many, each [sample](super::sample) and all of the [outline](super::outline), or they
 //! have expired. It also ends when the same peer is back and has been covered: what it no longer has, it had not synced or
-//! has lost, and nobody can deliver that.
+//! has lost, and nobody can deliver that. In the first case, some stamps may still be [unproven](super::unproven).
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -16,6 +16,7 @@ use super::absence::TIMEOUT;
 use super::identity::Identity;
 use super::outline::Outlined;
 use super::sample::{SAMPLES_MAX, Sample};
+use super::unproven::{Unproven, hull};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
 use crate::wire::Pseudonym;
@@ -25,12 +26,17 @@ use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 const DEBTS_MAX: usize = 64;
 /// Long enough for a peer to restart, and for the link to be made again.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
+/// The [work](crate::work) that a tick may spend on proving what peers that have gone had held.
+const PROOF_WORK_MAX: u64 = 2_000_000;
+/// The debtor of what is not known to be any one peer's. It never comes back.
+const NOBODY: NodeKey = NodeKey([0xff; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
 /// As text it is one line: the peer's key, its address or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
-/// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one.
+/// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
+/// with `?count?is_sum?salt?salt?hash` if that can still prove it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,
@@ -40,6 +46,7 @@ pub struct Debt {
     pub(super) shown: Shown,
     pub(super) samples: Vec<Sample>,
     pub(super) outline: Vec<Outlined>,
+    pub(super) unproven: Vec<Unproven>,
 }
 
 /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
@@ -52,6 +59,8 @@ struct Unheard {
 #[derive(Clone, Default)]
 pub(super) struct Debts {
     list: Vec<Debt>,
+    /// Those of which only what is unproven is left, oldest first.
+    met: Vec<Debt>,
     /// Oldest first.
     unheard: VecDeque<Unheard>,
     /// Those that did not fit are waited for whether or not they are back.
@@ -62,6 +71,19 @@ pub(super) struct Debts {
 }
 
 impl Debt {
+    /// Stands in for a list that has been damaged or lost. No stamp from before the node has next caught up is proven.
+    pub fn forgotten() -> Self {
+        Self::of_nobody(SliceRange { start: Slice(0), end: SliceRange::END_MAX })
+    }
+
+    fn of_nobody(range: SliceRange) -> Self {
+        let (debtor, (shown, samples, outline)) =
+            (Identity { key: NOBODY, dialled: None, pseudonym: None }, Default::default());
+        let unproven = vec![Unproven::all_of(range)];
+        Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven }
+    }
+
+    /// Whether nothing is left that keeps the node from being whole.
     pub(super) fn is_empty(&self) -> bool {
         !self.is_certain() && self.outline.is_empty()
     }
@@ -72,7 +94,16 @@ impl Debt {
     }
 
     fn is_of(&self, witness: &Witness) -> bool {
-        witness.identity.is(&self.debtor)
+        self.debtor.key != NOBODY && witness.identity.is(&self.debtor)
+    }
+
+    /// Anyone may dial in and claim.
+    fn is_believed(&self, is_vouched: bool) -> bool {
+        self.debtor.dialled.is_some() || self.debtor.key == NOBODY || !is_vouched
+    }
+
+    fn unproven(&self) -> Option<SliceRange> {
+        hull(self.unproven.iter().map(|it| it.range.within(SliceRange { start: Slice(0), end: self.end })))
     }
 }
 
@@ -84,9 +115,34 @@ impl Debts {
     }
 
     pub fn add(&mut self, debt: Debt) {
+        if debt.is_empty() {
+            return self.add_met(debt);
+        }
         self.list.push(debt);
         self.list.sort_by_key(|debt| Reverse((debt.debtor.dialled.is_some(), debt.is_borne_out)));
-        self.list.truncate(DEBTS_MAX);
+        self.list.split_off(self.list.len().min(DEBTS_MAX)).into_iter().for_each(|debt| self.add_met(debt));
+    }
+
+    /// Keeps what is unproven of it. If there are too many, those of inbound peers go first, and then the oldest are joined.
+    fn add_met(&mut self, debt: Debt) {
+        let (shown, samples, outline) = Default::default();
+        self.met.extend(debt.unproven().map(|_| Debt { shown, samples, outline, ..debt }));
+        if self.met.len() <= DEBTS_MAX {
+            return;
+        }
+        if let Some(inbound) = self.met.iter().position(|debt| !debt.is_believed(true)) {
+            self.met.remove(inbound);
+        } else if let Some(both) = hull(self.met.drain(..2).filter_map(|debt| debt.unproven())) {
+            self.met.insert(0, Debt::of_nobody(both));
+        }
+    }
+
+    /// The node has caught up, and nothing that was accepted before has a stamp from `end` on.
+    pub fn end_absence(&mut self, end: Slice) {
+        let Self { list, met, .. } = std::mem::take(self);
+        // The clock may have been wrong at the start, so only now is it known where the forgotten ones ended.
+        let bounded = |debt: Debt| if debt.end == SliceRange::END_MAX { Debt { end, ..debt } } else { debt };
+        met.into_iter().chain(list).for_each(|debt| self.add_met(bounded(debt)));
     }
 
     pub fn add_unheard(&mut self, now: Instant, witness: &Witness) {
@@ -117,14 +173,16 @@ impl Debts {
         (is_filled, is_vouched): (bool, bool),
     ) {
         for witness in covered {
-            let debtors = self.list.iter().filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
+            let debtors =
+                self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
             let unheard = self.unheard.iter().filter(|it| witness.identity.is(&it.peer)).map(|it| it.peer.key);
             let keys: Vec<_> = debtors.chain(unheard).collect();
             self.list.retain(|debt| !keys.contains(&debt.debtor.key));
+            self.met.retain(|debt| !keys.contains(&debt.debtor.key));
             self.unheard.retain(|it| !keys.contains(&it.peer.key));
         }
         let alive_from = holdings.span().start;
-        self.list.retain_mut(|debt| {
+        let met = self.list.extract_if(.., |debt| {
             // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
             let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
                 range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
@@ -132,8 +190,20 @@ impl Debts {
             while debt.shown.pop_if(&mut is_met).is_some() {}
             while debt.shown.is_empty() && debt.samples.pop_if(|sample| sample.is_met(holdings)).is_some() {}
             while debt.outline.pop_if(|part| part.is_met(holdings, is_filled, is_vouched)).is_some() {}
-            !debt.is_empty() && debt.end > alive_from
+            debt.is_empty() || debt.end <= alive_from
         });
+        Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
+        let mut budget = PROOF_WORK_MAX;
+        for debt in self.met.iter_mut().chain(&mut self.list) {
+            debt.unproven.retain_mut(|it| !it.is_met(holdings, &mut budget));
+        }
+        self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
+    }
+
+    /// The stamps that are unproven though their debts have been met, and those between. Forgotten ones go up to `end`.
+    pub fn unproven(&self, end: Slice) -> Option<SliceRange> {
+        let bounded = |it: SliceRange| if it.end == SliceRange::END_MAX { SliceRange { end, ..it } } else { it };
+        hull(self.met.iter().filter_map(Debt::unproven).map(bounded))
     }
 
     /// Whether any, but those of one peer, keeps the node from being whole. Anyone may dial in and claim.
@@ -167,11 +237,11 @@ impl Debts {
     }
 
     pub fn is_debtor(&self, witness: &Witness) -> bool {
-        self.list.iter().any(|debt| debt.is_of(witness))
+        self.list.iter().chain(&self.met).any(|debt| debt.is_of(witness))
     }
 
     pub fn into_list(self) -> Vec<Debt> {
-        self.list
+        [self.list, self.met].concat()
     }
 }
 
@@ -189,7 +259,8 @@ impl fmt::Display for Debt {
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
-        self.outline.iter().try_for_each(|part| write!(out, " {part}"))
+        self.outline.iter().try_for_each(|part| write!(out, " {part}"))?;
+        self.unproven.iter().try_for_each(|part| write!(out, " {part}"))
     }
 }
 
@@ -214,10 +285,13 @@ impl FromStr for Debt {
             let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
             let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
+            let (unproven, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('?'));
+            let unproven = unproven.into_iter().map(Unproven::parse).collect::<Option<_>>()?;
             let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            Some(Self { debtor: Identity { key, dialled, pseudonym }, is_borne_out, end, shown, samples, outline })
+            let debtor = Identity { key, dialled, pseudonym };
+            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
         };
         read().ok_or(MalformedDebt)
     }

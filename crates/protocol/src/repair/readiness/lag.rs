@@ -12,6 +12,7 @@ use tidewire_transaction::Slice;
 
 use super::Shown;
 use super::absence::TIMEOUT;
+use super::sample::{SAMPLES_MAX, Sample};
 use crate::holdings::Holdings;
 use crate::measure::Rate;
 use crate::repair::cover::touches;
@@ -33,6 +34,8 @@ const POURING_MEMORY: Duration = Duration::from_millis(250);
 pub(super) struct Lag {
     /// When it showed how many in which range, oldest first. The first has not come.
     shown: VecDeque<(Instant, SliceRange, u64)>,
+    /// When it gave which sample, oldest first. They show a backlog in slices in which the node has as many of its own.
+    samples: VecDeque<(Instant, Sample)>,
     /// Something was forgotten that had not come, and is given until then to be shown again.
     overdue_until: Instant,
     delivering_until: Instant,
@@ -41,8 +44,8 @@ pub(super) struct Lag {
 
 impl Default for Lag {
     fn default() -> Self {
-        let (shown, overdue_until, delivering_until) = Default::default();
-        Self { shown, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
+        let (shown, samples, overdue_until, delivering_until) = Default::default();
+        Self { shown, samples, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
     }
 }
 
@@ -50,6 +53,13 @@ impl Lag {
     pub fn shown(&mut self, now: Instant, shown: &Shown) {
         let room = SHOWN_MAX - self.shown.len();
         self.shown.extend(shown.iter().take(room).map(|&(range, count)| (now, range, count)));
+    }
+
+    /// Takes one sample of an answer: the last, which would come last.
+    pub fn sampled(&mut self, now: Instant, sample: Sample) {
+        if self.samples.len() < SAMPLES_MAX && self.samples.iter().all(|(_, it)| it.slice != sample.slice) {
+            self.samples.push_back((now, sample));
+        }
     }
 
     /// The flood has just brought the peer something in these slices, which are in order. That may be all that a wider
@@ -78,11 +88,18 @@ impl Lag {
             }
             self.shown.pop_front();
         }
+        // Until the peer delivers, old ones must not keep new ones out.
+        let life = if self.is_delivering(now) { LIFE } else { 2 * OVERDUE };
+        while self.samples.pop_front_if(|(at, _)| now - *at > life).is_some() {}
+        // Each costs the reading of a slice, which a claim alone is not worth.
+        if self.is_delivering(now) {
+            while self.samples.pop_front_if(|(at, it)| now - *at >= OVERDUE && it.is_met(holdings)).is_some() {}
+        }
     }
 
     /// The node has been seen to hold all that the peer does.
     pub fn forget_shown(&mut self) {
-        (self.shown, self.overdue_until) = Default::default();
+        (self.shown, self.samples, self.overdue_until) = Default::default();
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
@@ -98,11 +115,16 @@ impl Lag {
     }
 
     pub fn is_borne_out(&self, now: Instant) -> bool {
-        self.is_delivering(now) && self.is_overdue(now)
+        let lacks_sample = self.samples.front().is_some_and(|&(at, _)| now - at >= OVERDUE);
+        self.is_delivering(now) && (self.is_overdue(now) || lacks_sample)
     }
 
     pub fn has_outstanding(&self) -> bool {
         !self.shown.is_empty()
+    }
+
+    pub fn samples(&self) -> impl Iterator<Item = Sample> {
+        self.samples.iter().map(|&(_, sample)| sample)
     }
 
     pub fn outstanding(&self) -> Shown {

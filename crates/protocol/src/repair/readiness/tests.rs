@@ -203,6 +203,7 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         "192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615",
         "- claimed 900 1:2:3",
         "- claimed 900 1:2:3 4/5/6/7",
+        "- claimed 900 16?32 32?48?3?0?5?6?7 48?49?3?1?5?6?7",
         "~000102030405060708090a0b0c0d0e0f claimed 900 16=32=3 32=48=1=5=6=7",
     ] {
         let line = format!("{key} {rest}");
@@ -214,6 +215,7 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         "- claimed 900 2:1:3",
         "- claimed 900 1:2",
         "- claimed 900 4/5/6",
+        "- claimed 900 16?32?3",
         "- claimed 900 16=32=3=4",
         "~00 claimed 900 1:2:3",
         "- claimed 18446744073709551615 1:2:3",

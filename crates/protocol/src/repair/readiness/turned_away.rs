@@ -18,6 +18,7 @@ pub(super) struct TurnedAway {
     samples: BTreeMap<Slice, Sample>,
     /// A peer that has stayed so long since there has been room has had its chance. That is longer than a dead link lasts.
     kept_until: Instant,
+    is_kept: bool,
 }
 
 impl TurnedAway {
@@ -36,11 +37,17 @@ impl TurnedAway {
         } else if now >= self.kept_until {
             self.samples.clear();
         }
+        self.is_kept = now < self.kept_until;
         while let Some(mut latest) = self.samples.last_entry()
             && latest.get_mut().is_met(holdings)
         {
             latest.remove();
         }
+    }
+
+    /// Whether the node has lately had no room, and has not covered the peer since.
+    pub fn is_recent(&self) -> bool {
+        self.is_kept
     }
 
     pub fn is_empty(&self) -> bool {
