@@ -45,14 +45,11 @@
     A debt of a peer that was no longer linked then kept one node unready for the last 46 s of the run. With clocks that jump every 20 s, five were. No answer was wrong in ten such runs.
 - **Attacked again:** Real nodes of 0.1.0 and of this version ran together under load, through upgrades, a downgrade, pauses, wipes and a common crash. None of this version denied anything, and all ended with one digest.
   An inbound peer's Unfed counts for nothing, and no ring keeps the number up. [Two holes](bug-W23-full-node-forgets.md) were in what a full node owes.
+- **Debts that were met by others, or lost:** [no longer end in a denial](bug-W33-debts-met-by-others.md).
 - **Still open:**
-  - A range that a peer gave only a count and a hash of is forgotten once the node has a sample from a later slice. One payment that both sides of a partition took is enough. A wiped node whose link to the only holder
-    lasted 0.4 to 0.7 s then denied 2,000 payments; from 0.8 s on it did not. The node knows that it has not covered that range, so this is not something that no node could know.
-    `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment` is expected to fail.
-    Demanding the same hash of every range was tried. That story then passes, but `a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` fails: among late stamps, an
-    ordinary departure leaves the node unable to deny until expiry. A fix has to tell a subset from another set without the peer, which no fingerprint of a wide range does.
-  - By reading: a sample is one transaction of its slice, so a peer's own can hide behind a shared one. What a peer shows to a whole node that has room is owed only by counts.
-    And a line of `debts.txt` that is damaged, or cannot be read at the start, is logged and then forgotten.
+  - A node with [unproven stamps](bug-W33-debts-met-by-others.md) denies none of them, but is whole. So it gives digests and listings, and its peers, which never heard from the holder, deny. `nor_is_a_pool_without_it_passed_off_as_whole` is expected to fail.
+    Demanding the same hash of every range before it is whole was tried. `a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` then fails: among late stamps, an
+    ordinary departure leaves the node in doubt until expiry. No node can tell the two cases apart: once it holds a few dozen more than the peer did, some subset of them has any hash of 32 bits.
   - A node denies what cannot get past a full peer, for as long as that stays full, if the peer only dials in or the node has another outbound peer that is whole. By the contract's letter it has caught up, since it holds all that its peers do.
     But no link is cut, the payment is not on its way, and the peer has said that it doubts, so the node could know that it may lack something. `what_lies_behind_a_full_peer_is_not_denied_if_that_is_one_of_several` and
     `nor_if_it_only_dials_in`, in `protocol: bypass.rs`, are expected to fail. No fix was tried. Believing every such peer would let one stranger, or one small pool, stop a node's denials at no cost.
