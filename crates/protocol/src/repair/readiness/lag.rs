@@ -36,6 +36,7 @@ pub(super) struct Lag {
     shown: VecDeque<(Instant, SliceRange, u64)>,
     /// When it gave which sample, oldest first. They show a backlog in slices in which the node has as many of its own.
     samples: VecDeque<(Instant, Sample)>,
+    lacks_sample: bool,
     /// Something was forgotten that had not come, and is given until then to be shown again.
     overdue_until: Instant,
     delivering_until: Instant,
@@ -44,8 +45,8 @@ pub(super) struct Lag {
 
 impl Default for Lag {
     fn default() -> Self {
-        let (shown, samples, overdue_until, delivering_until) = Default::default();
-        Self { shown, samples, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
+        let (shown, samples, lacks_sample, overdue_until, delivering_until) = Default::default();
+        Self { shown, samples, lacks_sample, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
     }
 }
 
@@ -91,10 +92,14 @@ impl Lag {
         // Until the peer delivers, old ones must not keep new ones out.
         let life = if self.is_delivering(now) { LIFE } else { 2 * OVERDUE };
         while self.samples.pop_front_if(|(at, _)| now - *at > life).is_some() {}
-        // Each costs the reading of a slice, which a claim alone is not worth.
-        if self.is_delivering(now) {
-            while self.samples.pop_front_if(|(at, it)| now - *at >= OVERDUE && it.is_met(holdings)).is_some() {}
-        }
+    }
+
+    /// Each sample costs the reading of a slice. That is not worth it for a claim alone, or if the node `is_behind` anyway.
+    pub fn check_samples(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, is_behind: bool) {
+        let is_worth_it = self.is_delivering(now) && (self.lacks_sample || !is_behind && !self.is_overdue(now));
+        let is_due = |at: Instant| is_worth_it && now - at >= OVERDUE;
+        while self.samples.pop_front_if(|(at, sample)| is_due(*at) && sample.is_met(holdings)).is_some() {}
+        self.lacks_sample = self.samples.front().is_some_and(|&(at, _)| is_due(at));
     }
 
     /// The node has been seen to hold all that the peer does.
@@ -115,8 +120,7 @@ impl Lag {
     }
 
     pub fn is_borne_out(&self, now: Instant) -> bool {
-        let lacks_sample = self.samples.front().is_some_and(|&(at, _)| now - at >= OVERDUE);
-        self.is_delivering(now) && (self.is_overdue(now) || lacks_sample)
+        self.is_delivering(now) && (self.is_overdue(now) || self.lacks_sample)
     }
 
     pub fn has_outstanding(&self) -> bool {
