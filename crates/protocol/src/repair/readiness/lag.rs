@@ -41,12 +41,16 @@ pub(super) struct Lag {
     overdue_until: Instant,
     delivering_until: Instant,
     delivered: Rate,
+    /// The same as delivering, by the flood. Late stamps come that way too, so it only leaves stamps [unproven](super::unproven).
+    flooding_until: Instant,
+    is_flooding: bool,
 }
 
 impl Default for Lag {
     fn default() -> Self {
         let (shown, samples, lacks_sample, overdue_until, delivering_until) = Default::default();
-        Self { shown, samples, lacks_sample, overdue_until, delivering_until, delivered: Rate::new(POURING_MEMORY) }
+        let (delivered, (flooding_until, is_flooding)) = (Rate::new(POURING_MEMORY), Default::default());
+        Self { shown, samples, lacks_sample, overdue_until, delivering_until, delivered, flooding_until, is_flooding }
     }
 }
 
@@ -71,9 +75,15 @@ impl Lag {
 
     /// The flood's slices end at `present`.
     pub fn delivered(&mut self, now: Instant, slice: Slice, present: Slice) {
-        if slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS {
+        if is_old(slice, present) {
             self.delivering_until = now + LIFE;
             self.delivered.add(now, 1);
+        }
+    }
+
+    pub fn flooded(&mut self, now: Instant, slice: Slice, present: Slice) {
+        if is_old(slice, present) {
+            self.flooding_until = now + LIFE;
         }
     }
 
@@ -89,6 +99,7 @@ impl Lag {
             }
             self.shown.pop_front();
         }
+        self.is_flooding = now < self.flooding_until && self.is_overdue(now);
         // Until the peer delivers, old ones must not keep new ones out.
         let life = if self.is_delivering(now) { LIFE } else { 2 * OVERDUE };
         while self.samples.pop_front_if(|(at, _)| now - *at > life).is_some() {}
@@ -115,6 +126,11 @@ impl Lag {
         now < self.delivering_until
     }
 
+    /// Whether it has shown something that is overdue, and has lately sent old stamps by the flood.
+    pub fn is_flooding(&self) -> bool {
+        self.is_flooding
+    }
+
     pub fn is_pouring(&self, now: Instant) -> bool {
         self.delivered.count(now) > POURING_FROM
     }
@@ -134,4 +150,8 @@ impl Lag {
     pub fn outstanding(&self) -> Shown {
         self.shown.iter().map(|&(_, range, count)| (range, count)).collect()
     }
+}
+
+fn is_old(slice: Slice, present: Slice) -> bool {
+    slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS
 }
