@@ -3,7 +3,7 @@
 - **State:** fixed for single transactions. Digests and listings are [left in W1](bug-W1-denials-while-behind.md).
 - **How it showed:** As 404 for a payment whose only holder had described it and left, in four ways.
   1. `debts.txt` was damaged, cut short, unreadable or gone at a start. That was logged at most.
-  2. A whole node was being sent a backlog. Other payments met the counts, or it had more than the peer in every slice from the start.
+  2. A whole node was being sent a backlog. Other payments met the counts, or it had more than the peer in every slice from the start. Or the peer was full, and sent its own by the flood, which did not count as delivering.
   3. The sample of the payment's slice was one that both had.
   4. Its range was known only by a count and a hash, and the two shared a later sample.
 - **Cause:** A debt ended on signs, and not on proof, because a debt keeps a node from being whole, and proof is often not to be had. A hash cannot tell a subset from another set.
@@ -12,9 +12,10 @@
   `debts.txt` begins with a checksum, and the empty file `debts.mark` is there while it has any text. A sample that has not come within 2.5 s now shows that a peer which delivers has more.
 - **Test:** `protocol: unproven.rs`, `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment`, `no_change_to_a_sealed_list_goes_unnoticed`, `a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves`.
 - **Cost:** `not_ready` in place of 404, and `busy` in place of `clock`, for some stamps, for up to a lifetime. `/readyz`, digests, listings and the node's doubt are as they were.
-  - That is needless if a peer that was behind, or had late stamps in flight, leaves during the node's catch-up and is never linked again. A peer that held the same as the others costs nothing once the node has been filled,
+  - That is needless if a peer that was behind, or had late stamps in flight, or whose clock differs by seconds, leaves during the node's catch-up and is never linked again. A peer that held the same as the others costs nothing once the node has been filled,
     but for the oldest range if that has begun to expire. A range is up to 262 s wide at the usual `ttl`, and all stamps between two that are unproven count too.
   - After damage to `debts.txt` it is all stamps up to twice `max-clock-error` after the return. The same holds if a full disk had no room for the whole list.
   - `debts.txt` is about twice as large during a catch-up.
 - **Not covered:** The removal of both `debts.txt` and `debts.mark`, which is how an operator forgives debts. And a peer that is still linked with a whole node, has no more in any slice, and whose samples are all shared:
-  it looks like one that is behind, until the pulls have brought its own.
+  it looks like one that is behind, until the pulls have brought its own. Samples are looked at only once a peer has answered a pull.
+- **Failed attempt:** Reading the samples of every peer that delivers. Overloaded nodes paid for that, and `overload-cpu.toml` fell to a throughput of 1.37 on seed 1. They are now read only if nothing else shows that the node is behind.
