@@ -147,9 +147,58 @@ fn so_do_groups_in_which_each_has_two_links() {
 }
 
 #[test]
-#[should_panic(expected = "they are still apart")]
 fn also_if_that_is_all_the_links_that_they_may_have() {
     triangles_meet(2);
+}
+
+/// With one link each, they are seldom all joined at once. But every payment gets round.
+#[test]
+fn or_if_they_may_have_only_one() {
+    for seed in 0..20 {
+        let count = 4 + seed as usize % 5;
+        time_to_meet(&mut behind_a_balancer(count, seed, |config| config.outbound = 1), count);
+    }
+}
+
+/// Twelve listeners that may have so many links, and have as many load balancers for seeds.
+fn behind_as_many_balancers(outbound: usize, discovers: bool) -> Network {
+    let mut network = Network::new(&vec![&[] as &[usize]; 12 + outbound], |_, config| {
+        (config.outbound, config.discovers, config.advertised) = (outbound, discovers, Some(address_of(12)));
+    });
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    for balancer in 12..12 + outbound {
+        network.balance(balancer, &Vec::from_iter((0..997).map(|_| random.random_range(0..12))));
+        (0..12).for_each(|node| network.introduce(node, balancer));
+    }
+    network
+}
+
+#[test]
+fn a_partition_heals_although_load_balancers_have_refilled_every_slot() {
+    for (outbound, discovers) in [(2, false), (2, true), (4, false), (4, true)] {
+        let mut network = behind_as_many_balancers(outbound, discovers);
+        network.run_for(seconds(60));
+        network.cut_off(0..6);
+        network.run_for(seconds(900));
+        network.heal();
+        let took = time_to_meet(&mut network, 12);
+        assert!(took <= 30, "{took} s with {outbound} links");
+    }
+}
+
+#[test]
+fn links_that_fill_every_slot_are_renewed_without_holding_anything_up() {
+    let (mut network, all) = (behind_as_many_balancers(3, false), Vec::from_iter(0..12));
+    network.run_for(seconds(330));
+    let mut earlier = Vec::new();
+    for _ in 0..200 {
+        let payments = network.load(&all, 50, seconds(1));
+        assert!((0..12).all(|node| network.status(node).caught_up && network.peers(node, is_outbound).len() <= 3));
+        earlier.push(payments);
+        let due = earlier.iter().nth_back(5);
+        assert!(due.is_none_or(|due| (0..12).all(|node| network.holds_all(node, due))));
+    }
+    assert!((0..12).any(|node| network.close_reasons(node).contains(&CloseReason::NoRoom)));
 }
 
 #[test]
