@@ -503,3 +503,13 @@ All by reading.
 | `checker/clocks.rs` | As strict while no clock is set over 1.5 s wrong: the three rules are then the old expressions. Beyond that it is looser, as it must be, and only for that node. With jumping clocks it is looser than it need be: a node's worst error so far excuses it for the rest of the run, also for `clock` answers and after a restart |
 | H26's fix adds two wire vectors, and a field to a unit test's `Signs` | As strict |
 | The liars of `hostile_network` also send `Sources`, and the peers of `arbitrary_messages` that, `Unfed` and `Pseudonym` | The same seeds, steps and assertions, but the seeds now draw other runs. Checked only by its author |
+
+## With the fixes for the rest of N16 and N17
+
+Checked only by their author.
+
+| Change | Why it is as strict |
+|---|---|
+| `chains::or_from_one_that_keeps_nothing_that_has_expired` is no longer expected to fail, and its peer lacks feature 4 | It stands for a peer of 0.1.0, which lacks that. The load, the clock and the limit are the same |
+| `links::also_if_that_is_all_the_links_that_they_may_have` is no longer expected to fail | Nothing else has changed |
+| `chains::a_clock_that_is_behind_does_not_hold_up_a_heal` shares its body with a new test | The same load, errors and limit |

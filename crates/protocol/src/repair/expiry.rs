@@ -12,13 +12,15 @@ use tidewire_transaction::{Slice, Transaction};
 
 use crate::context::Context;
 use crate::holdings::Holdings;
-use crate::links::Peer;
+use crate::links::{Links, Peer};
 use crate::range::BUCKET;
 use crate::wire::Features;
 use crate::{LinkId, Pool, SliceRange};
 
 /// Once the parents at the edge of expiry have gone here too, it takes this long to get clear of that edge.
 const RACE_TIME: Duration = Duration::from_secs(5);
+/// The default for the greatest clock error. A greater one must not let the orphans take all the memory there is.
+const KEPT_MAX: Duration = Duration::from_secs(120);
 
 /// How many of the oldest slices are left out with this peer.
 pub(super) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> u64 {
@@ -58,6 +60,15 @@ pub(crate) fn note_pulled(
             orphans.races_expiry_until = orphans.races_expiry_until.max(context.now + lead + RACE_TIME);
         }
     }
+}
+
+/// How much traffic a racing node has to keep as orphans, since it could fetch none of it again. Each outbound peer can
+/// make that less, so nobody gains room by it who does not have them all.
+pub(super) fn time_to_keep(context: &Context, holdings: &Holdings<impl Pool>, links: &Links) -> Duration {
+    let lead = |peer: &Peer| if peer.features.has(Features::CHAINS) { Duration::ZERO } else { peer.clock_lead };
+    let least = links.outbound().filter(|(_, peer)| peer.report.is_some()).map(|(_, peer)| lead(peer)).min();
+    let least = least.filter(|_| context.now < holdings.orphans.races_expiry_until).unwrap_or_default();
+    least.min(Duration::from_millis(context.config.lifetime.max_clock_error_ms)).min(KEPT_MAX)
 }
 
 /// How many of the node's oldest slices have expired by a peer's clock.

@@ -1,6 +1,7 @@
 use super::*;
 
 const CHILD_SIZE: usize = 16 << 10;
+const SHARE_MAX: usize = SIZE_MAX / 2;
 
 /// Adds a little less than so much, each child newer than those before.
 fn fill(orphans: &mut Orphans, link: u64, size: usize) {
