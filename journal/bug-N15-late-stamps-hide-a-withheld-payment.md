@@ -11,3 +11,4 @@
   Pulling over a thin uplink too made others' payments take 11 s in place of 7 in `and_it_keeps_up_with_the_traffic_of_others_meanwhile`.
 - **Attacked:** With a thin uplink as well, payments take 8 to over 25 s, and no less if those slices are pulled. That is [T22](bug-T22-siege-behind-a-thin-uplink.md), which needs no late stamps.
   After later changes, these pulls took `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` to 8,423 exchanges, against a limit of 8,000. Spacing them by 1.8 s gave 8,098. Now a node that misses its own deadlines leaves them out, which no peer can feign as it could a queue, and the count is 6,073.
+  What that costs under siege is [T29](bug-T29-siege-while-short-of-time.md).

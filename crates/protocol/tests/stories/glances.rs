@@ -70,6 +70,47 @@ fn the_bound_under_siege_holds_while_the_honest_peers_answers_queue_too() {
     assert!(worst < 78 + 15, "one took {worst} tenths of a second");
 }
 
+/// The same in milliseconds, at a node that gets a processor only five times a second.
+fn worst_under_siege_while_short_of_time() -> u64 {
+    let ((mut network, victim, peers), mut made) = (node_with_32_peers(), 0);
+    let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
+    for &peer in &peers {
+        let interceptor = if peer == honest { never_announce } else { withhold_bodies };
+        network.intercept(peer, move |to, message| if to == victim { interceptor(to, message) } else { Some(message) });
+    }
+    network.ration(victim, milliseconds(200));
+    let (mut waiting, mut worst) = (Vec::new(), 0);
+    for turn in 0..300 {
+        for _ in 0..40 {
+            made += 1;
+            let late = network.stamped(network.now_ms() - made * 7919 % 20_000, &[]);
+            network.submit(victim, &late);
+        }
+        if turn >= 15 && turn % 4 == 0 {
+            waiting.push(network.transaction());
+            network.accept(honest, &waiting[waiting.len() - 1]);
+        }
+        network.run_for(milliseconds(200));
+        waiting.retain(|payment| !network.holds(victim, payment));
+        worst = worst.max(waiting.first().map_or(0, |it| network.now_ms() - it.id().created_ms));
+    }
+    worst
+}
+
+/// A sweep leaves out the last 12 s of stamps, and comes round every 12 s.
+#[test]
+fn a_node_that_is_short_of_processor_time_gets_what_is_withheld_by_the_sweeps() {
+    let worst = worst_under_siege_while_short_of_time();
+    assert!(worst < 35_000, "one took {worst} ms");
+}
+
+#[test]
+#[should_panic(expected = "one took")]
+fn and_within_ten_seconds() {
+    let worst = worst_under_siege_while_short_of_time();
+    assert!(worst < 10_000, "one took {worst} ms");
+}
+
 /// No stamp is late here. It is the thin uplink that slows the probes, and the pulls behind them.
 #[test]
 #[should_panic(expected = "it has not come")]

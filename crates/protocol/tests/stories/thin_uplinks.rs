@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 use tidewire_protocol::{Busy, Config, Input, Message, Verdict};
+use tidewire_transaction::Transaction;
 
 use crate::network::Network;
 use crate::overload::payment;
@@ -227,4 +228,29 @@ fn strangers_cannot_feign_a_thin_uplink_at_a_listener_with_one_honest_peer() {
 #[should_panic(expected = "strangers have shut it")]
 fn nor_at_one_with_none() {
     assert_eq!(turned_away_for_strangers(Network::mesh(1, |_, _| {}), 4), 0, "strangers have shut it");
+}
+
+/// Alice is the only way between her peers, so all that she accepts has to leave twice. She is offered twice her line for a
+/// minute. Returns the network, what she has accepted, and how long the oldest has been waiting that a peer lacks by then.
+fn thin_between_two_peers() -> (Network, Vec<Transaction>, u64) {
+    let mut network = Network::new(&[&[BOB], &[], &[ALICE]], |_, _| {});
+    network.limit_uplink(ALICE, 25_000);
+    let accepted = network.offer(ALICE, 500, seconds(60));
+    let oldest = accepted.iter().find(|it| !network.holds(BOB, it) || !network.holds(CAROL, it));
+    let waited_ms = oldest.map_or(0, |it| network.now_ms() - it.id().created_ms);
+    (network, accepted, waited_ms)
+}
+
+#[test]
+fn peers_that_only_a_thin_uplink_joins_get_everything_once_its_clients_stop() {
+    let (mut network, accepted, _) = thin_between_two_peers();
+    network.run_for(seconds(120));
+    network.assert_everywhere(&accepted);
+}
+
+#[test]
+#[should_panic(expected = "one has been waiting")]
+fn and_in_ten_seconds_while_they_go_on() {
+    let (.., waited_ms) = thin_between_two_peers();
+    assert!(waited_ms < 10_000, "one has been waiting for {waited_ms} ms");
 }
