@@ -28,6 +28,7 @@ impl Salt {
     ///
     /// This is no general pseudorandom function, and need not be: its inputs are SHA-256 outputs, which nobody can
     /// choose. It takes a nanosecond, so a range of thousands of transactions can be salted anew for each peer.
+    #[inline]
     pub fn hash(&self, Key([low, high]): Key) -> u64 {
         let product = u128::from(low ^ self.0[0]) * u128::from(high ^ self.0[1]);
         product as u64 ^ (product >> 64) as u64

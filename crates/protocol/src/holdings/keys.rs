@@ -33,16 +33,15 @@ impl Keys {
 
     /// Also says whether they had to be read from the pool.
     pub fn of(&mut self, pool: &mut impl Pool, slice: Slice, now: Instant) -> Result<(&[Key], bool), Unreadable> {
-        let is_read = !self.has(slice);
-        while is_read && self.count > KEYS_MAX {
+        while self.count > KEYS_MAX && !self.has(slice) {
             self.count -= self.slices.pop_first().map_or(0, |(_, oldest)| oldest.keys.len());
         }
-        let cached = match self.slices.entry(slice) {
-            Entry::Occupied(cached) => cached.into_mut(),
+        let (cached, is_read) = match self.slices.entry(slice) {
+            Entry::Occupied(cached) => (cached.into_mut(), false),
             Entry::Vacant(place) => {
                 let keys: Vec<_> = super::entries(pool, slice)?.iter().map(|entry| Key::of(&entry.id.hash)).collect();
                 self.count += keys.len();
-                place.insert(Cached { keys, used_at: now })
+                (place.insert(Cached { keys, used_at: now }), true)
             }
         };
         cached.used_at = now;

@@ -7,6 +7,7 @@ use tidewire_transaction::Slice;
 use super::readiness::Shown;
 use crate::holdings::{self, Holdings};
 use crate::wire::{Method, Parts, Query, SliceFingerprint};
+use crate::work::price;
 use crate::{Pool, Salt, SliceRange};
 
 /// Of the ranges that are open with a peer.
@@ -71,8 +72,10 @@ impl Evidence {
         // The orphans come last.
         hashes.truncate(ours as usize);
         if holdings::is_subset(theirs.whole, &hashes) {
-            self.covered.push(range);
-        } else if !hashes.iter().any(|&hash| hash as u16 == theirs.sample) {
+            return self.covered.push(range);
+        }
+        holdings.add_work(price::NO_SUBSET);
+        if !hashes.iter().any(|&hash| hash as u16 == theirs.sample) {
             self.lacking.push((range, ours + 1));
         }
     }
