@@ -20,12 +20,14 @@ pub(crate) struct Context {
     upload_cap: Option<UploadCap>,
 }
 
-/// The operator's limit on all that the node sends. Only body batches are held back: the rest is mostly small, and keeps
-/// the links alive.
+/// The operator's limit on all that the node sends. Body batches are held back, and for a moment so are
+/// [comparisons](crate::questions). The rest is small, and keeps the links alive.
 struct UploadCap {
     all: TokenBucket,
     /// How much of the rest still counts. Peers that wait for bodies keep comparing, and the answers could fill the cap for good.
     rest: TokenBucket,
+    /// The same share, with what has been taken beyond it.
+    answers: TokenBucket,
 }
 
 /// The share of the cap that the rest can take from the bodies.
@@ -35,13 +37,16 @@ impl UploadCap {
     fn new(rate: f64, now: Instant) -> Self {
         // Body batches that were held back leave at the next tick. Two ticks' worth lets either class use the whole rate.
         let all = TokenBucket::full(0.2 * rate, rate, now);
-        Self { all, rest: TokenBucket::full(2.0 * rate, REST_SHARE_MAX * rate, now) }
+        let rest = TokenBucket::full(2.0 * rate, REST_SHARE_MAX * rate, now);
+        Self { all, answers: rest.clone(), rest }
     }
 
     fn spend_on_message(&mut self, now: Instant, size: f64) {
         let counted = size.min(self.rest.balance(now));
         self.rest.spend(counted);
         self.all.spend(counted);
+        self.answers.balance(now);
+        self.answers.spend(size);
     }
 }
 
@@ -75,6 +80,16 @@ impl Context {
     pub fn may_upload(&mut self, class: Class) -> bool {
         let reserve = if class == Class::Flood { 0.0 } else { 0.5 };
         self.upload_cap.as_mut().is_none_or(|cap| cap.all.level(self.now) > reserve)
+    }
+
+    /// Whether the cap has room for the answer to a comparison.
+    pub fn may_answer(&mut self) -> bool {
+        self.upload_cap.as_mut().is_none_or(|cap| cap.answers.level(self.now) > 0.0)
+    }
+
+    /// Whether answers have taken so much more that they have to be cut short.
+    pub fn is_overdrawn(&mut self) -> bool {
+        self.upload_cap.as_mut().is_some_and(|cap| cap.answers.level(self.now) < -1.0)
     }
 
     pub fn count(&mut self, event: Event, times: usize) {
