@@ -99,11 +99,10 @@ impl Peering {
 
     pub fn ban(&self, target: BanTarget, until_ms: u64) -> Result<(), TooMany> {
         let Lists { bans, unix_ms, .. } = &mut *self.change();
-        if bans.len() >= BANS_MAX {
-            bans.retain(|_, until_ms| until_ms > unix_ms);
-        }
         if bans.len() >= BANS_MAX && !bans.contains_key(&target) {
-            return Err(TooMany::Bans);
+            let first = bans.iter().min_by_key(|(_, until_ms)| **until_ms);
+            let (&ended, _) = first.filter(|(_, until_ms)| **until_ms <= *unix_ms).ok_or(TooMany::Bans)?;
+            bans.remove(&ended);
         }
         bans.insert(target, until_ms);
         Ok(())
@@ -165,4 +164,23 @@ fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {
         ban.ok_or_else(|| io::Error::other(format!("line {number} is not like `192.0.2.0/24 1800000000000`")))
     };
     (1..).zip(text.lines()).map(parse).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_list_makes_room_by_the_one_ban_that_ended_first() {
+        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
+        let target = |number: u64| format!("10.0.{}.{}", number / 256, number % 256).parse().unwrap();
+        (0..BANS_MAX as u64).for_each(|number| peering.ban(target(number), 1000 + number).unwrap());
+        assert!(peering.ban(target(5000), 9000).is_err());
+
+        // The clock is far ahead for a moment.
+        peering.take_update(8000);
+        peering.ban(target(5000), 9000).unwrap();
+        peering.take_update(1000);
+        assert_eq!(peering.bans().len(), BANS_MAX);
+    }
 }

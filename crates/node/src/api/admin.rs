@@ -149,6 +149,8 @@ pub(super) struct WhichBan {
 pub(super) async fn unban(_: Operator, State(api): Shared, Query(it): Query<WhichBan>) -> Result<StatusCode, Problem> {
     let target: BanTarget = it.target.parse().map_err(Problem::invalid)?;
     if !api.peering.unban(target) {
+        // One that has ended is gone too, and must not come back with a clock that is put right.
+        let _ = api.save_bans().await;
         return Err(Problem::not_found(format_args!("there is no ban for exactly {target}")));
     }
     info!(peer = %target, "lifted a ban");

@@ -63,6 +63,17 @@ fn a_ban_that_a_wrong_clock_ended_is_back_once_that_is_put_right() {
 }
 
 #[test]
+fn a_ban_that_is_lifted_while_the_clock_is_wrong_stays_lifted() {
+    let node = TestNode::start(|_| {});
+    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
+    node.faults.clock_ahead_ms.store(3 * 3_600_000, SeqCst);
+    assert_eq!(status(&node)["bans"], 0);
+    assert_eq!(admin(&node, "DELETE", "bans?target=192.0.2.1"), 404);
+    node.faults.clock_ahead_ms.store(0, SeqCst);
+    assert_eq!(status(&node.restart(|_| {}))["bans"], 0);
+}
+
+#[test]
 fn a_node_does_not_start_without_its_bans_or_its_key() {
     let folder = tempfile::tempdir().unwrap();
     let bans = folder.path().join("bans.txt");
