@@ -1,8 +1,11 @@
-# T21: a node sends more than a low `--max-upload` while many peers catch up
+# T21: a node sent more than a low `--max-upload` while many peers caught up
 
-- **State:** open.
-- **How it showed:** A real node with the lowest limit, 100 kB/s, sent 115 kB/s to 32 empty peers, and 102 to two. 0.1.0 sent 117 and 101. In a story, it sent 196 kB/s to 96.
-- **Cause:** Only bodies are held back. Each peer that waits for them keeps comparing, and is answered at once. [A quarter of the limit](bug-N19-comparisons-fill-the-upload-cap.md) goes to bodies even so.
-- **Fix:** None was tried. An answer that is late ends the peer's lease, and one that is refused leaves it a debt, so peers would have to be told to compare less often.
-- **Test:** `the_operators_cap_holds_however_many_peers_catch_up` is expected to fail.
-- **Cost:** None.
+- **State:** fixed for peers that catch up, and open for strangers that probe without a pause.
+- **How it showed:** A real node with the lowest limit, 100 kB/s, sent 115 kB/s to 32 empty peers. In stories it sent 196 kB/s to 96, and 380 to 120 if its history was thin.
+- **Cause:** Only bodies were held back. Each peer that waits for them compares again as soon as it has been answered.
+- **Fix:** While messages take over three quarters of the limit, probes and splits wait their turn, for half a second at most (`questions.rs`). That ends no lease.
+  If the limit is overdrawn even so, only the first query of a split is answered. Those stories now send 100 to 103 kB/s, and [bodies keep their quarter](bug-N19-comparisons-fill-the-upload-cap.md).
+- **Test:** `the_operators_cap_holds_however_many_peers_catch_up`. `the_operators_cap_holds_though_strangers_probe_without_a_pause` is expected to fail.
+- **Cost:** At such a time, each step of a comparison takes up to half a second longer, for every peer, and strangers can bring that about. 120 peers were all whole after 153 s, where it took 158. Without a limit nothing changes.
+- **Failed attempts:** Waiting alone left 223 kB/s, and 144 with a wait of 0.8 s. A longer one would end leases.
+- **What is left:** Every probe is answered in full, since a refusal keeps an honest peer from its proof. So only the budget of processor time bounds those answers.
