@@ -10,7 +10,7 @@ use tidewire_node::{Refusal, SystemClock, Validator, WallClock};
 use tidewire_transaction::Transaction;
 
 use crate::feeds::{Lines, accept_all, ids, ids_of};
-use crate::harness::{TestNode, answer, eventually, payment, room_for_a_crowd};
+use crate::harness::{Health, TestNode, answer, eventually, payment, room_for_a_crowd};
 
 /// A payload begins with its payee's number.
 #[derive(Debug, Default)]
@@ -166,6 +166,32 @@ const DAY_MS: u64 = 24 * 3_600_000;
 fn restart_a_day_ahead(node: TestNode) -> TestNode {
     let faults = node.faults.clone();
     node.restart(|_| faults.clock_ahead_ms.store(DAY_MS, SeqCst))
+}
+
+/// The wait is longer than the test's client has patience for.
+fn assert_waiter_is_served(node: &TestNode, held: &Transaction, bring_back: impl FnOnce()) {
+    let waiter = node.begin("GET", &path(held, "5m"), 0);
+    eventually("it waits", || node.metric("tidewire_api_waiters") == 1);
+    assert_ne!(node.request("GET", &path(held, "0s"), b"").0, 200);
+    bring_back();
+    assert_eq!(answer(waiter), Some((200, held.bytes().to_vec())));
+}
+
+#[test]
+fn a_waiter_is_served_once_a_wrong_clock_hides_its_transaction_no_longer() {
+    let (node, hidden) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&hidden);
+    let node = restart_a_day_ahead(node);
+    assert_waiter_is_served(&node, &hidden, || node.faults.clock_ahead_ms.store(0, SeqCst));
+}
+
+#[test]
+fn a_waiter_is_served_once_the_disk_can_be_read_again() {
+    let (node, held) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&held);
+    let node = node.restart(|_| {});
+    node.faults.set_disk(Health::ReadsFail);
+    assert_waiter_is_served(&node, &held, || node.faults.set_disk(Health::Sound));
 }
 
 /// A payee is paid while it is away. The node restarts with a wrong clock, the payee resumes, and the clock is put right.
