@@ -94,6 +94,11 @@ impl Manifest {
         self.counts_max.get(&segment).is_some_and(|&listed| count > listed)
     }
 
+    /// Whether a crash has left the count from before a rewrite beside this one. It would hide what a file regains.
+    pub fn has_outdated_entry(&self, segment: u64, count: u32) -> bool {
+        self.count(segment) == Some(count) && !self.is_whole(segment, count)
+    }
+
     /// Whether so many records are all that a finished segment can have.
     pub fn is_whole(&self, segment: u64, count: u32) -> bool {
         self.counts_max.get(&segment) == Some(&count)

@@ -80,6 +80,10 @@ impl Walk {
             self.after = self.after.max(limit.previous());
             return Ok(Reached::Midway);
         };
+        // An older form of the file has intact records too, but other ones.
+        if segment.has_wrong_size() && !may_step_over_damage(shared, &segment) {
+            return Ok(Reached::Limit);
+        }
         let (offset, mut on_boundary) = self.starting_point(&segment);
         // What is in memory may not be in the file yet.
         let growing = in_memory_from.segment() == segment.number() && !segment.is_compacted();
@@ -90,8 +94,7 @@ impl Walk {
             scanner.check().inspect_err(|error| shared.report_failed_read(&segment, error))?;
             match scanner.take_skipped() {
                 1.. if on_boundary => {
-                    shared.report_damage(&segment);
-                    if !shared.catalog().may_step_over(&segment) {
+                    if !may_step_over_damage(shared, &segment) {
                         return Ok(Reached::Limit);
                     }
                 }
@@ -124,4 +127,9 @@ impl Walk {
             _ => (0, true),
         }
     }
+}
+
+fn may_step_over_damage(shared: &Shared, segment: &Segment) -> bool {
+    shared.report_damage(segment);
+    shared.catalog().may_step_over(segment)
 }

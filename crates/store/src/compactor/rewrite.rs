@@ -62,8 +62,9 @@ impl Compactor {
                 return folder.remove_draft().map_err(DiskError::stalled);
             }
         }
+        let has_gap = skipped > 0 || needs_repair() || written.as_ref().is_ok_and(|survivors| survivors.is_older_form);
         let written = written.and_then(|survivors| {
-            let (rows, has_gap) = (survivors.rows, skipped > 0 || survivors.is_older_form || needs_repair());
+            let rows = survivors.rows;
             let listings = self.summarised(rows.listings());
             let table = Table::write(&*draft, segment.checksum(), &rows, &listings)?;
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
@@ -89,8 +90,9 @@ impl Compactor {
         // Else the damaged original could come back after what it lost had been fetched and stored again.
         folder.sync().map_err(DiskError::failed)?;
 
-        // An entry that stays is outdone by the new one.
+        // An entry that stays is outdone by the new one, but would let the old file come back behind streams.
         let _ = folder.set_count(number, Some(table.count()));
+        has_gap.then(|| folder.sync()).transpose().map_err(DiskError::failed)?;
         folder.save_times(number, table.count(), times);
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
         let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);

@@ -1,9 +1,10 @@
 //! A file that lacks records may be a copy that is still under way. However late the rest comes, the pool gets it.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewire_store::{Disk, File, Flaw, Room, Store};
+use tidewire_store::{Disk, File, Flaw, Progress, Room, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
@@ -297,4 +298,42 @@ fn a_repair_does_not_destroy_a_sound_file_that_has_taken_the_name_of_the_damaged
     copy.disk.create("copy").unwrap().write(0, &copy.whole).unwrap();
     copy.disk.rename("copy", &copy.name).unwrap();
     copy.assert_arrives(&mut store);
+}
+
+/// A repair enters the new count before it removes the old one, and a crash may leave both.
+#[test]
+fn a_follower_is_given_what_comes_back_with_a_backup_whenever_the_power_failed_after_the_repair() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_tamper(&name, |bytes| bytes[50] ^= 1).unwrap();
+    let disk = disk.recording();
+    let store = open(&disk, START_MS);
+    assert_eq!(store.reader().get(held[0].id()), Ok(None));
+    store.tidy().unwrap();
+    let assert_is_given = |disk: SimulatedDisk, cursor| {
+        disk.tamper(&name, |bytes| *bytes = whole.clone());
+        assert!(admitted(&open(&disk, START_MS), Some(cursor)).contains(&held[0]), "a follower skips it");
+    };
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    assert_is_given(SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0))), cursor);
+    for image in disk.history() {
+        let disk = SimulatedDisk::holding(image);
+        let cursor = admissions(&open(&disk, START_MS), None).pop().unwrap().cursor;
+        assert_is_given(disk, cursor);
+    }
+}
+
+#[test]
+fn a_stream_does_not_take_the_start_of_a_longer_file_for_all_of_a_mended_segment() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_tamper(&name, |bytes| bytes[50] ^= 1).unwrap();
+    let mut store = open(&disk, START_MS);
+    assert_eq!(store.reader().get(held[0].id()), Ok(None));
+    store.tidy().unwrap();
+    disk.tamper(&name, |bytes| *bytes = whole);
+    let (mut stream, mut lines) = (store.reader().admissions(None, NonZeroU64::MIN), Vec::new());
+    eventually("it has ended", || {
+        store.expire_before(floor_at(START_MS));
+        stream.read(&mut lines) == Progress::CaughtUp
+    });
+    assert!(lines.iter().any(|line| line.transaction == held[99]), "the stream skips the last");
 }
