@@ -6,7 +6,7 @@
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
 - **Fix:** A file that may lack records is neither written to nor destroyed. It is [kept as partial](../docs/store.md#partial-files) until all that it could hold has expired, and read again whenever it changes.
   A stop looks at it once more before the all-clear.
-- **Test:** The store's `partial.rs`, and `a_file_is_not_removed_while_it_is_still_being_copied_back` with the next two in its `quarantine.rs`.
+- **Test:** The case `start_during_a_copy`, which lost 50 of 100. The store's `partial.rs`, and `a_file_is_not_removed_while_it_is_still_being_copied_back` with the next two in its `quarantine.rs`.
 - **Cost:** A file that was cut short or has lost a page takes its room for two to three lifetimes, or until that is needed, and is read some forty times. A repair reads its segment once more.
 - **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
 - **Still open:** A file that has not changed for a minute gives way when the pool or the disk is full, and a pool with no room for a segment's copy keeps none. Else widespread damage could take half the room for hours.

@@ -12,7 +12,9 @@
   the case `lost_parent_holds_up_strangers`. Of those five, `nor_should_others_wait_for_so_many` is expected to fail.
 - **Cost:** Until the parent is back or has expired, the node is still not ready and refuses a whole listing. Its children and streams wait for the compactor's next round, about half a second.
   Released payments come out of their order of admission. A cursor that has passed over some is longer, 0.1.0 refuses it, and after a restart or more damage it repeats all that came after the first of them.
-- **Failed attempts:** None. To lift the bound, the descendants would have to be kept on the disk.
+- **Failed attempts:** None was built. A Bloom filter would do for holding back, but one false hit on a record that has been passed already hides a parent whose children are still listed.
+  A bitmap of positions is exact, but takes 256 MB for a full pool, and releasing still needs a list, or else a new check of the whole log each time an ancestor expires. So the descendants would have to be kept on the disk.
 - **Attacked:** The API refused as `invalid` every cursor that had passed over held-back payments, since its `_` also marks a feed's future start. It now has an `x`:
   `a_cursor_that_has_passed_over_descendants_resumes_and_brings_them_even_after_a_restart`. A search with expiry, partial returns, streams that stay open, partial listings and forged cursors found only [W30](bug-W30-more-damage-before-the-repair.md).
   Checkpoints, keys, `from=MS` and the confirmation of children were read, without a find.
+- **Attacked again:** The cursor with an `x` was read against `_`, `~` and `-`, forged debts, restarts and other nodes, and is what followers resume from in the search of [W34](bug-W34-stream-steps-over-what-comes-back.md). Nothing was found in it.

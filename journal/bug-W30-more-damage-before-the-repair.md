@@ -7,3 +7,5 @@
 - **Fix:** The check does not pass a child while a parent of it lies in such a segment.
 - **Test:** `more_damage_to_a_segment_that_awaits_its_repair_does_not_leave_a_child_without_its_parent`.
 - **Cost:** While a full disk keeps a damaged segment from being rewritten, streams that have crossed it wait at the first child of anything in it. Before, they did so only if the damage had taken a parent.
+- **Attacked:** by reading each way in which a parent can go without a new check, and with 4,000 runs of the search for parents on a disk that at times makes no files, so that repairs wait.
+  The fix held. Backups that are copied over segments did break the order: [W34](bug-W34-stream-steps-over-what-comes-back.md).

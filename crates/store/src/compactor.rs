@@ -281,7 +281,8 @@ impl Compactor {
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
         folder.save_times(segment.number(), table.count(), segment.rows().times());
-        self.shared.catalog().seal(Arc::new(Segment::sealed(segment.checksum(), segment.file().clone(), table)));
+        let sealed = Segment::sealed(segment.checksum(), segment.file().clone(), table);
+        self.shared.catalog().seal(Arc::new(sealed.without(segment.dropped.clone())));
         Ok(())
     }
 

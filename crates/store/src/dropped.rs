@@ -13,7 +13,7 @@ use crate::record::{Checksum, Record};
 const RANGES_MAX: usize = 256;
 
 /// Ranges of origins, in order.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(crate) struct Dropped(Vec<Range<u32>>);
 
 impl Dropped {

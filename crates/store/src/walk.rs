@@ -112,7 +112,9 @@ impl Walk {
             };
             if record.position > self.after {
                 self.after = record.position;
-                visit(record);
+                if !segment.dropped.contains(record) {
+                    visit(record);
+                }
             }
         }
         self.bookmark = bookmark(scanner.offset());

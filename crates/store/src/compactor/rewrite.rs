@@ -46,14 +46,12 @@ impl Compactor {
         let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
         let is_suspect = self.shared.catalog().is_damaged(number) || segment.was_found_lacking();
         let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
-        let count = self.shared.catalog().usage(number).rows as u32;
-        let dropped = folder.saved_dropped(number, count).unwrap_or_default();
         let (records, mut unreadable) = (segment.scan(0..u32::MAX), Unreadable::default());
         let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
         let kept_from = self.shared.catalog().kept_from();
         let needs_repair = || self.shared.catalog().needs_repair(number);
         let is_mending = needs_repair();
-        let written = self.copy_survivors(segment, &mut records, (kept_from, &dropped), &*draft);
+        let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
         let skipped = records.take_skipped();
         if is_mending && written.is_ok() && skipped == 0 && !may_give_up {
             // The disk may have come back just after the read was last tried.
@@ -70,8 +68,10 @@ impl Compactor {
             unreadable.confirm(&**segment.file(), &*draft).map_err(DiskError::stalled)?;
             has_gap.then(|| folder.record_gap(number)).transpose()?;
             folder.add_count(number, rows.count()).map_err(DiskError::stalled)?;
-            if has_gap || !dropped.is_empty() {
-                folder.save_dropped(number, rows.count(), &survivors.dropped)?;
+            // What has only expired needs no note.
+            let dropped = if has_gap || !segment.dropped.is_empty() { survivors.dropped } else { Dropped::default() };
+            if !dropped.is_empty() {
+                folder.save_dropped(number, rows.count(), &dropped)?;
             }
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
@@ -83,10 +83,10 @@ impl Compactor {
                 None => Original::Unread,
             };
             self.replace_original(folder, number, original)?;
-            Ok((table, listings, rows.times()))
+            Ok((table, listings, rows.times(), dropped))
         });
         // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let (table, listings, times) = written.inspect_err(|_| drop(folder.remove_draft()))?;
+        let (table, listings, times, dropped) = written.inspect_err(|_| drop(folder.remove_draft()))?;
         // Else the damaged original could come back after what it lost had been fetched and stored again.
         folder.sync().map_err(DiskError::failed)?;
 
@@ -94,7 +94,7 @@ impl Compactor {
         let _ = folder.set_count(number, Some(table.count()));
         has_gap.then(|| folder.sync()).transpose().map_err(DiskError::failed)?;
         folder.save_times(number, table.count(), times);
-        let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table));
+        let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table).without(dropped));
         let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
@@ -143,7 +143,7 @@ impl Compactor {
         &self,
         segment: &Segment,
         records: &mut Scanner,
-        (kept_from, dropped_before): (Slice, &Dropped),
+        kept_from: Slice,
         draft: &dyn File,
     ) -> Result<Survivors, DiskError> {
         let (mut rows, mut dropped, mut buffer) = (Rows::default(), Dropped::all(), Vec::new());
@@ -151,7 +151,7 @@ impl Compactor {
             |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
         let (may_repeat, mut is_older_form) = (self.shared.catalog().needs_repair(segment.number()), false);
         for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
-            is_older_form = dropped_before.contains(&record);
+            is_older_form = segment.dropped.contains(&record);
             if is_older_form {
                 break;
             }

@@ -337,3 +337,22 @@ fn a_stream_does_not_take_the_start_of_a_longer_file_for_all_of_a_mended_segment
     });
     assert!(lines.iter().any(|line| line.transaction == held[99]), "the stream skips the last");
 }
+
+/// Else a child of it would be admitted, and given to a follower that has passed its place.
+#[test]
+fn what_a_repair_has_dropped_is_not_held_in_its_old_place_when_a_backup_brings_it_back() {
+    for restarts in [false, true] {
+        let (disk, name, held) = closed_pool(true);
+        let whole = disk.try_tamper(&name, |bytes| bytes[50] ^= 1).unwrap();
+        let mut store = open(&disk, START_MS);
+        assert_eq!(store.reader().get(held[0].id()), Ok(None));
+        store.tidy().unwrap();
+        if restarts {
+            drop(store);
+            store = open(&disk, START_MS);
+        }
+        disk.set_faults(Faults { has_no_inodes: true, ..Faults::default() });
+        disk.tamper(&name, |bytes| *bytes = whole);
+        assert_eq!((store.contains(held[0].id()), store.contains(held[1].id())), (Ok(false), Ok(true)));
+    }
+}
