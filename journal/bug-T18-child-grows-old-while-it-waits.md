@@ -8,5 +8,6 @@
 - **Fix:** After 3 s, a child waits only while it could still be accepted, and is then told which parents are missing.
 - **Test:** `a_child_is_handed_back_before_its_wait_can_make_its_stamp_too_old`, and the case `child_grows_old_while_it_waits`. The case `child_grows_old_early_in_its_wait` is expected to fail.
 - **Cost:** If another node has accepted such a child, it gets `missing_parents` where the rest of the wait might have brought it.
+- **Attacked:** only by reading, for pauses, a small `max-clock-error` and chains in one batch, which found no hole.
 - **Failed attempts:** A node that has not caught up handed such a child back at once. That passed the first case, but the contract has `missing_parents` follow a wait of a few seconds,
   and `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `clock` of a node that has never had a peer. The protocol cannot tell that node from one that is cut off.

@@ -50,8 +50,4 @@
   - A node with [unproven stamps](bug-W33-debts-met-by-others.md) denies none of them, but is whole. So it gives digests and listings, and its peers, which never heard from the holder, deny. `nor_is_a_pool_without_it_passed_off_as_whole` is expected to fail.
     Demanding the same hash of every range before it is whole was tried. `a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` then fails: among late stamps, an
     ordinary departure leaves the node in doubt until expiry. No node can tell the two cases apart: once it holds a few dozen more than the peer did, some subset of them has any hash of 32 bits.
-  - A node denies what cannot get past a full peer, for as long as that stays full, if the peer only dials in or the node has another outbound peer that is whole. By the contract's letter it has caught up, since it holds all that its peers do.
-    But no link is cut, the payment is not on its way, and the peer has said that it doubts, so the node could know that it may lack something. `what_lies_behind_a_full_peer_is_not_denied_if_that_is_one_of_several` and
-    `nor_if_it_only_dials_in`, in `protocol: bypass.rs`, are expected to fail. No fix was tried. Believing every such peer would let one stranger, or one small pool, stop a node's denials at no cost.
-    [H26's fix](bug-H26-one-full-peer-unsettles-the-rest.md) uncovers this in some networks with two full nodes, where the other one used to cause a 503 by chance.
-  - In the stories, nodes whose only outbound peer is full denied what lies behind it for up to 1 s after that peer restarted. That has no test of its own.
+  - What is denied behind a full peer is [W35](bug-W35-denied-behind-a-full-peer.md).

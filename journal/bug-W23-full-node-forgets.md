@@ -15,4 +15,5 @@
     (`what_was_shown_to_a_full_node_is_not_made_up_for_by_as_many_others`, `nor_if_the_node_has_been_full_since_an_absence`).
   - With four peers, it denied from when three were covered until the dead link closed (`it_is_owed_while_her_dead_link_lasts_though_most_peers_have_been_covered`). One outbound peer can now put denials off for 30 s after there is room.
 
+  A third, in when that is forgotten, is [W36](bug-W36-covered-before-it-was-shown.md).
   By reading: a list that a full disk has cut to 64 KiB is saved whole only when it next changes.

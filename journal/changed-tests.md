@@ -513,3 +513,12 @@ Checked only by their author.
 | `chains::or_from_one_that_keeps_nothing_that_has_expired` is no longer expected to fail, and its peer lacks feature 4 | It stands for a peer of 0.1.0, which lacks that. The load, the clock and the limit are the same |
 | `links::also_if_that_is_all_the_links_that_they_may_have` is no longer expected to fail | Nothing else has changed |
 | `chains::a_clock_that_is_behind_does_not_hold_up_a_heal` shares its body with a new test | The same load, errors and limit |
+## Correctness: the ferry
+
+Not yet checked by anybody but its author. A full node now carries payments between its peers, so a story in which one lies beyond a full node would pass merely because it arrives.
+
+| Change | Why it is as strict |
+|---|---|
+| `turned_away.rs`, most of `bypass.rs`, `nor_does_it_end_what_is_owed`, `nor_is_it_denied_by_a_node_that_was_shown_it_while_full`, and the two stories of a full source in `hearsay.rs` run without feature 32 | They run just as they did. They were found by making every Ferried message fail its story. The random stops of `rolling_stops.rs` met one too, and keep the ferry |
+| In the case `full_disk_forgets_at_a_restart`, the other peer starts only once the holder has died | It needs a whole peer that lacks the payment, and still checks that it has one. It still fails if `debts.txt` is removed before the restart |
+| Both fuzzers send and answer the ferry's messages | The same steps and assertions, but the seeds now draw other runs |

@@ -36,15 +36,19 @@ def restart_with_room(node):
 
 
 def debt():
-    holder, other = (Node(name, "--no-discovery", listens=True).start() for name in ("holder", "other"))
+    holder, other = (Node(name, "--no-discovery", listens=True) for name in ("holder", "other"))
+    holder.start()
     node = on_a_small_disk(Node("node", "--no-discovery", holder, other)).start()
-    need(until(lambda: node.is_ready() and node.status()["peers"]["outbound"] == 2))
+    need(until(node.is_ready))
     fill(node)
     payment = holder.pay(make())
     time.sleep(20)
-    need(other.get(payment) != 200, "the payment has spread")
     holder.kill()
+    # Any earlier, and the node would have ferried the payment there.
+    other.start()
     time.sleep(1)
+    need(until(lambda: other.is_ready() and node.status()["peers"]["outbound"] == 1))
+    need(other.get(payment) != 200, "the payment has spread")
     need(node.get(payment) == 503, "it was denied before the restart")
     restart_with_room(node)
     is_denied = until(lambda: node.get(payment) == 404, 15)

@@ -63,6 +63,9 @@ impl Context {
 
     pub fn output(&mut self, output: Output) {
         match (&mut self.upload_cap, &output) {
+            (Some(cap), Output::Send { message: bodies @ Message::Bodies { .. }, .. }) => {
+                cap.all.spend(bodies.encoded_size() as f64)
+            }
             (Some(cap), Output::Send { message, .. }) => cap.spend_on_message(self.now, message.encoded_size() as f64),
             (Some(cap), Output::Serve { body_batch, .. }) => {
                 cap.all.spend(body_batch.entries.iter().map(|it| f64::from(it.size)).sum())

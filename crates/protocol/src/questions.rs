@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::wire::{Probe, Query};
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, Salt};
 
 /// With a tick more, that is still no queue to which a peer's readiness would yield.
 const WAIT_MAX: Duration = Duration::from_millis(400);
@@ -21,6 +21,7 @@ const PER_LINK_MAX: usize = 2;
 pub(crate) enum Question {
     Probe(Probe),
     Split(Vec<Query>),
+    Survey(Salt, Vec<Query>),
 }
 
 /// In the order in which they came, which on each link is the order in which they have to be answered.

@@ -1,15 +1,16 @@
 //! What a peer shows to a node that has no room is owed like anything else that is shown.
 
-use tidewire_protocol::{Config, Room};
+use tidewire_protocol::{Message, Room};
 use tidewire_transaction::Transaction;
 
-use crate::interceptors::is_delivery;
+use crate::ferry::without_ferries;
+use crate::interceptors::{behave, is_delivery};
 use crate::network::Network;
 use crate::*;
 
 /// Bob is full while Alice accepts a payment, and Carol has only him. Then Alice goes, and he has room again.
 fn lose_the_holder(seeds: &[&[usize]], full_for_s: u64, leave: fn(&mut Network)) {
-    let mut network = Network::new(seeds, |_, config: &mut Config| config.discovers = false);
+    let mut network = Network::new(seeds, without_ferries);
     network.tenths_until_whole(&[ALICE, BOB, CAROL]);
     network.pool(BOB).room = Room::Full;
     let payment = [network.transaction()];
@@ -72,7 +73,7 @@ fn full_between_two_holders(network: &mut Network, full_for_s: u64) -> Vec<Trans
 /// Bob dials all the others, who dial nobody.
 fn star(others: &[usize]) -> Network {
     let seeds: Vec<_> = (0..=others.len()).map(|node| if node == BOB { others } else { &[] }).collect();
-    let mut network = Network::new(&seeds, |_, config: &mut Config| config.discovers = false);
+    let mut network = Network::new(&seeds, without_ferries);
     network.run_for(seconds(5));
     network
 }
@@ -127,7 +128,7 @@ fn it_is_owed_while_her_dead_link_lasts_though_most_peers_have_been_covered() {
 #[test]
 fn a_peer_that_showed_a_full_node_only_what_the_others_have_may_leave_for_good() {
     for leaves_after in [0, 1, 5].map(seconds) {
-        let mut network = Network::mesh(4, |_, _| {});
+        let mut network = Network::mesh(4, without_ferries);
         let late = |it: &mut Network| it.stamped(it.now_ms() - it.now_ms() % 3 * 9000, &[]);
         network.pool(BOB).room = Room::Full;
         network.load_with(&[ALICE, CAROL], 200, seconds(20), late);
@@ -151,7 +152,7 @@ fn one_of_several_peers_that_stays_and_delivers_nothing_is_waited_for_only_for_a
 
 #[test]
 fn a_debt_is_not_ended_by_its_peer_being_back_with_a_new_key_before_the_old_link_has_closed() {
-    let mut network = Network::new(&[&[BOB], &[], &[BOB], &[BOB], &[BOB]], |_, config| config.discovers = false);
+    let mut network = Network::new(&[&[BOB], &[], &[BOB], &[BOB], &[BOB]], without_ferries);
     network.run_for(seconds(5));
     let hers = full_between_two_holders(&mut network, 20);
     network.pool(BOB).room = Room::Plenty;
@@ -164,4 +165,32 @@ fn a_debt_is_not_ended_by_its_peer_being_back_with_a_new_key_before_the_old_link
         network.run_for(milliseconds(100));
         assert!(!network.denies_any(BOB, &hers), "he denies after {step} tenths of a second");
     }
+}
+
+#[test]
+fn nor_by_the_end_of_what_was_open_before_it_was_shown() {
+    let mut network = star(&[ALICE, CAROL, 3, 4]);
+    network.cut_off([BOB]);
+    let missed = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(15));
+    network.pool(BOB).room = Room::Full;
+    network.heal();
+    network.run_for(seconds(20));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    // The oldest comes first, and she is gone before the rest.
+    let first = missed.clone();
+    network.intercept(ALICE, move |_, mut it| {
+        if let Message::Bodies { transactions, .. } = &mut it {
+            transactions.retain(|it| first.contains(it));
+        }
+        Some(it)
+    });
+    network.pool(BOB).room = Room::Plenty;
+    while !network.holds_all(BOB, &missed) {
+        network.run_for(milliseconds(10));
+    }
+    network.cut_off([ALICE]);
+    network.intercept(ALICE, behave);
+    assert_owed_until_she_is_back(&mut network, &hers);
 }

@@ -13,7 +13,7 @@ pub(super) struct Open {
     /// In order.
     pub ranges: Vec<SliceRange>,
     /// No question counts that was sent earlier.
-    counts_from: Instant,
+    pub counts_from: Instant,
 }
 
 impl Open {

@@ -50,6 +50,11 @@ impl TurnedAway {
         self.is_kept
     }
 
+    /// Whether the node has had room ever since then.
+    pub fn was_before(&self, time: Instant) -> bool {
+        self.kept_until < time + TIMEOUT
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_counts && !self.has_samples()
     }

@@ -1,0 +1,213 @@
+//! Bringing one peer, the *taker*, what another, the *giver*, has more. Then they change places.
+//!
+//! 1. Both are surveyed under one salt, and what differs is split until it is slices.
+//! 2. The taker is invited to order those. If an order brings nothing, the giver may only be behind, so the slices in which
+//!    it has fewer are dropped. Whatever is new in them is the giver's surplus once it has had the crossing back.
+//! 3. The order is a pull, which goes to the giver. Its answer, the *load*, goes to the taker. That is repeated.
+
+use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::LOAD_MAX;
+use crate::context::{Context, Violation};
+use crate::uploads::Class;
+use crate::wire::{Description, Held, Outcome, Parts, Pull, Query};
+use crate::{Instant, LinkId, Salt};
+
+/// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
+/// from the rest, so that no difference can hide behind others.
+const FOLLOWED: usize = 16;
+const INVITED_MAX: usize = 64;
+/// A load waits in memory, on the taker's link. It is closed once it has so many bytes, or half a second of the cap on uploads.
+const LOAD_SIZE_MAX: usize = 256 * 1024;
+/// Loads begin with so many, and grow while they come this promptly.
+const LOAD_MIN: usize = 64;
+const GROWTH_MAX: usize = 4;
+const PROMPT_WITHIN: Duration = Duration::from_secs(1);
+/// Neither peer can keep the other waiting for longer than the first, and no load is begun after the second.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+const LOADING_TIME: Duration = Duration::from_secs(4);
+
+/// What the ferry is to do next.
+pub(super) enum Step {
+    Wait,
+    Survey(Salt, Vec<Query>),
+    Invite(Vec<Slice>),
+    Fetch(Pull),
+    End,
+}
+
+pub(super) struct Crossing {
+    /// The giver and the taker.
+    ends: [LinkId; 2],
+    /// Where the crossing back begins, unless this is that.
+    zones_back: Vec<Query>,
+    salt: Salt,
+    asked_at: Instant,
+    queries: Vec<Query>,
+    answers: [Option<Vec<Parts>>; 2],
+    /// Those that are still to be ordered, each with whether the giver has fewer there.
+    slices: BTreeMap<Slice, bool>,
+    loads_until: Instant,
+    /// The next invitation waits for the cap on uploads.
+    is_held_back: bool,
+    load: Load,
+}
+
+#[derive(Default)]
+struct Load {
+    slices: Vec<Slice>,
+    limit: usize,
+    /// Of all that has come, whether or not it was taken aboard.
+    size: usize,
+    size_max: usize,
+    has_overflowed: bool,
+}
+
+impl Crossing {
+    pub fn begin(context: &mut Context, ends: [LinkId; 2], zones: Vec<Query>) -> (Self, Step) {
+        let (queries, answers, slices, loads_until, is_held_back) = Default::default();
+        let (salt, asked_at, load) = (context.new_salt(), context.now, Load { limit: LOAD_MIN, ..Load::default() });
+        let mut crossing = Self {
+            ends,
+            zones_back: zones.clone(),
+            salt,
+            asked_at,
+            queries,
+            answers,
+            slices,
+            loads_until,
+            is_held_back,
+            load,
+        };
+        let step = if zones.is_empty() { Step::End } else { crossing.survey(context.now, zones) };
+        (crossing, step)
+    }
+
+    pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<Step, Violation> {
+        if parts.len() != self.queries.len() || !self.queries.iter().zip(&parts).all(|(query, it)| fits(query, it)) {
+            return Err(Violation("an answer that does not fit its question"));
+        }
+        self.answers[usize::from(link == self.taker())] = Some(parts);
+        let [Some(givers), Some(takers)] = &self.answers else { return Ok(Step::Wait) };
+        if givers == takers {
+            // The crossing back would find no more.
+            self.zones_back.retain(|zone| !self.queries.contains(zone));
+        }
+        let mut parts = Vec::new();
+        for (query, answers) in self.queries.iter().zip(givers.iter().zip(takers)) {
+            match answers {
+                (Parts::Ranges(givers), Parts::Ranges(takers)) => {
+                    let each = query.parts().zip(givers.iter().zip(takers));
+                    let differing = each.filter(|(_, (giver, taker))| giver.count > 0 && giver != taker);
+                    parts.extend(differing.map(|(range, _)| Query { range, ..*query }));
+                }
+                (Parts::Slices(givers), Parts::Slices(takers)) => {
+                    let each = query.range.slices().zip(givers.iter().zip(takers));
+                    let differing = each.filter(|(_, (giver, taker))| {
+                        giver.whole.count > 0 && giver.whole != taker.whole && !giver.is_in_flight
+                    });
+                    self.slices.extend(
+                        differing.map(|(slice, (giver, taker))| (slice, giver.whole.count < taker.whole.count)),
+                    );
+                }
+                _ => {}
+            }
+        }
+        let rest = parts.split_off(parts.len().min(FOLLOWED));
+        parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
+        parts.sort_unstable_by_key(|query| query.range);
+        self.loads_until = context.now + LOADING_TIME;
+        Ok(if parts.is_empty() { self.invite(context) } else { self.survey(context.now, parts) })
+    }
+
+    pub fn ordered(&mut self, context: &mut Context, order: Pull) -> Step {
+        // The giver charges this node for the work, so no order may cost much.
+        let is_plain =
+            |it: &Held| self.slices.contains_key(&it.slice) && matches!(it.description, Description::Filter(..));
+        let elements: usize = order.slices.iter().map(|held| held.description.words().len()).sum();
+        if order.slices.is_empty() || !order.slices.iter().all(is_plain) || elements > Description::ELEMENTS_MAX {
+            return self.turn_back(context);
+        }
+        let limit = order.limit.min(self.load.limit as u64);
+        let slices = order.slices.iter().map(|held| held.slice).collect();
+        let size_max =
+            context.config.max_upload.map_or(LOAD_SIZE_MAX, |cap| LOAD_SIZE_MAX.min((cap.get() as usize).div_ceil(2)));
+        self.load = Load { slices, limit: self.load.limit, size: 0, size_max, has_overflowed: false };
+        Step::Fetch(Pull { limit, insists: false, ..order })
+    }
+
+    /// Whether the load has room for one more, of this size. Once it has none, it has none for a child either.
+    pub fn takes_aboard(&mut self, size: usize) -> bool {
+        self.load.has_overflowed = self.load.size >= self.load.size_max;
+        self.load.size += size;
+        !self.load.has_overflowed
+    }
+
+    pub fn loaded(&mut self, context: &mut Context, outcomes: &[Outcome]) -> Step {
+        let Load { ref slices, limit, size, size_max, has_overflowed } = self.load;
+        let ended = slices.iter().zip(outcomes).filter(|(_, it)| **it != Outcome::Truncated && !has_overflowed);
+        ended.for_each(|(slice, _)| _ = self.slices.remove(slice));
+        if size == 0 {
+            self.slices.retain(|_, has_fewer| !*has_fewer);
+        } else if has_overflowed || context.now - self.asked_at > PROMPT_WITHIN {
+            self.load.limit = limit.div_ceil(2);
+        } else {
+            self.load.limit = (limit * (size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX);
+        }
+        self.invite(context)
+    }
+
+    pub fn tick(&mut self, context: &mut Context) -> Step {
+        match self.is_held_back {
+            true => self.invite(context),
+            false if context.now - self.asked_at > ANSWER_TIME => Step::End,
+            false => Step::Wait,
+        }
+    }
+
+    pub fn involves(&self, link: LinkId) -> bool {
+        self.ends.contains(&link)
+    }
+
+    pub fn giver(&self) -> LinkId {
+        self.ends[0]
+    }
+
+    pub fn taker(&self) -> LinkId {
+        self.ends[1]
+    }
+
+    fn survey(&mut self, now: Instant, queries: Vec<Query>) -> Step {
+        (self.queries, self.answers, self.asked_at) = (queries, Default::default(), now);
+        Step::Survey(self.salt, self.queries.clone())
+    }
+
+    fn invite(&mut self, context: &mut Context) -> Step {
+        if self.slices.is_empty() || context.now >= self.loads_until {
+            return self.turn_back(context);
+        }
+        (self.asked_at, self.is_held_back) = (context.now, !context.may_upload(Class::Repair));
+        if self.is_held_back {
+            return Step::Wait;
+        }
+        Step::Invite(self.slices.keys().copied().take(INVITED_MAX).collect())
+    }
+
+    fn turn_back(&mut self, context: &mut Context) -> Step {
+        let (back, step) = Self::begin(context, [self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
+        *self = Self { zones_back: Vec::new(), ..back };
+        step
+    }
+}
+
+fn fits(query: &Query, parts: &Parts) -> bool {
+    match parts {
+        Parts::Refused => true,
+        Parts::Slices(slices) => query.is_narrow() && slices.len() as u64 == query.range.width(),
+        Parts::Ranges(ranges) => !query.is_narrow() && ranges.len() == query.parts().len(),
+        Parts::Same | Parts::Counts(_) => false,
+    }
+}

@@ -1,0 +1,181 @@
+//! A full node carries between its peers what it cannot keep.
+
+use tidewire_protocol::wire::{Features, Reason};
+use tidewire_protocol::{CloseReason, Config, Message, Room, Traffic};
+use tidewire_transaction::Transaction;
+
+use crate::bypass::around_a_full_node;
+use crate::interceptors::withhold_bodies;
+use crate::network::Network;
+use crate::*;
+
+const DAVE: usize = 3;
+
+/// Alice is full, and all that links Dave with Bob, who also has Carol. He dials Alice, or she dials him.
+const LAYOUTS: [&[&[usize]]; 2] = [&[&[], &[ALICE, CAROL], &[], &[ALICE]], &[&[BOB], &[CAROL], &[], &[ALICE]]];
+
+/// For stories of what a full node does not let past, as when one of the peers is of an older release.
+pub fn without_ferries(_node: usize, config: &mut Config) {
+    config.features = config.features.without(Features::FERRY);
+}
+
+#[track_caller]
+fn assert_carried(network: &mut Network, accepted: &[Transaction], within: u64) {
+    network.run_for(seconds(within));
+    for node in [BOB, CAROL, DAVE] {
+        let lacking = accepted.iter().filter(|it| !network.holds(node, it)).count();
+        assert_eq!(lacking, 0, "node {node} lacks {lacking} of {}", accepted.len());
+    }
+    assert!(!accepted.iter().any(|it| network.holds(ALICE, it)));
+}
+
+/// A node with free slots tries its seeds again, and closes those links as duplicates.
+#[track_caller]
+fn assert_no_link_lost(network: &Network) {
+    assert_eq!((0..4).flat_map(|node| network.close_reasons(node)).find(|it| **it != CloseReason::Duplicate), None);
+}
+
+#[test]
+fn payments_cross_it_both_ways_within_ten_seconds_and_no_link_is_the_worse() {
+    for (seeds, rate) in LAYOUTS.into_iter().flat_map(|seeds| [(seeds, 10), (seeds, 1000)]) {
+        let mut network = around_a_full_node(seeds, |_, _| {});
+        let accepted = network.load(&[CAROL, DAVE], rate, seconds(20));
+        assert_carried(&mut network, &accepted, 10);
+        assert_no_link_lost(&network);
+        network.run_for(seconds(30));
+        assert!(network.is_whole(BOB) && network.is_whole(CAROL));
+    }
+}
+
+#[test]
+fn so_do_those_with_wrong_stamps_and_as_many_on_either_side() {
+    let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
+    let mut accepted = Vec::new();
+    for (error_ms, node) in [-100_000, 0, 100_000].into_iter().flat_map(|it| [(it, CAROL), (it, DAVE)]) {
+        accepted.push(network.stamped(network.now_ms().saturating_add_signed(error_ms), &[]));
+        network.accept(node, accepted.last().unwrap());
+    }
+    assert_carried(&mut network, &accepted, 12);
+}
+
+#[test]
+fn so_do_chains_on_either_side() {
+    let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
+    let mut chains = [CAROL, DAVE].map(|node| (node, network.load(&[node], 1, seconds(1))));
+    for step in 0..6000 {
+        let (node, chain) = &mut chains[usize::from(step % 7 < 3 + step / 100 % 2)];
+        chain.push(network.child_of(&[chain.last().unwrap()]));
+        network.accept(*node, chain.last().unwrap());
+        network.run_for(milliseconds(3));
+    }
+    assert_carried(&mut network, &chains.map(|(_, chain)| chain).concat(), 15);
+}
+
+#[test]
+fn so_do_large_ones_in_loads_that_a_link_can_queue() {
+    let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
+    let mut size = 0;
+    network.intercept(ALICE, move |_, it| {
+        size =
+            if matches!(it, Message::Invite(_)) { 0 } else { size + it.encoded_size() * usize::from(it.is_backlog()) };
+        assert!(size < 400_000);
+        Some(it)
+    });
+    let accepted: Vec<_> =
+        (0..50).map(|fill| Transaction::new(network.now_ms(), &[], &[fill; 60_000]).unwrap()).collect();
+    accepted.iter().for_each(|it| network.accept(DAVE, it));
+    assert_carried(&mut network, &accepted, 15);
+}
+
+#[test]
+fn nothing_is_denied_while_a_backlog_crosses() {
+    let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
+    network.load(&[CAROL], 1000, seconds(30));
+    network.cut_off([DAVE]);
+    let his = network.load(&[DAVE], 1000, seconds(30));
+    network.heal();
+    for tenths in 0..300 {
+        network.run_for(milliseconds(100));
+        let has_begun = network.holds(BOB, &his[1000]);
+        assert!(!(has_begun && network.denies_any(BOB, &his)), "he denies after {tenths} tenths of a second");
+    }
+    assert_carried(&mut network, &his, 0);
+}
+
+#[test]
+fn a_peer_that_sends_no_load_or_answers_no_survey_holds_up_no_other_for_long() {
+    let ignore_surveys = |_, it| (!matches!(it, Message::Surveyed(_))).then_some(it);
+    for interceptor in [withhold_bodies, ignore_surveys] {
+        let mut network = around_a_full_node(&[&[BOB], &[CAROL], &[], &[ALICE], &[ALICE]], |_, _| {});
+        network.intercept(4, interceptor);
+        network.load(&[4], 10, seconds(1));
+        let his = network.load(&[DAVE], 10, seconds(1));
+        assert_carried(&mut network, &his, 25);
+    }
+}
+
+#[test]
+fn peers_that_have_another_way_are_brought_nothing_and_go_on_denying() {
+    let mut network = around_a_full_node(&[&[], &[ALICE, CAROL], &[ALICE, DAVE], &[ALICE, BOB]], |_, _| {});
+    let before = network.received(ALICE, Traffic::Duplicates);
+    let loads = network.overhear(ALICE, |_, it| matches!(it, Message::Invite(_)));
+    for _ in 0..200 {
+        network.load(&[BOB, CAROL, DAVE], 500, milliseconds(100));
+        assert!([BOB, CAROL, DAVE].iter().all(|&node| network.is_whole(node)));
+    }
+    assert!(loads.borrow().is_empty());
+    assert!(network.received(ALICE, Traffic::Duplicates) - before < 10_000);
+}
+
+#[test]
+fn nodes_that_are_all_full_spend_next_to_nothing_on_surveys() {
+    let mut network = Network::mesh(4, |_, _| {});
+    for node in 0..4 {
+        network.load(&[DAVE], 100, seconds(20));
+        network.pool(node).room = Room::Full;
+    }
+    let answers = network.overhear(BOB, |_, it| matches!(it, Message::Surveyed(_)));
+    network.run_for(seconds(20));
+    assert!(answers.borrow().iter().map(|(_, it)| it.encoded_size()).sum::<usize>() < 20 * 100);
+}
+
+#[test]
+fn the_ferry_keeps_to_the_cap_on_uploads() {
+    let mut network =
+        around_a_full_node(LAYOUTS[1], |node, it| it.max_upload = [20_000, 0, 0, 0][node].try_into().ok());
+    let his = network.load(&[DAVE], 1000, seconds(10));
+    let before = network.fetched(BOB);
+    network.run_for(seconds(30));
+    assert!(network.fetched(BOB) - before <= 33 * 20_000);
+    assert_carried(&mut network, &his, 90);
+}
+
+#[test]
+fn a_node_that_gets_room_in_the_middle_of_a_crossing_catches_up_and_loses_no_link() {
+    for tenths in 0..12 {
+        let mut network = around_a_full_node(LAYOUTS[0], |_, _| {});
+        let accepted = network.load(&[BOB, DAVE], 200, seconds(8) + milliseconds(100 * tenths));
+        network.pool(ALICE).room = Room::Plenty;
+        network.run_for(seconds(10));
+        network.assert_everywhere(&accepted);
+        assert_no_link_lost(&network);
+    }
+}
+
+#[test]
+fn a_stranger_cannot_stop_denials_by_inviting_and_loses_its_link_by_bringing_what_was_not_ordered() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
+    network.make_puppet(MALLORY);
+    let made_up = network.stamped(network.now_ms() - 20_000, &[]);
+    let bring = |count, network: &mut Network| {
+        network.forge(MALLORY, BOB, Message::Invite(vec![made_up.id().slice()]));
+        let transactions = vec![made_up.clone(); count];
+        network.forge(MALLORY, BOB, Message::Bodies { reason: Reason::Ferried, transactions });
+        network.run_for(milliseconds(100));
+        assert!(network.is_whole(BOB));
+    };
+    (0..100).for_each(|_| bring(100, &mut network));
+    assert_eq!(network.close_reasons(BOB), []);
+    bring(1025, &mut network);
+    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("transactions that were not ordered")]);
+}
