@@ -17,6 +17,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 
 use crate::record::{Checksum, Position};
+use crate::runs::Runs;
 use crate::{Disk, DiskError, File, Flaw};
 
 const SUFFIX: &str = ".count";
@@ -43,6 +44,8 @@ pub(crate) struct Manifest {
     /// This and the next are `None` if they are damaged.
     roll: Option<BTreeSet<u64>>,
     watermark: Option<Watermark>,
+    /// The segment that the last run began with.
+    last_start: Option<u64>,
 }
 
 impl Manifest {
@@ -57,7 +60,8 @@ impl Manifest {
         entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.count));
         let counts = entries.iter().map(|entry| (entry.segment, entry.count)).collect();
         let counts_max = entries.iter().rev().map(|entry| (entry.segment, entry.count)).collect();
-        Ok(Self { present, counts, counts_max, roll, watermark })
+        let last_start = Runs::list(disk, 0)?.last_start();
+        Ok(Self { present, counts, counts_max, roll, watermark, last_start })
     }
 
     /// How many transactions a finished segment should hold.
@@ -79,14 +83,14 @@ impl Manifest {
 
     /// Whether a segment that has a file was struck out, as missing or as dead. Streams may have passed its place.
     ///
-    /// Each is entered before the next one's file is made, so only the newest can have yet to be.
+    /// Each is entered before the next one's file is made or the next run is recorded, so only the newest can have yet to be.
     pub fn was_struck(&self, segment: u64) -> bool {
         let is_entered = match &self.roll {
             Some(roll) => roll.contains(&segment),
             // The first releases kept no manifest.
             None => self.counts.is_empty() || self.counts.contains_key(&segment),
         };
-        !is_entered && self.present.last() > Some(&segment)
+        !is_entered && self.present.last().copied().max(self.last_start) > Some(segment)
     }
 
     /// Whether a segment's file has got back records that were struck out, as by being restored from a copy.

@@ -353,3 +353,16 @@ fn a_cursor_that_passed_damage_in_the_run_that_was_cloned_skips_nothing_at_the_c
         assert!(admitted(&store, Some(cursor)).is_empty() && admitted(&restarted, Some(cursor)).is_empty());
     }
 }
+
+#[test]
+fn a_follower_is_given_what_comes_back_with_a_file_even_if_all_newer_ones_have_gone() {
+    let (disk, name, held) = closed_pool(false);
+    disk.try_move(&name, "elsewhere").unwrap();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS + 500, 1, 200);
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    store.close().unwrap();
+    disk.remove(&disk.segments()[0]).unwrap();
+    disk.try_move("elsewhere", &name).unwrap();
+    assert!(admitted(&open(&disk, START_MS), Some(cursor)) == held, "the follower skipped them");
+}
