@@ -522,3 +522,8 @@ Not yet checked by anybody but its author. A full node now carries payments betw
 | `turned_away.rs`, most of `bypass.rs`, `nor_does_it_end_what_is_owed`, `nor_is_it_denied_by_a_node_that_was_shown_it_while_full`, and the two stories of a full source in `hearsay.rs` run without feature 32 | They run just as they did. They were found by making every Ferried message fail its story. The random stops of `rolling_stops.rs` met one too, and keep the ferry |
 | In the case `full_disk_forgets_at_a_restart`, the other peer starts only once the holder has died | It needs a whole peer that lacks the payment, and still checks that it has one. It still fails if `debts.txt` is removed before the restart |
 | Both fuzzers send and answer the ferry's messages | The same steps and assertions, but the seeds now draw other runs |
+## Correctness: a parent that comes too late
+
+| Change | Why, and whether it is as strict |
+|---|---|
+| `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bug-T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked only by its author |
