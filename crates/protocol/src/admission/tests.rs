@@ -191,3 +191,27 @@ fn a_flood_that_lags_is_an_overload_only_if_it_has_risen() {
     assert!(sees_overload([1600, 1600])[1]);
     assert_eq!(sees_overload([1000, 1000]), [false; 2]);
 }
+
+/// Whether a node says that it is behind, after a while at so many submissions a second.
+fn says_behind(rate: usize, symptom: Symptom, load: Load) -> bool {
+    let mut node = Hearsay::new();
+    node.load = Load { admitted: rate as f64, ..load };
+    node.refused(3, rate, symptom);
+    node.admission.backpressure.is_behind
+}
+
+#[test]
+fn a_node_that_is_starved_of_processor_time_is_behind_as_soon_as_the_flood_or_a_receipt_is_late() {
+    let starved = Load { lateness: 0.4, ..Load::default() };
+    assert!(says_behind(1000, Symptom::Mild, starved));
+    assert!(says_behind(1000, Symptom::None, Load { is_receipt_overdue: true, ..starved }));
+    assert!(!says_behind(1000, Symptom::None, starved));
+}
+
+#[test]
+fn but_not_for_one_pause_or_under_a_light_flood_or_in_a_catch_up() {
+    let starved = Load { lateness: 0.4, is_receipt_overdue: true, ..Load::default() };
+    assert!(!says_behind(1000, Symptom::Mild, Load { lateness: 0.1, ..starved }));
+    assert!(!says_behind(100, Symptom::Mild, starved));
+    assert!(!says_behind(1000, Symptom::Mild, Load { pulled: 500.0, ..starved }));
+}
