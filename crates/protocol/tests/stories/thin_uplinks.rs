@@ -161,6 +161,27 @@ fn large_batches_that_peers_have_dropped_do_not_hold_the_window_shut() {
     assert_eq!(turned_away(&mut network, ALICE, seconds(3)), 0);
 }
 
+/// Under a cap, probes overtake bodies. So a prompt echo does not show that those have been dropped.
+#[test]
+fn what_the_operators_cap_holds_back_is_not_announced_again_and_again() {
+    for listens in [false, true] {
+        let mut network = Network::mesh(8, |_, _| {});
+        let config = Config { listens, max_upload: 100_000.try_into().ok(), ..dialler() };
+        let capped = network.join(config, &Vec::from_iter(0..8));
+        network.run_for(seconds(5));
+        let mut accepted = 0;
+        for _ in 0..35 * 20 {
+            for _ in 0..40 {
+                let payment = payment(&mut network);
+                let ticket = network.submit(capped, &payment);
+                accepted += usize::from(network.verdict(ticket) == Some(Verdict::Held));
+            }
+            network.run_for(milliseconds(50));
+        }
+        assert!(accepted * 400 > 35 * 100_000 * 88 / 100, "only {accepted} were accepted");
+    }
+}
+
 /// A node that has been busy for its uplink, and its only peer.
 fn thin_pair() -> (Network, usize) {
     let mut network = Network::mesh(1, |_, _| {});
