@@ -7,5 +7,7 @@
   A node that has just started knows no usual rate, so it reopens cautiously, and retries keep it `busy` for 15 s and more.
 - **Test.** `a_burst_on_cold_links_does_not_pass_for_an_overload` is expected to fail.
 - **Failed attempts.** Extending [T17's rule](bug-T17-long-paths-pass-for-overload.md) to short paths whose answers are prompt took seed 19429 to 39%, along with other changes. Counting the wait only from when the window last grew left it at 55%. Neither helped the other two.
-- **Other seeds.** 2001571 (8%) and 2783 (2%) are [the uplink's](bug-T3-busy-with-an-idle-uplink.md). In 2001353 (38%), 2001845 (34%) and 2001002 (2%) no throttle shut and no uplink was full.
-  There, wipes had lost the parents of many submissions. Those three have not been traced further.
+- **Other seeds.** 2001571 (8%) and 2783 (2%) are [the uplink's](bug-T3-busy-with-an-idle-uplink.md).
+  So is 3001323 (2%), where [no peer heard](bug-T24-busy-though-no-honest-peer-hears.md) a node that still heard them.
+  In 3001050 (80%), 2001353 (38%), 2001845 (34%), 3001235 (9%), 3001270 (8%) and 2001002 (2%), every `busy` was for a child with a missing parent that found the room for waiting children full.
+  Wipes had destroyed those parents, and wallets went on sending thousands of children a second. That is the [documented limit](../docs/api.md) of a bounded queue, and no other submission was refused. The search counts it all the same.

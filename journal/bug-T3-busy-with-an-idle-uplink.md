@@ -11,3 +11,4 @@
   More patience after the first late receipt cures some of what is left, but takes a node that is offered eight times its line over 10 s.
 - **Attacked:** at 3,500 payments a second in four kinds of network, with hold-ups, cuts, bursts, restarts and pauses of 0.4 to 4 s. Only a pause of every peer, or a restart of the only one, made the node `busy`.
   But it then stayed so for 10 s, of which 6 with everything delivered: peers had dropped announcements, and a batch of 140 kB was given the 9 s that the thinnest line needs. Now it is announced again once a probe finds its link empty, and that takes 5 s (`large_batches_that_peers_have_dropped_do_not_hold_the_window_shut`).
+  That rule misfired under `--max-upload`, which was [T31](bug-T31-capped-bodies-pass-for-dropped.md).
