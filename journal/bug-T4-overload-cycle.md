@@ -1,6 +1,6 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. The cycle is gone in the simulator. Eight real nodes missed the 15 s in one run of three, and thirty in their only one. The case `starved_nodes_deliver_late` shows the first, and is expected to fail.
+- **State.** Partly fixed. The cycle is gone in the simulator. Eight real nodes have kept the 15 s in every run since [the last fix](#the-first-seconds). One starved node among sound ones has missed it once, and thirty have not been run again. The case `starved_nodes_deliver_late` is still allowed to fail.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -27,6 +27,21 @@
   7. Under a light flood, listeners took the next alarm for hearsay, and stayed open while nodes that only dial were behind. For 30 s after a node was shut, every alarm is now plausible.
 
   All twelve then kept every limit, with 7.8 to 12.6 s. The five other `overload-*.toml` that load the processors passed at 30 nodes and 8 links, on seed 1. See [H4](bug-H4-false-alarm.md) for what strangers could do.
-  The eight real nodes then took 8.9, 6.7 and **22.1 s** at p99 on three fresh seeds, and accepted 189,000, 228,000 and 169,000. The last run has not been traced.
-- **What is left** is tried by `audit/cases/run BINARY T4`: that load and quota, on links without delay, up to five times over. CI does not run it, since its verdict depends on the machine's speed.
+  The eight real nodes then took 8.9, 6.7 and **22.1 s** at p99 on three fresh seeds, and accepted 189,000, 228,000 and 169,000.
+- **That load** is tried by `audit/cases/run BINARY T4`: the same quota, on links without delay, up to five times over. CI does not run it, since its verdict depends on the machine's speed.
   In its first run, on four cores that other work shared, one round took 10.9 s at p99 and the next **19.6 s**. In its second, the first round took **20.4 s**.
+
+## The first seconds
+
+- **How it showed.** With a quota of 0.025 of a core, eight real nodes took 10.7 to 28.6 s at p99, and over 15 s in six runs of eight.
+- **Cause.** The late payments had been accepted in the first 3 to 5 s, before the alarm: up to 55,000 of them, which was 20 s of work. They waited on the links of the nodes that had accepted them.
+  Listeners meanwhile saw only a mild lag, or none just after changing an upstream peer. Their flood had not risen but fallen, since serving clients took time from it, so the rule of the plateau never applied.
+- **Fix.** A node that is past its deadlines for 30% of the time is behind as soon as the flood lags or a receipt is overdue (`Admission::is_starved`). That takes a heavy flood, and no catch-up.
+- **Measured.** Side by side with the code before, p99 was 11.5, 12.2 and 13.8 s against 24.9, 28.6 and 26.1, and with larger quotas 6.3, 2.5 and 2.7 s against 13.4, 15.9 and 6.3. Two of those pairs had a quota that is given out every 100 ms, as a container's is.
+  With the quota that 7,000 tx/s took, it was 4.3 and 3.1 s. At 7,000 tx/s on crowded cores, nodes were late for up to 28% of the time, and nobody was `busy`.
+- **Test.** The stories in `starved.rs`, and two in `admission/tests.rs`. The simulator's processor keeps its deadlines however loaded it is, so its overloads do not show this.
+- **Cost.** At 0.025 of a core the nodes accepted 5 to 25% less, and at larger quotas more. Nodes that are stopped for most of every 200 ms can be `busy` under a heavy flood that they would just have carried.
+- **Failed attempts.** Shutting on an alarm whenever the node is short of time changed nothing, as the alarm was what came late. Starved nodes also take their uplinks for thin, and close links. Forbidding that in an overload kept the links, and made delivery no sooner.
+- **What is left.** One starved listener among three sound ones raises no alarm, so only its uplink's window holds its clients back. What it accepted took 2 to 11 s at p99, and once **16.5 s**, nearly all of it before the first hop.
+  With that window it asks for [more at a time](bug-T23-late-behind-its-own-queue.md), and its answers then queued for up to 5 s. Not asking for more while it is starved was no better in four runs.
+  Turning clients away while it is starved and a receipt is overdue gave 2 to 5 s in four, but would also make a slow node that is cut off `busy`.
