@@ -6,14 +6,18 @@ use clap::{Args, value_parser};
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
 use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, Origin, PeerAddress, RelayConfig};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tracing::warn;
 
 use crate::{Listing, logs, reload, settings};
+
+/// Handing on takes up to five, and a disk that is merely slow should still get to save what peers have shown.
+const STOP_SECONDS_MAX: u32 = 15;
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 /// A node's settings.
@@ -152,14 +156,14 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
     tune_heap();
     let set_level = flags.logs.start()?;
     let config = flags.into_config()?;
+    // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
+    let mut stop = await_stop().context("cannot listen for signals")?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
-        let mut stop = pin!(stop_signal().context("cannot listen for signals")?);
         let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
         let node = start(config)?;
         loop {
             tokio::select! {
-                () = &mut stop => break,
+                _ = &mut stop => break,
                 () = node.failed() => break,
                 _ = hang_up.recv() => reload::reload(&node, &set_level, listing),
             }
@@ -194,6 +198,23 @@ fn tune_heap() {
         libc::free(block);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
     }
+}
+
+/// Tells of the signal to stop, and ends the process if that then takes too long.
+///
+/// A disk that neither answers nor fails holds up each thread that asks it, so this has one of its own. To the folder such
+/// an end is a crash, which loses nothing that was accepted. It counts single seconds, so that a pause is only one.
+fn await_stop() -> std::io::Result<oneshot::Receiver<()>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (stop, (tell, told)) = (runtime.block_on(async { stop_signal() })?, oneshot::channel());
+    let watch = move || {
+        runtime.block_on(stop);
+        let _ = tell.send(());
+        (0..STOP_SECONDS_MAX).for_each(|_| std::thread::sleep(Duration::from_secs(1)));
+        warn!("gave up waiting for the disk; start the node again before you remove its pool");
+        std::process::exit(0)
+    };
+    std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)
 }
 
 fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {

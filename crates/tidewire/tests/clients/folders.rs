@@ -75,6 +75,15 @@ async fn a_folder_that_recorded_no_settings_opens_and_keeps_those_that_it_is_giv
     assert_eq!(run(&node, "node").0, 1);
 }
 
+/// Opening a pipe that nobody reads takes for ever, and a stop saves the address book by way of this draft.
+#[test]
+fn a_node_whose_disk_hangs_stops_all_the_same() {
+    let mut node = Node::start("");
+    let draft = node.folder().join("addresses.new");
+    assert_eq!(shell(&node.api(), &format!("until mkfifo {}; do sleep 0.1; done", draft.display())).0, 0);
+    assert_eq!(node.stop(), Some(0));
+}
+
 #[tokio::test]
 async fn nodes_whose_folders_were_copied_from_one_are_different_peers() {
     let (listener, original) = Node::pair();

@@ -117,6 +117,8 @@ impl Node {
     /// Sends SIGTERM, and returns the exit status.
     pub fn stop(&mut self) -> Option<i32> {
         kill_process(self.pid(), Signal::TERM).unwrap();
+        let process = self.process.as_mut().unwrap();
+        until("the node has stopped", || process.try_wait().unwrap().is_some());
         self.process.take().unwrap().wait().unwrap().code()
     }
 
@@ -148,7 +150,7 @@ impl Drop for Node {
     }
 }
 
-fn until(what: &str, holds: impl Fn() -> bool) {
+fn until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < DEADLINE, "gave up waiting until {what}");

@@ -1,0 +1,9 @@
+# H29: SIGTERM did not stop a node whose disk hung
+
+- **State:** fixed.
+- **How it showed:** With reads that neither ended nor failed, a node was still running 40 s after SIGTERM. So it was with a file beside the pool that could not be opened.
+- **Cause:** Handing on has a time limit, but the stop then waits for every thread, and for its last saves.
+- **Fix:** A thread of its own listens for the signal. After 15 s it warns, and ends the process with status 0. To the folder that is a crash.
+- **Test:** `a_node_whose_disk_hangs_stops_all_the_same`.
+- **Cost:** A thread. Such a stop takes 15 s and not 5, so that a disk that is only slow still gets to save the debts. One that is slower still loses what a crash would, as does a recovery that goes on for so long after the signal.
+- **Not covered:** `Node::stop`, in a program that embeds a node, still waits. And the kernel lets no process end while a thread is in an uninterruptible wait.
