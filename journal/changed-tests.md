@@ -527,3 +527,13 @@ Not yet checked by anybody but its author. A full node now carries payments betw
 | Change | Why, and whether it is as strict |
 |---|---|
 | `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bug-T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked only by its author |
+
+## With the fixes for N28, N29, L27 and H29
+
+Checked only by their author.
+
+| Change | Why it is as strict |
+|---|---|
+| `epoch::a_slow_answer_is_no_change_and_hides_none_from_the_next` sets the clock back by 65 s, and not by 5 | That 5 s counted was N28. A slow answer must still neither count nor hide a step. New tests hold restarts to the old limit |
+| The proxy of the bridge's `troubles` takes a closure | No test's refusals have changed |
+| `Node::stop` of the clients' tests gives up after a minute | Stricter: it waited for ever |

@@ -4,23 +4,24 @@
 //! their end, and only then wraps what is not among them. So however long it has been down or paused, it does not wrap a
 //! payment that its node already holds. If it is paused in the middle of a round, the node refuses the stale stamps.
 //!
-//! A node may stop being ready at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
+//! A node may fall behind or fill up at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
 //!
 //! After any failure it starts over, and both nodes tell it again what they hold. So it does when its node has
-//! [restarted, or had its clock set](crate::epoch).
+//! [restarted, or had its clock set](crate::epoch), or has found damage on its disk.
 
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::{HashMap, VecDeque};
+use serde::Deserialize;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
-use tidewire_client::{Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, Readiness};
+use tidewire_client::{Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use crate::envelope::{STEP_MS, lasts};
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, Reading};
 use crate::index::Index;
 use crate::{Payment, PaymentId, envelope, legacy};
 
@@ -50,7 +51,8 @@ pub async fn run(node: Client, legacy_address: &str) -> Infallible {
 }
 
 async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infallible> {
-    let lifetime = lifetime_of(node).await?;
+    let status = status_of(node).await?;
+    let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
     // When this is full the link is not read, and the backlog stays with the legacy node.
@@ -60,8 +62,10 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
             sender.send(reader.receive().await?).await?;
         }
     };
-    let (waiting, epoch, index, cursor) = Default::default();
-    let bridge = Bridge { node, lifetime, legacy, inbox, waiting, batch_bytes: BATCH_BYTES_MIN, epoch, index, cursor };
+    let (waiting, epoch, index, orphans, cursor) = Default::default();
+    let batch_bytes = BATCH_BYTES_MIN;
+    let bridge =
+        Bridge { node, lifetime, legacy, inbox, waiting, batch_bytes, epoch, damage_found, index, orphans, cursor };
     tokio::select! {
         end = read => end,
         end = bridge.carry() => end,
@@ -72,18 +76,44 @@ async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<
     timeout(limit, request).await.with_context(|| format!("the node has not answered in {} s", limit.as_secs()))
 }
 
-/// Two numbers from one status.
-async fn status_of(node: &Client, [first, second]: [&str; 2]) -> Result<[u64; 2]> {
-    let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
-    let number = |name| status[name].as_u64().with_context(|| format!("the node's status has no {name}"));
-    Ok([number(first)?, number(second)?])
+/// What the bridge needs of its node's status.
+#[derive(Deserialize)]
+struct Status {
+    time_ms: u64,
+    uptime_ms: u64,
+    ttl_ms: u64,
+    max_clock_error_ms: u64,
+    damage_found: u64,
+    caught_up: bool,
+    partial: bool,
+    busy: Option<String>,
+    not_ready: Option<String>,
+    peers: Peers,
 }
 
-async fn lifetime_of(node: &Client) -> Result<Lifetime> {
-    let [ttl_ms, max_clock_error_ms] = status_of(node, ["ttl_ms", "max_clock_error_ms"]).await?;
-    let lifetime = Lifetime { ttl_ms, max_clock_error_ms };
-    ensure!(lifetime.max_clock_error_ms >= STEP_MS, "the network's max-clock-error must be at least {STEP_MS} ms");
-    Ok(lifetime)
+#[derive(Deserialize)]
+struct Peers {
+    inbound_max: u64,
+}
+
+impl Status {
+    fn lifetime(&self) -> Result<Lifetime> {
+        ensure!(self.max_clock_error_ms >= STEP_MS, "the network's max-clock-error must be at least {STEP_MS} ms");
+        Ok(Lifetime { ttl_ms: self.ttl_ms, max_clock_error_ms: self.max_clock_error_ms })
+    }
+
+    /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a
+    /// parent that nobody has would stay so for longer than payments may wait.
+    fn allows_wrapping(&self) -> bool {
+        // A network of one has nobody to catch up with. The first listener may yet be dialled by those who have more.
+        let has_caught_up = !self.partial && (self.caught_up || self.peers.inbound_max == 0);
+        self.not_ready.is_none() || self.busy.is_none() && has_caught_up
+    }
+}
+
+async fn status_of(node: &Client) -> Result<Status> {
+    let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
+    Status::deserialize(status).context("the node's status is malformed")
 }
 
 /// The size at which a batch is full, after one of this size has taken so long.
@@ -102,7 +132,11 @@ struct Bridge<'a> {
     /// The next batch is full at this size.
     batch_bytes: usize,
     epoch: Epoch,
+    /// How much the node had found before the bridge began to read its pool.
+    damage_found: u64,
     index: Index,
+    /// The envelopes in the node's pool that descend from one that it has lost.
+    orphans: BTreeSet<TransactionId>,
     /// How far the node's admissions have been read.
     cursor: Option<String>,
 }
@@ -114,40 +148,45 @@ impl Bridge<'_> {
             self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(room));
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
 
-            let (is_ready, now_ms) = (self.is_ready().await?, self.time_ms().await?);
-            self.index.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            if !is_ready || !self.read_all(now_ms).await? {
+            let status = self.status().await?;
+            let now_ms = status.time_ms;
+            self.forget_before(self.lifetime.oldest_alive_ms(now_ms));
+            if !status.allows_wrapping() || !self.read_all(now_ms).await? {
                 self.follow_for(RETRY_INTERVAL, now_ms).await?;
-            } else if !self.carry_to_tidewire(now_ms).await? {
-                sleep(RETRY_INTERVAL).await;
-            } else if !has_backlog {
-                sleep(ROUND_INTERVAL).await;
+                continue;
+            }
+            let is_final = self.carry_to_tidewire(now_ms).await?;
+            // A backlog comes first, or on a disk that is often damaged the bridge would never get to its end.
+            if !(is_final && has_backlog) {
+                ensure!(status.damage_found == self.damage_found, "the node may have lost payments to damage");
+                sleep(if is_final { ROUND_INTERVAL } else { RETRY_INTERVAL }).await;
             }
         }
     }
 
-    /// A node that is cut off or catching up may lack an envelope that the others have.
-    async fn is_ready(&self) -> Result<bool> {
-        Ok(within(ANSWER_TIMEOUT, self.node.readiness()).await?? == Readiness::Ready)
+    fn forget_before(&mut self, oldest_ms: u64) {
+        self.index.forget_before(oldest_ms);
+        self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }
 
-    async fn time_ms(&mut self) -> Result<u64> {
+    async fn status(&mut self) -> Result<Status> {
         let asked_at = Instant::now();
-        let [time_ms, uptime_ms] = status_of(self.node, ["time_ms", "uptime_ms"]).await?;
-        let is_the_same = self.epoch.continues(time_ms, uptime_ms, asked_at.elapsed());
-        ensure!(is_the_same, "the node has restarted, or its clock has been set");
-        Ok(time_ms)
+        let status @ Status { time_ms, uptime_ms, .. } = status_of(self.node).await?;
+        let is_the_same = self.epoch.continues(Reading { time_ms, uptime_ms, asked_at, took: asked_at.elapsed() });
+        ensure!(is_the_same, "the node has restarted, its clock has been set, or another answers in its place");
+        Ok(status)
     }
 
     /// Carries over all that the node has admitted. Returns whether that is all that it can get.
     ///
-    /// A node that is ready may vouch for no listing until expiry, if one peer shows what it never sends. By then every
-    /// payment that waited would be too old to cross, which is worse than a second envelope.
+    /// A node may vouch for no listing until expiry, if one peer shows what it never sends, or a parent is lost. By then
+    /// every payment that waited would be too old to cross, which is worse than a second envelope.
     async fn read_all(&mut self, now_ms: u64) -> Result<bool> {
         if self.read_to_end(self.query(false), now_ms).await? {
+            self.orphans.clear();
             return Ok(true);
         }
-        Ok(self.is_ready().await?
+        Ok(self.status().await?.allows_wrapping()
             && self.read_to_end(AdmissionsQuery { partial: true, ..self.query(false) }, now_ms).await?)
     }
 
@@ -159,7 +198,7 @@ impl Bridge<'_> {
         };
         loop {
             match within(ANSWER_TIMEOUT, admissions.next()).await? {
-                Ok(Some(admitted)) => self.carry_to_legacy(admitted, now_ms).await?,
+                Ok(Some(admitted)) => self.carry_to_legacy(admitted, query.partial, now_ms).await?,
                 end => return Ok(end.is_ok()),
             }
         }
@@ -172,7 +211,7 @@ impl Bridge<'_> {
         while Instant::now() < deadline
             && let Ok(admitted) = timeout_at(deadline, admissions.next()).await
         {
-            self.carry_to_legacy(admitted?.context("the node's stream has ended")?, now_ms).await?;
+            self.carry_to_legacy(admitted?.context("the node's stream has ended")?, false, now_ms).await?;
         }
         Ok(())
     }
@@ -182,18 +221,35 @@ impl Bridge<'_> {
     }
 
     /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
-    async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, now_ms: u64) -> Result<()> {
+    async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool, now_ms: u64) -> Result<()> {
         self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
         let mut payments = Vec::with_capacity(admitted.len());
         for admission in admitted {
             let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
-            if lasts(&self.lifetime, transaction.id(), admission.admitted_at_ms, &payment) {
+            if is_partial && self.lacks_an_ancestor(&transaction, &payment, now_ms).await? {
+                self.orphans.insert(*transaction.id());
+            } else if lasts(&self.lifetime, transaction.id(), admission.admitted_at_ms, &payment) {
                 self.index.insert(payment.id(), *transaction.id());
             }
             payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
         }
         self.legacy.send(&payments).await
+    }
+
+    /// Such an envelope reaches nobody, and the node confirms no child of it. So its payment has to be wrapped anew.
+    async fn lacks_an_ancestor(&self, envelope: &Transaction, payment: &Payment, now_ms: u64) -> Result<bool> {
+        let is_in_doubt = |parent: &TransactionId| {
+            parent.created_ms >= self.lifetime.oldest_alive_ms(now_ms) && !self.has_indexed_any(payment, &[*parent])
+        };
+        for parent in envelope.parents().filter(is_in_doubt) {
+            if self.orphans.contains(&parent)
+                || !matches!(within(ANSWER_TIMEOUT, self.node.transaction(&parent)).await?, Ok(Some(_)))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
@@ -262,8 +318,8 @@ impl Bridge<'_> {
         (payments, transactions)
     }
 
-    fn has_indexed_any(&self, child: &Payment, missing: &[TransactionId]) -> bool {
-        child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| missing.contains(&carrier))
+    fn has_indexed_any(&self, child: &Payment, among: &[TransactionId]) -> bool {
+        child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| among.contains(&carrier))
     }
 }
 

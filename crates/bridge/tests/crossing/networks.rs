@@ -18,7 +18,7 @@ use tidewire_client::{AdmissionsQuery, Answer, Client, Readiness};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 /// Only ends a test that would otherwise hang.
-const DEADLINE: Duration = Duration::from_secs(60);
+pub const DEADLINE: Duration = Duration::from_secs(60);
 
 pub struct Networks {
     pub bridges: [Process; 2],

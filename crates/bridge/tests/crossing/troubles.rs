@@ -1,19 +1,21 @@
 //! One bridge, whose node has troubles that break no connection. All of it runs in this process.
 
 use parking_lot::Mutex;
+use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewire_bridge::{Payment, legacy, stand_in};
-use tidewire_client::{AdmissionsQuery, Answer, Client};
+use tidewire_client::{AdmissionsQuery, Answer, Client, Readiness};
 use tidewire_node::{Config, Directory, Node, POOL_FOLDER, WallClock};
 use tidewire_transaction::Transaction;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::networks::{now_ms, read_until_all, until};
+use crate::networks::{DEADLINE, now_ms, read_until_all, until};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -36,13 +38,43 @@ fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
     (Node::start_on(config, disk, clock.clone()).unwrap(), folder)
 }
 
+/// A lone node that has these on its disk, and not in its memory.
+async fn start_holding(transactions: &[Transaction]) -> (Node, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config { listen: None, ..Config::local(folder.path()) };
+    let node = Node::start(config.clone()).unwrap();
+    let client = client_of(&node);
+    let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
+    let submit = async || client.submit_batch(transactions).await.ok()?.iter().all(is_accepted).then_some(());
+    until("they are accepted", submit).await;
+    node.stop().unwrap();
+    // A process that another test is just starting shares the lock on the folder for a moment.
+    (until("the node has started again", async || Node::start(config.clone()).ok()).await, folder)
+}
+
+/// Overwrites a transaction on the disk, and has the node find out.
+async fn destroy(victim: &Transaction, folder: &TempDir, client: &Client) {
+    for path in fs::read_dir(folder.path().join(POOL_FOLDER)).unwrap().map(|entry| entry.unwrap().path()) {
+        let (Ok(bytes), payload) = (fs::read(&path), victim.payload()) else { continue };
+        if let Some(offset) = bytes.windows(payload.len()).position(|window| window == payload) {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xff; 8], offset as u64).unwrap();
+        }
+    }
+    let has_found_out = async || {
+        let _ = client.transaction(victim.id()).await;
+        (client.status_json().await.ok()?["damage_found"] != 0).then_some(())
+    };
+    until("the node has found the damage", has_found_out).await;
+}
+
 /// Whether a request is answered 503 in place of the node, by its first line and the size of its body.
-type Refuses = fn(&str, usize) -> bool;
+trait Refuses: Fn(&str, usize) -> bool + Send + Sync + 'static {}
+impl<T: Fn(&str, usize) -> bool + Send + Sync + 'static> Refuses for T {}
 
 /// What lies between the bridge and its node.
 struct Proxy {
     node: Mutex<SocketAddr>,
-    refuses: Refuses,
+    refuses: Box<dyn Refuses>,
     /// How often the bridge has asked for the node's status, as it does in each round.
     rounds: AtomicU64,
 }
@@ -76,10 +108,10 @@ struct Crossing {
 
 impl Crossing {
     /// Starts the bridge once the legacy node has this backlog.
-    async fn start(node: &Node, refuses: Refuses, backlog: &[Payment]) -> Self {
+    async fn start(node: &Node, refuses: impl Refuses, backlog: &[Payment]) -> Self {
         let [api, legacy] =
             [TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await].map(Result::unwrap);
-        let proxy = Arc::new(Proxy { node: node.api_address().into(), refuses, rounds: 0.into() });
+        let proxy = Arc::new(Proxy { node: node.api_address().into(), refuses: Box::new(refuses), rounds: 0.into() });
         let crossing = Self { proxy: proxy.clone(), legacy: legacy.local_addr().unwrap().to_string() };
         let (client, address) = (Client::new(&api.local_addr().unwrap().to_string()).unwrap(), crossing.legacy.clone());
         tokio::spawn(stand_in::run(legacy, Vec::new()));
@@ -127,6 +159,21 @@ impl Crossing {
     }
 }
 
+/// Waits until a ledger that follows this node has been given a payment.
+async fn reaches_a_ledger(node: &Node, payment: &Payment) {
+    let query = AdmissionsQuery { follow: true, bodies: true, ..AdmissionsQuery::default() };
+    let mut admissions = client_of(node).admissions(&query).await.unwrap();
+    let follow = async {
+        let carries = |body| Transaction::parse(body).unwrap().payload() == payment.bytes();
+        while !admissions.next().await.unwrap().unwrap().into_iter().filter_map(|it| it.body).any(carries) {}
+    };
+    tokio::time::timeout(DEADLINE, follow).await.expect("the payment has not reached a ledger");
+}
+
+fn client_of(node: &Node) -> Client {
+    Client::new(&node.api_address().to_string()).unwrap()
+}
+
 fn payment(terms: &[u8]) -> Payment {
     Payment::new(now_ms(), &[], terms).unwrap()
 }
@@ -165,7 +212,7 @@ async fn once_a_nodes_clock_is_put_right_all_crosses_that_it_made_look_too_old()
 #[tokio::test]
 async fn a_node_that_is_ready_but_vouches_for_no_listing_holds_up_neither_direction() {
     let ((node, _folder), [leaving, coming]) = (start_node(&Arc::default()), [b"1", b"2"].map(|terms| payment(terms)));
-    let refuses: Refuses = |request, _| request.contains("follow=false") && !request.contains("partial=true");
+    let refuses = |request: &str, _| request.contains("follow=false") && !request.contains("partial=true");
     let crossing = Crossing::start(&node, refuses, std::slice::from_ref(&coming)).await;
     let (client, envelope) = (crossing.client(), Transaction::new(leaving.time_ms(), &[], leaving.bytes()).unwrap());
     let submit = async || matches!(client.submit(&envelope).await, Ok(Answer::Accepted { .. })).then_some(());
@@ -182,4 +229,60 @@ async fn a_backlog_crosses_though_no_full_batch_would() {
     let backlog: Vec<_> = (0..=u8::MAX).map(|serial| payment(&[serial; 1000])).collect();
     let crossing = Crossing::start(&node, |_, size| size > 100_000, &backlog).await;
     crossing.carrier_of(backlog.last().unwrap()).await;
+}
+
+/// As in a virtual machine whose clock is set from its host's now and then. Reading both pools can take minutes.
+#[tokio::test]
+async fn payments_cross_though_the_nodes_clock_is_set_by_a_second_again_and_again() {
+    let clock = Arc::<Clock>::default();
+    let (node, _folder) = start_node(&clock);
+    let sets_the_clock = move |request: &str, _| {
+        clock.ahead_ms.fetch_xor(if request.contains("/v1/status") { 1000 } else { 0 }, SeqCst);
+        false
+    };
+    let (crossing, late) = (Crossing::start(&node, sets_the_clock, &[]).await, payment(b"late"));
+    let backlog: Vec<_> = (0..2000_u32).map(|serial| payment(&serial.to_be_bytes())).chain([late.clone()]).collect();
+    crossing.pay_on_legacy(&backlog).await;
+    crossing.carrier_of(&late).await;
+}
+
+#[tokio::test]
+async fn what_a_node_has_lost_to_damage_crosses_again() {
+    let (lost, other) = (payment(b"lost"), payment(b"other"));
+    let envelopes = [&lost, &other].map(|it| Transaction::new(it.time_ms(), &[], it.bytes()).unwrap());
+    let (node, folder) = start_holding(&envelopes).await;
+    let crossing = Crossing::start(&node, |_, _| false, &[lost.clone(), other]).await;
+    crossing.let_it_work().await;
+    destroy(&envelopes[0], &folder, &crossing.client()).await;
+    crossing.carrier_of(&lost).await;
+}
+
+#[tokio::test]
+async fn a_parent_that_is_lost_for_good_holds_up_neither_strangers_nor_its_descendants() {
+    carry_past_a_lost_parent(None).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_keep_them_from_a_peer() {
+    let folder = tempfile::tempdir().unwrap();
+    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap())).await;
+}
+
+/// The envelopes are not those that the bridge makes, as if it had been late. So the lost one never comes back.
+async fn carry_past_a_lost_parent(peer: Option<&Node>) {
+    let parent = payment(b"parent");
+    let child = Payment::new(parent.time_ms(), &[parent.id()], b"child").unwrap();
+    let lost = Transaction::new(parent.time_ms() - 1, &[], parent.bytes()).unwrap();
+    let orphan = Transaction::new(child.time_ms(), &[*lost.id()], child.bytes()).unwrap();
+    let (node, folder) = start_holding(&[lost.clone(), orphan]).await;
+    let client = client_of(&node);
+    destroy(&lost, &folder, &client).await;
+    until("it is not ready", async || (client.readiness().await.ok()? != Readiness::Ready).then_some(())).await;
+    let seeds = peer.iter().map(|peer| peer.listen_address().unwrap().into()).collect();
+    node.reload(&Config { seeds, ..Config::local(folder.path()) }).unwrap();
+
+    let (stranger, grandchild) = (payment(b"stranger"), Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap());
+    let _crossing = Crossing::start(&node, |_, _| false, &[parent, child, stranger.clone(), grandchild.clone()]).await;
+    reaches_a_ledger(peer.unwrap_or(&node), &stranger).await;
+    reaches_a_ledger(peer.unwrap_or(&node), &grandchild).await;
 }
