@@ -7,3 +7,5 @@
 - **Test:** `a_node_whose_reads_hang_answers_all_the_same`, and `a_node_whose_relay_stands_still_says_so_when_asked_how_it_is`.
 - **Cost:** A timer for each read. A digest that waits 15 s for one turn among very many gets `busy`. A look-up with `wait=` can take the 15 s twice.
   A search that rightly takes longer, as the first `from=MS` in a large folder of 0.1.0, goes on behind the `busy`, and serves a later try. Streams that have begun wait, as they do for reads that fail.
+- **Attacked:** Real nodes cut off none of these: waits, pages and a quiet stream of 33 to 40 s, an upload of 4 MB and a listing that took 40 s each, and a child that waited for its parent and then for receipts.
+  By reading, a batch is refused as a whole only if the driver never saw it. SIGTERM still hung: [H29](bug-H29-stop-while-the-disk-hangs.md).

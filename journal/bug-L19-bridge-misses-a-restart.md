@@ -7,3 +7,4 @@
 - **Fix:** In each round it works out when the node started, as `time_ms - uptime_ms`, and starts over if that has moved (`epoch.rs`).
 - **Test:** `what_a_node_has_lost_in_a_restart_that_failed_no_request_crosses_again`.
 - **Cost:** Every restart now has both pools read again. A bridge that reaches several nodes through a load balancer starts over at each change. Two starts within 0.2 s pass for one.
+- **Attacked:** Damage is another way to lose a payment unnoticed: [L27](bug-L27-bridge-and-damage.md). A load balancer was only reasoned about: one that changes nodes at each request stops the bridge, which logs why. Before, each change had the node's whole pool read again.

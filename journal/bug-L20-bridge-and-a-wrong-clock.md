@@ -6,4 +6,5 @@
   Only the way to Tidewire waited for the node to be ready.
 - **Fix:** That of [L19](bug-L19-bridge-misses-a-restart.md): setting a clock also moves the node's start. Once the clock is right, the bridge reads both pools again.
 - **Test:** `once_a_nodes_clock_is_put_right_all_crosses_that_it_made_look_too_old`.
-- **Cost:** Any step of over 0.2 s has both pools read again. While the clock is over half a `ttl` out, that bridge still carries nothing.
+- **Cost:** Steps that add up to a minute have both pools read again. While the clock is over half a `ttl` out, that bridge still carries nothing.
+- **Attacked:** Frequent small steps kept the bridge at the beginning: [N28](bug-N28-bridge-and-small-clock-steps.md).

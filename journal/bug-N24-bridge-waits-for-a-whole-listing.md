@@ -7,3 +7,4 @@
 - **Fix:** If the listing is refused and the node then still says that it is ready, the bridge reads one with `partial=true`, and goes on.
 - **Test:** `a_node_that_is_ready_but_vouches_for_no_listing_holds_up_neither_direction`. A proxy stages the refusal.
 - **Cost:** A payment whose transaction is being withheld from that node may get a second, which a ledger counts once. Each round then takes two more requests.
+- **Attacked:** A node that is unready for a lost parent held the bridge up in the same way: [N29](bug-N29-bridge-and-a-lost-parent.md). By reading, the second envelope needs the payment, or a parent, to be over a minute late. Otherwise the bytes are the same.

@@ -6,3 +6,4 @@
 - **Fix:** A waiter whose first look was of a hidden stamp, or could not read, looks again twice a second.
 - **Test:** `a_waiter_is_served_once_a_wrong_clock_hides_its_transaction_no_longer`, and the one after it.
 - **Cost:** A timer for each such waiter. While its stamp is hidden, it reads nothing.
+- **Attacked:** By reading, for what many such waiters cost. A real waiter was served after 38 s, and another got its 404 after 40 s.

@@ -6,3 +6,4 @@
 - **Fix:** If the time has come when the request does, all that is admitted afterwards is given.
 - **Test:** `a_stream_from_a_time_that_has_come_skips_nothing_if_the_clock_is_then_set_back`.
 - **Cost:** None. A time that was in the future at the request still starts with the first admission that the clock puts at that time or later.
+- **Attacked:** By reading, with clocks ahead and behind, and resumed cursors. Nothing was found.

@@ -148,6 +148,14 @@ fn the_first_node_of_a_network_is_that_no_longer_once_it_has_had_a_peer() {
     assert_denies_nothing(&first, &Transaction::new(SystemClock.unix_ms() - 60_000, &[], b"").unwrap());
 }
 
+/// Release 0.1.0 kept no such record.
+#[test]
+fn nor_is_one_whose_operator_has_noted_that_it_had_peers() {
+    let note = |config: &mut Config| std::fs::write(config.data_dir.join("has-had-peers"), "").unwrap();
+    let upgraded = TestNode::start(|_| {}).restart(note);
+    assert_denies_nothing(&upgraded, &Transaction::new(SystemClock.unix_ms() - 600_000, &[], b"").unwrap());
+}
+
 #[test]
 fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
     let (other, now_ms) = (TestNode::start(|_| {}), SystemClock.unix_ms());
