@@ -178,6 +178,21 @@ fn a_peer_that_loses_something_after_the_comparison_does_not_confirm() {
 }
 
 #[test]
+fn nor_does_one_that_is_late_for_a_tick_when_it_hears_of_the_loss() {
+    for late_ms in (0..400).step_by(50) {
+        let mut network = pair(|_, _| {});
+        network.pool(BOB).can_sync = false;
+        stop(&mut network, ALICE, Network::run_for);
+        network.ration(BOB, milliseconds(400));
+        network.run_for(milliseconds(late_ms));
+        let payment = network.pool(BOB).admitted()[0].clone();
+        network.pool(BOB).can_sync = true;
+        network.damage(BOB, &payment);
+        assert_eq!(stop(&mut network, ALICE, Network::run_for).confirmed, 0, "{late_ms} ms late");
+    }
+}
+
+#[test]
 fn a_promise_from_before_the_last_submission_does_not_count() {
     let mut network = pair(|_, _| {});
     network.intercept(BOB, |_, message| match message {
@@ -308,4 +323,42 @@ fn what_has_expired_in_a_downtime_does_not_once_peers_confirm_the_time() {
         }
         assert!(stop(&mut network, BOB, Network::run_for).is_complete());
     }
+}
+
+#[test]
+fn a_peer_whose_clock_would_expire_the_pool_early_is_not_counted() {
+    for (error_ms, is_counted) in [(100_000, true), (180_000, false), (HOURS_3 / 3, false)] {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        let accepted = network.load(&[BOB], 20, seconds(1));
+        // She has accepted by that clock, so she will delete by it, whatever he says.
+        network.set_clock_error(ALICE, error_ms);
+        network.restart(ALICE);
+        let hers = network.stamped(network.now_ms().saturating_add_signed(error_ms), &[]);
+        network.accept(ALICE, &hers);
+        network.introduce(BOB, ALICE);
+        network.run_for(seconds(15));
+        let is_complete = stop(&mut network, BOB, Network::run_for).is_complete();
+        network.pause(BOB);
+        assert!(network.holds_all(ALICE, &accepted));
+
+        network.run_for(Duration::from_millis(Config::default().lifetime.ttl_ms) - seconds(25));
+        assert_eq!(network.holds_all(ALICE, &accepted), is_counted, "with an error of {error_ms} ms");
+        assert_eq!(is_complete, is_counted, "with an error of {error_ms} ms");
+    }
+}
+
+#[test]
+fn a_repeat_of_what_has_come_during_the_handover_is_waited_for() {
+    let mut network = Network::new(&[&[], &[ALICE], &[BOB]], |node, config| config.listens = node != CAROL);
+    network.load(&[BOB], 20, seconds(1));
+    assert!(stop(&mut network, BOB, Network::run_for).is_complete());
+    network.cut_off([ALICE]);
+    let payment = network.transaction();
+    network.accept(CAROL, &payment);
+    network.run_for(milliseconds(500));
+    assert!(network.holds(BOB, &payment) && !network.holds(ALICE, &payment));
+
+    // Carol may never have synced it, so this may be the only OK.
+    network.accept(BOB, &payment);
+    assert!(!network.hand_over(BOB).is_complete());
 }
