@@ -283,12 +283,21 @@ impl Catalog {
         self.damaged_slices.insert(slice);
     }
 
+    pub fn has_damaged_slices(&self) -> bool {
+        !self.damaged_slices.is_empty()
+    }
+
     pub fn take_damaged_slices(&mut self) -> Vec<Slice> {
         std::mem::take(&mut self.damaged_slices).into_iter().collect()
     }
 
     pub fn set_writing(&mut self, number: u64) {
         self.writing = number;
+    }
+
+    /// Oldest first.
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.segments.values().map(|filed| &filed.segment)
     }
 
     /// The segments that the writer is done with, oldest first.

@@ -14,6 +14,7 @@ use crate::catalog::{Catalog, Filed};
 use crate::doubt::Reach;
 use crate::error::POISONED;
 use crate::folder::Folder;
+use crate::foreign::Owner;
 use crate::index::Listing;
 use crate::partial::{Pace, Partials};
 use crate::quarantine::Quarantine;
@@ -146,7 +147,10 @@ impl Compactor {
         drop(catalog);
         for (segment, sizes) in segments {
             let size = folder.open_segment(segment.number()).and_then(|file| file.size());
-            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| !sizes.contains(&size)) {
+            // One that is still open under its name is at least as long a moment later, and need not be read.
+            let is_longer = |size| segment.has_file() && segment.file().size().is_ok_and(|own| own < size);
+            let is_another = |size| !sizes.contains(&size) || is_longer(size) && is_displaced(&folder, &segment);
+            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, is_another) {
                 self.shared.report_damage(&segment);
             }
         }
@@ -165,7 +169,9 @@ impl Compactor {
     pub fn has_overlooked_a_file(&self, folder: &Folder) -> bool {
         let is_strange = |&number: &u64| {
             let segment = self.shared.catalog().segment(number);
-            segment.is_none_or(|segment| segment.is_sealed() && may_be_copied_in(folder, &segment))
+            segment.is_none_or(|segment| {
+                segment.is_sealed() && may_be_copied_in(folder, &segment) || is_displaced(folder, &segment)
+            })
         };
         let look = || folder.segments().map_or(true, |numbers| numbers.iter().any(is_strange));
         // A job that is under way looks like that too, so that one is waited for.
@@ -197,7 +203,11 @@ impl Compactor {
         for number in folder.segments().unwrap_or_default() {
             // The owner lists a segment before the writer makes its file.
             let has_returned = self.shared.catalog().segment(number).is_none();
-            if has_returned && let Err(error) = folder.quarantine(number) {
+            let set_aside = || match folder.owner_of(number) {
+                Owner::ThisPool => folder.quarantine(number).map(drop),
+                Owner::Unknown | Owner::AnotherPool => folder.disown(number),
+            };
+            if has_returned && let Err(error) = set_aside() {
                 self.shared.note_failure(error);
             }
         }
@@ -296,6 +306,11 @@ impl Compactor {
 fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
     let size = folder.open_segment(segment.number()).and_then(|file| file.size());
     segment.was_found_lacking() || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
+}
+
+/// Whether another pool's file has taken the name of a segment that is not sealed, and so has no size to tell that by.
+fn is_displaced(folder: &Folder, segment: &Segment) -> bool {
+    !segment.is_sealed() && folder.owner_of(segment.number()) == Owner::AnotherPool
 }
 
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.

@@ -8,11 +8,12 @@ use bytes::{Buf, BufMut};
 
 use crate::dropped::Dropped;
 use crate::error::POISONED;
+use crate::foreign::Owner;
 use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
 use crate::manifest::{self, Manifest, Watermark};
 use crate::partial::{Fingerprint, PartialName};
 use crate::record::{Checksum, Position};
-use crate::runs::Runs;
+use crate::runs::{self, Runs};
 use crate::times::Times;
 use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
@@ -32,6 +33,9 @@ const QUARANTINE_SUFFIX: &str = ".quarantined";
 const PARTIAL_SUFFIX: &str = ".partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
+const FOREIGN_SUFFIX: &str = ".foreign";
+/// What a folder has from the start if it is a file system's root.
+const LOST_AND_FOUND: &str = "lost+found";
 
 /// Two random numbers that a pool keeps for life.
 #[derive(Debug, Clone, Copy)]
@@ -220,10 +224,40 @@ impl Folder {
         unless_gone(self.disk.remove(&segment_name(number)))
     }
 
+    /// Whose the file is that has a segment's name.
+    pub fn owner_of(&self, number: u64) -> Owner {
+        self.open_segment(number).map_or(Owner::ThisPool, |file| Owner::of(&*file, self.checksum(number)))
+    }
+
+    /// Durably gives a segment's file a name that marks it as [foreign](crate::foreign).
+    pub fn disown(&self, number: u64) -> Result<(), DiskError> {
+        self.make_foreign(&segment_name(number), number)
+    }
+
+    /// Call it before a file is destroyed, or put on the way to that.
+    fn spare_if_foreign(&self, name: &str, number: u64) -> Result<(), DiskError> {
+        match self.disk.open(name).map(|file| Owner::of(&*file, self.checksum(number))) {
+            Ok(Owner::AnotherPool) => self.make_foreign(name, number),
+            _ => Ok(()),
+        }
+    }
+
+    fn make_foreign(&self, old_name: &str, number: u64) -> Result<(), DiskError> {
+        let name = format!("{}.{:08x}{FOREIGN_SUFFIX}", segment_name(number), rand::random::<u32>());
+        tracing::error!(file = name, "a segment is of another pool, and cannot be read here; move it back to its own");
+        self.move_durably(old_name, &name)
+    }
+
+    /// Whether it has a name that the store does not use, or cannot be listed.
+    pub fn has_foreign_files(&self) -> bool {
+        !self.disk.list().is_ok_and(|names| names.iter().all(|name| is_own_name(name)))
+    }
+
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
     /// Returns that name.
     pub fn quarantine(&self, number: u64) -> Result<String, DiskError> {
         let name = quarantine_name(number);
+        self.spare_if_foreign(&segment_name(number), number)?;
         self.move_durably(&segment_name(number), &name).map(|()| name)
     }
 
@@ -233,6 +267,7 @@ impl Folder {
 
     /// Makes a file in quarantine a [partial](crate::partial) one.
     pub fn make_partial(&self, name: &str, number: u64, fingerprint: Fingerprint) -> Result<(), DiskError> {
+        self.spare_if_foreign(name, number)?;
         self.move_durably(name, &partial_name(number, fingerprint))
     }
 
@@ -298,8 +333,9 @@ impl Folder {
         self.disk.remove(DRAFT)
     }
 
-    pub fn replace_segment_with_draft(&self, number: u64) -> io::Result<()> {
-        self.disk.rename(DRAFT, &segment_name(number))
+    pub fn replace_segment_with_draft(&self, number: u64) -> Result<(), DiskError> {
+        self.spare_if_foreign(&segment_name(number), number)?;
+        self.disk.rename(DRAFT, &segment_name(number)).map_err(DiskError::stalled)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -341,6 +377,16 @@ pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
         Some(PartialName { name, segment, fingerprint })
     };
     Ok(disk.list()?.into_iter().filter_map(parse).collect())
+}
+
+fn is_own_name(name: &str) -> bool {
+    let suffixes = [GAP_SUFFIX, QUARANTINE_SUFFIX, PARTIAL_SUFFIX, REACH_SUFFIX, manifest::SUFFIX, runs::SUFFIX];
+    let is_numbered = || name.split(['-', '.']).next().and_then(|digits| number_before("", digits)).is_some();
+    // A copy that is under way may be called `.segment.partial`.
+    let is_marked = || suffixes.iter().any(|it| name.ends_with(it)) && !name.contains(SEGMENT_SUFFIX);
+    [FORMAT, WATERMARK, ROLL, DRAFT, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
+        || segment_number(name).is_some()
+        || is_numbered() && is_marked()
 }
 
 fn quarantine_name(number: u64) -> String {

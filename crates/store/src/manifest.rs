@@ -20,7 +20,7 @@ use crate::record::{Checksum, Position};
 use crate::runs::Runs;
 use crate::{Disk, DiskError, File, Flaw};
 
-const SUFFIX: &str = ".count";
+pub(crate) const SUFFIX: &str = ".count";
 /// Far more than any pool's roll takes.
 const ROLL_SIZE_MAX: u64 = 1 << 20;
 
@@ -91,6 +91,14 @@ impl Manifest {
             None => self.counts.is_empty() || self.counts.contains_key(&segment),
         };
         !is_entered && self.present.last().copied().max(self.last_start) > Some(segment)
+    }
+
+    /// Whether the pool may have been writing a segment with this number when the last run ended.
+    pub fn may_have_begun(&self, segment: u64) -> bool {
+        let follows = |earlier: u64| (earlier..=earlier + 1).contains(&segment);
+        self.last_start.is_none_or(|start| start == segment)
+            || self.watermark.is_none_or(|watermark| follows(watermark.segment))
+            || self.counts.keys().copied().any(follows)
     }
 
     /// Whether a segment's file has got back records that were struck out, as by being restored from a copy.

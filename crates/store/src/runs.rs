@@ -18,7 +18,7 @@ use crate::record::Position;
 
 /// Cursors into runs before these start from the beginning.
 const RUNS_MAX: usize = 256;
-const SUFFIX: &str = ".run";
+pub(crate) const SUFFIX: &str = ".run";
 
 /// Each run is an empty file, which most full disks have room for, and whose name cannot be torn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -116,7 +116,7 @@ impl Compactor {
 
     /// Gives the draft the segment's name.
     fn replace_original(&self, folder: &Folder, number: u64, original: Original) -> Result<(), DiskError> {
-        let replace = || folder.replace_segment_with_draft(number).map_err(DiskError::stalled);
+        let replace = || folder.replace_segment_with_draft(number);
         if let Original::Partial(fingerprint) = original
             && let Some(name) = folder.link_as_partial(number, fingerprint)
         {

@@ -6,6 +6,7 @@ mod checkpoints;
 mod clocks;
 mod damage;
 mod faults;
+mod foreign;
 mod forgery;
 mod memory;
 mod model;

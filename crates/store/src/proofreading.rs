@@ -1,0 +1,51 @@
+//! Reading the end of the log, before a peer is told that it may give up its own copies.
+//!
+//! A damaged record counts as held until it is read. All of a large pool cannot be read while a peer waits, so the rest
+//! is left to the scrub. It has had the longest to spread.
+
+use std::sync::Arc;
+
+use crate::limits::SEGMENT_SIZE_MAX;
+use crate::segment::Segment;
+use crate::shared::Shared;
+
+/// Whole segments are read until they make up so much.
+const BYTES_MIN: u64 = SEGMENT_SIZE_MAX;
+
+/// The records that were the newest at some moment.
+pub struct NewestRecords {
+    shared: Arc<Shared>,
+    /// Each with where they ended in it.
+    segments: Vec<(Arc<Segment>, u32)>,
+}
+
+impl NewestRecords {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        let (all, mut bytes): (Vec<_>, _) = (shared.catalog().segments().cloned().collect(), 0);
+        let newest = all.into_iter().rev().map(|segment| (segment.clone(), segment.records_end()));
+        let newest = newest.take_while(|&(_, end)| (bytes < BYTES_MIN, bytes += u64::from(end)).0);
+        Self { segments: newest.filter(|&(_, end)| end > 0).collect(), shared }
+    }
+
+    /// Whether they lie intact in files that the next run would find. Any damage is reported.
+    ///
+    /// It reads for a while. Call it only once they are synced.
+    pub fn are_intact(&self) -> bool {
+        self.segments.iter().all(|(segment, end)| segment.has_file() && self.is_intact(segment, *end))
+    }
+
+    fn is_intact(&self, segment: &Segment, end: u32) -> bool {
+        let mut scanner = segment.scan(0..end);
+        scanner.skim_to(end);
+        if let Err(error) = scanner.check() {
+            self.shared.report_failed_read(segment, &error);
+            return false;
+        }
+        if scanner.take_skipped() > 0 {
+            self.shared.report_damage(segment);
+            return false;
+        }
+        // One that has been deleted meanwhile had expired.
+        self.shared.catalog().segment(segment.number()).is_none() || self.shared.size_in_folder(segment) >= end.into()
+    }
+}

@@ -1,0 +1,133 @@
+//! Files that are not the pool's, and what it may promise of its folder.
+
+use tidewire_store::{Config, Disk, Store};
+
+use crate::damage::{RECORD_SIZE, closed_pool};
+use crate::simulated::SimulatedDisk;
+use crate::support::*;
+
+/// The first segment of another pool.
+fn foreign_segment(count: usize, is_sealed: bool) -> Vec<u8> {
+    let disk = SimulatedDisk::default();
+    fill(&mut open(&disk, START_MS), START_MS + 500, count, 400);
+    if is_sealed {
+        open(&disk, START_MS).tidy().unwrap();
+    }
+    disk.bytes(&disk.segments()[0])
+}
+
+fn move_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
+    disk.create("moved").unwrap().write(0, bytes).unwrap();
+    disk.rename("moved", name).unwrap();
+}
+
+fn withholds_the_all_clear(store: &Store) -> bool {
+    store.may_have_more() || store.has_foreign_files()
+}
+
+#[test]
+fn a_segment_of_another_pool_is_kept_whole_wherever_and_whenever_it_is_put() {
+    // Before the pool's own, over a finished one, over the last, and after that.
+    for number in [5, 1024, 2048, 9000] {
+        for (count, is_sealed, is_running) in
+            (0..8).map(|bits| (if bits & 1 == 0 { 100 } else { 1 }, bits & 2 == 0, bits & 4 == 0))
+        {
+            let (case, (disk, _, _)) = ((number, count, is_sealed, is_running), closed_pool(false));
+            let (name, bytes) = (format!("{number:012}.segment"), foreign_segment(count, is_sealed));
+            let mut store = open(&disk, START_MS);
+            fill(&mut store, START_MS + 200, 2, 100);
+            sync(&store).unwrap();
+            store.tidy().unwrap();
+            assert_eq!(disk.segments(), ["000000001024.segment", "000000002048.segment"]);
+            if count == 1 && !is_sealed && disk.segments().contains(&name) {
+                // Nothing tells that from damage.
+                continue;
+            }
+            let running = is_running.then_some(store);
+            move_in(&disk, &name, &bytes);
+            let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
+            assert!(withholds_the_all_clear(&store), "{case:?}");
+
+            for now_ms in [START_MS, START_MS, START_MS + 3 * SPAN_MS] {
+                store.expire_before(floor_at(now_ms));
+                sync(&store).unwrap();
+                store.tidy().unwrap();
+                assert!(withholds_the_all_clear(&store), "{case:?}");
+            }
+            drop(store);
+            assert!(withholds_the_all_clear(&open(&disk, START_MS)), "{case:?}");
+            let is_it = |kept: &String| kept.starts_with(&name) && disk.bytes(kept) == bytes;
+            assert!(disk.list().unwrap().iter().any(|kept| kept.ends_with(".foreign") && is_it(kept)), "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn so_are_the_pools_own_under_the_format_of_another() {
+    let ((disk, name, held), other) = (closed_pool(false), closed_pool(false).0);
+    let (before, bytes) = (disk.image(), disk.bytes(&name));
+    move_in(&disk, "format", &other.bytes("format"));
+    open(&disk, START_MS).tidy().unwrap();
+    let kept = disk.list().unwrap().into_iter().find(|kept| kept.ends_with(".foreign")).expect("it is destroyed");
+    assert_eq!(disk.bytes(&kept), bytes);
+
+    let own = SimulatedDisk::holding(before);
+    move_in(&own, &name, &disk.bytes(&kept));
+    assert_holds(&open(&own, START_MS), &held);
+}
+
+#[test]
+fn anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of() {
+    let disk = closed_pool(true).0;
+    let store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    disk.create("lost+found").unwrap();
+    for name in ["pool.1800000000", "000000001024.segment.copy", "000000001024.segment.partial", "backup.run"] {
+        assert!(!withholds_the_all_clear(&store));
+        disk.create(name).unwrap();
+        assert!(withholds_the_all_clear(&store), "{name}");
+        disk.remove(name).unwrap();
+    }
+}
+
+#[test]
+fn reading_the_newest_records_finds_damage_that_nothing_has_met() {
+    for (newest, is_cut) in [(false, false), (false, true), (true, false), (true, true)] {
+        let disk = closed_pool(true).0;
+        let mut store = open(&disk, START_MS);
+        fill(&mut store, START_MS + 200, 100, 400);
+        let records = store.newest_records();
+        sync(&store).unwrap();
+        // What comes later may not have been written yet, which is no damage.
+        fill(&mut store, START_MS + 400, 10, 400);
+        assert!(records.are_intact() && store.reader().stats().damage_found == 0);
+
+        let name = if newest { disk.segments().pop().unwrap() } else { disk.segments().remove(0) };
+        disk.tamper(&name, |bytes| if is_cut { bytes.truncate(50 * RECORD_SIZE) } else { bytes[5_000] ^= 1 });
+        assert!(!records.are_intact());
+        assert!(store.reader().stats().damage_found > 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the damage has not been found")]
+fn so_does_reading_those_of_a_large_pool() {
+    let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
+    let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    for at_ms in 0..80 {
+        fill(&mut store, START_MS + 16 * at_ms, 16, 60_000);
+        sync(&store).unwrap();
+    }
+    disk.tamper(&disk.segments()[0], |bytes| bytes[5_000] ^= 1);
+    assert!(!store.newest_records().are_intact(), "the damage has not been found");
+}
+
+#[test]
+#[should_panic(expected = "it has been destroyed")]
+fn a_single_record_of_another_pool_is_kept_in_place_of_an_empty_segment() {
+    let (disk, bytes) = (SimulatedDisk::default(), foreign_segment(1, false));
+    drop(open(&disk, START_MS));
+    move_in(&disk, &disk.segments()[0], &bytes);
+    drop(open(&disk, START_MS));
+    assert!(disk.list().unwrap().iter().any(|name| disk.bytes(name) == bytes), "it has been destroyed");
+}

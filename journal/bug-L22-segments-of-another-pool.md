@@ -1,0 +1,9 @@
+# L22: segments of another pool were destroyed
+
+- **State:** fixed, but for the two cases below.
+- **How it showed:** The `*.segment` files of a pool that had been set aside were moved into the new pool. They had the only copies of 100 accepted payments. The start cut them to nothing, and the next stop gave its all-clear.
+- **Cause:** Each pool's checksums have a secret of their own. So every record of such a file passed for a torn write, or for damage. So did a whole pool under another's `format`.
+- **Fix:** A CRC can be run backwards, so a file's first record tells which secret would make it intact. If the next record or the index agrees, the file is [another pool's](../docs/store.md#foreign-files). It is renamed to `*.foreign` and never touched again, and [stands in the way of the all-clear](bug-L23-all-clear-overlooks-other-files.md). It is not salvaged, since that pool may have had other rules. The runbook says how to put a whole folder back.
+- **Test:** The store's `foreign.rs`, whose last test shows what is left; the case `segments_of_another_pool_are_destroyed`.
+- **Cost:** Two reads at a start, and before each rewrite. Such a file does not count towards `--max-pool-size`, and only the operator removes it.
+- **What cannot be told:** A file whose first record is damaged too, or that has one record, no index, and a number that this pool has used, looks just like the pool's own damage, and is treated so. One that replaces a sealed file of the very same size under a running node is noticed only at the next start.

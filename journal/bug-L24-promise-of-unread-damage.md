@@ -1,0 +1,9 @@
+# L24: a peer promised to keep what it had only damaged copies of
+
+- **State:** fixed for a peer's newest 64 MiB. For the rest, see below.
+- **How it showed:** 20 of a peer's 100 records were damaged, and nothing had read them. A node that was stopped got that peer's promise, and gave its all-clear. With its pool the only sound copies went.
+- **Cause:** Comparisons go by the index, and the promise waited only for a sync. The scrub comes round once in half a `ttl`, and never to the segment that is being written.
+- **Fix:** After the sync, the peer reads its newest segments, to at least 64 MiB, and checks that their files still have their names. Damage is reported as ever, so it is fetched again while the other node is still there, and no promise is given for 5 s.
+- **Test:** The case `all_clear_from_a_peer_with_unread_damage`; the store's `reading_the_newest_records_finds_damage_that_nothing_has_met`. The one after it shows what is left.
+- **Cost:** Each peer of a node that stops reads up to 128 MiB, on another thread. What it found stands for nine times as long as that took, so strangers who keep asking get a tenth of one thread. If a disk is too slow for that, the stop warns.
+- **What no fix can do:** A full pool of 20 GB cannot be read in the 5 s of a stop, and a record can rot just after any reading. What is older has had the longest to spread, and is lost only if every other node's copy is damaged within one pass of the scrub.
