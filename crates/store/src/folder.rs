@@ -248,9 +248,10 @@ impl Folder {
         self.move_durably(old_name, &name)
     }
 
-    /// Whether it has a name that the store does not use, or cannot be listed.
+    /// Whether it has more than an empty file under a name that the store does not use, or cannot be listed.
     pub fn has_foreign_files(&self) -> bool {
-        !self.disk.list().is_ok_and(|names| names.iter().all(|name| is_own_name(name)))
+        let is_empty = |name: &str| self.disk.open(name).and_then(|file| file.size()).is_ok_and(|size| size == 0);
+        !self.disk.list().is_ok_and(|names| names.iter().all(|name| is_own_name(name) || is_empty(name)))
     }
 
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.

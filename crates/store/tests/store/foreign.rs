@@ -81,10 +81,11 @@ fn anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of() 
     let disk = closed_pool(true).0;
     let store = open(&disk, START_MS);
     store.tidy().unwrap();
-    disk.create("lost+found").unwrap();
+    move_in(&disk, "lost+found", b"entries");
+    disk.create("empty").unwrap();
     for name in ["pool.1800000000", "000000001024.segment.copy", "000000001024.segment.partial", "backup.run"] {
         assert!(!withholds_the_all_clear(&store));
-        disk.create(name).unwrap();
+        move_in(&disk, name, b"payment");
         assert!(withholds_the_all_clear(&store), "{name}");
         disk.remove(name).unwrap();
     }
