@@ -8,3 +8,4 @@
   One of the same size is kept when a repair finds that it is not what it has read.
 - **Test:** The case `all_clear_overlooks_a_replaced_file`, and in the store's `partial.rs`, `a_running_store_takes_what_it_lacks_from_…` and `a_repair_does_not_destroy_a_sound_file_…`.
 - **Cost:** A repair reads its segment once more.
+- **Attacked:** with several such files in a full pool, which found [L29](bug-L29-full-pool-destroys-a-backup.md).

@@ -104,14 +104,16 @@ impl Compactor {
         Ok(())
     }
 
-    /// Whether the file that has a segment's name is not what was read, or may yet be written to, and there is room for it.
+    /// Whether the file that has a segment's name is not what was read, or may yet be written to and there is room for it.
     ///
     /// A failing disk may leave holes in every file, and those must not fill the pool.
     fn is_worth_keeping(&self, folder: &Folder, segment: &Segment, skipped: u32, read: Option<Fingerprint>) -> bool {
         let has_hole = skipped >= HOLE_SIZE_MIN && self.shared.config.has_room_to_spare(self.shared.catalog().size());
-        let is_another =
-            || read.and_then(|read| read.fits(&*folder.open_segment(segment.number()).ok()?)) == Some(false);
-        (has_hole || may_be_copied_in(folder, segment) || is_another()) && self.has_room_for_two(segment)
+        let is_copy = may_be_copied_in(folder, segment);
+        let is_unread = read.map_or(is_copy, |read| {
+            folder.open_segment(segment.number()).is_ok_and(|file| read.fits(&*file) == Some(false))
+        });
+        is_unread || ((has_hole || is_copy) && self.has_room_for_two(segment))
     }
 
     /// Gives the draft the segment's name.

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewire_store::{Disk, File, Flaw, Progress, Room, Store};
+use tidewire_store::{Disk, File, Flaw, Progress, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
@@ -354,5 +354,45 @@ fn what_a_repair_has_dropped_is_not_held_in_its_old_place_when_a_backup_brings_i
         disk.set_faults(Faults { has_no_inodes: true, ..Faults::default() });
         disk.tamper(&name, |bytes| *bytes = whole);
         assert_eq!((store.contains(held[0].id()), store.contains(held[1].id())), (Ok(false), Ok(true)));
+    }
+}
+
+/// Each that is set aside takes room from the next.
+#[test]
+fn a_full_pool_destroys_none_of_several_whole_files_that_are_put_in_the_places_of_mended_ones() {
+    for is_in_place in [false, true] {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        let held = fill(&mut store, START_MS, 200, 4_000);
+        store.tidy().unwrap();
+        drop(store);
+        let cut_short = |name: &String| (name.clone(), disk.try_tamper(name, |bytes| bytes.truncate(100_000)).unwrap());
+        let backups: Vec<_> = disk.segments()[..4].iter().map(cut_short).collect();
+        let mut store = open(&disk, START_MS);
+        // The second time, the files that were cut short give up their room.
+        for stamp_ms in [START_MS + 500, START_MS + 501] {
+            store.tidy().unwrap();
+            for serial in 0.. {
+                if store.room() == Room::Full(Shortage::PoolFull) {
+                    break;
+                }
+                store.insert(&transaction(stamp_ms, serial, 4_000), START_MS);
+            }
+        }
+        for (name, whole) in backups {
+            if is_in_place {
+                disk.tamper(&name, |bytes| *bytes = whole);
+            } else {
+                disk.create("copy").unwrap().write(0, &whole).unwrap();
+                disk.rename("copy", &name).unwrap();
+            }
+        }
+        eventually("the store has dealt with them", || {
+            store.expire_before(floor_at(START_MS));
+            store.tidy().unwrap();
+            !store.may_have_more()
+        });
+        let lost = held.iter().filter(|transaction| store.contains(transaction.id()) != Ok(true)).count();
+        assert_eq!(lost, 0, "a whole file has been destroyed");
     }
 }
