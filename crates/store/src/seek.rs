@@ -16,7 +16,7 @@ use crate::{Admissions, Cursor, Progress, ReadError};
 /// So many bytes are read through rather than halved again.
 const BISECT_MIN: u32 = 256 * 1024;
 
-/// The cursor before the first transaction that was admitted at this time or later, or else the end of the log.
+/// The cursor before the first transaction that was admitted at this time or later, or else after the last.
 pub(crate) fn before_time(shared: &Arc<Shared>, admitted_at_ms: u64) -> Result<Cursor, ReadError> {
     let end = shared.last_indexed();
     let mut cursor = Cursor::at(shared, earlier_position(shared, admitted_at_ms)?.unwrap_or(end));
@@ -31,7 +31,8 @@ pub(crate) fn before_time(shared: &Arc<Shared>, admitted_at_ms: u64) -> Result<C
             cursor = Cursor { course: cursor.course, ..admission.cursor };
         }
         if progress == Progress::CaughtUp {
-            return Ok(Cursor { course: cursor.course, ..log.cursor() });
+            // Not the end of the log, since it may have stepped over damage that a repair will undo.
+            return Ok(cursor);
         }
         shared.catalog().failed_reads().pop().map_or(Ok(()), |(_, error)| Err(error))?;
     }

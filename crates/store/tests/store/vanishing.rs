@@ -316,6 +316,26 @@ fn a_follower_skips_nothing_of_a_file_that_is_cut_short_and_whole_again_before_i
 }
 
 #[test]
+fn nor_does_one_that_begins_at_a_time_within_what_is_missing() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 60, 200);
+    let later = fill(&mut store, START_MS + 500, 40, 200);
+    drop(store);
+    let store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    disk.change_faults(|faults| faults.has_no_inodes = true);
+    let name = disk.segments().remove(0);
+    let whole = disk.try_tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE)).unwrap();
+    let cursor = store.reader().before_time(START_MS + 500).unwrap();
+
+    disk.tamper(&name, |bytes| *bytes = whole);
+    disk.set_faults(Faults::default());
+    store.tidy().unwrap();
+    assert!(admitted(&store, Some(cursor)).ends_with(&later), "the follower skipped them");
+}
+
+#[test]
 fn nor_of_one_that_is_replaced_while_it_reads_and_then_damaged() {
     let (disk, name, held) = closed_pool(true);
     let (store, original) = (open(&disk, START_MS), disk.inode(&name));
