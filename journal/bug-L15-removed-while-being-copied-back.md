@@ -11,3 +11,5 @@
 - **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
 - **Still open:** A file that has not changed for a minute gives way when the pool or the disk is full, and a pool with no room for a segment's copy keeps none. Else widespread damage could take half the room for hours.
   `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole in a file of the right size passes for rot if it is under 4 KiB, or the pool is four fifths full.
+- **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
+  720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.

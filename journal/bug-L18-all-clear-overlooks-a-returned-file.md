@@ -7,3 +7,4 @@
 - **Fix:** The stop looks once more. If it finds a file that the store has not read, it gives no all-clear, and the next start salvages that.
 - **Test:** The case `all_clear_overlooks_a_returned_file`, and the store's `a_file_that_has_just_come_back_is_told_of_at_once`. The audit's `restored` can meet it too.
 - **Cost:** One `open` for each segment at a stop.
+- **Attacked:** by reading, and with a look at the folder in every round of the compactor, among random pauses of all threads. It held.

@@ -10,7 +10,8 @@
 - **A sibling:** A backup from before a segment was mended is copied over it, and looked at halfway. Its count does not give it away yet, so a record that had been dropped got its old place, behind a follower.
   A repair now notes in the manifest which origins it has dropped, and a file that has one of those goes into quarantine: `a_follower_is_given_what_comes_back_in_half_of_an_older_file`. That costs one more sync for each repair.
   A segment that 0.1.0 has mended has no such note, nor has one for which a full disk had no room.
-- **Attacked:** only by its author, with the search of the store's `ancestry.rs` and two more faults: a disk that makes no files, and backups that are copied over segments, whole or in part.
+- **Attacked:** first by its author, with the search of the store's `ancestry.rs` and two more faults: a disk that makes no files, and backups that are copied over segments, whole or in part.
   About one run in 600 gave a child before its parent. An outdated count had survived a crash and hid what a file had regained; a stream read a longer file as far as the mended one went;
   and a look-up found a dropped record in its old place. The last three tests of `partial.rs` show these. Removing the count costs a repair another sync.
   A record that comes back after peers have made up for it is given twice, until a summary of its slice finds that.
+- **Attacked again:** 13,784 seeds of such a search gave no child first and skipped nothing. Six ended with records that were held twice, until a summary was asked for. A search by time found [W39](bug-W39-time-within-damage.md).

@@ -6,3 +6,4 @@
 - **Fix:** Nor is it the newest if a later run is on record.
 - **Test:** `a_follower_is_given_what_comes_back_with_a_file_even_if_all_newer_ones_have_gone`, in the store's `vanishing.rs`.
 - **Cost:** One more listing of the folder at a start.
+- **Attacked:** by reading it against crashes and full disks at a start, and with 50 kills of a loaded node, after which no file was in quarantine.
