@@ -84,11 +84,17 @@ impl Reserved {
         }
         let replaced = replace(&self.path, text).inspect(|()| self.set_room_aside());
         replaced.or_else(|error| self.save_in_place(text).or(Err(error)))?;
-        if let Some(mark) = self.mark.as_ref().filter(|_| !text.is_empty() && !self.has_mark()) {
-            // If that fails, the text is saved all the same, and the next save tries again.
-            let _ = File::create(mark).and_then(|_| sync_folder_of(mark));
+        if !text.is_empty() {
+            self.set_mark();
         }
         Ok(())
+    }
+
+    /// If that fails, the next save tries again.
+    pub fn set_mark(&self) {
+        if let Some(mark) = self.mark.as_ref().filter(|_| !self.has_mark()) {
+            let _ = File::create(mark).and_then(|_| sync_folder_of(mark));
+        }
     }
 
     pub fn remove(&self) -> io::Result<()> {
