@@ -30,6 +30,8 @@ pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
 const PROOF_WORK_MAX: u64 = 2_000_000;
 /// The debtor of what is not known to be any one peer's. It never comes back.
 const NOBODY: NodeKey = NodeKey([0xff; 32]);
+/// The same if only inbound peers have shown it.
+const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
@@ -73,12 +75,12 @@ pub(super) struct Debts {
 impl Debt {
     /// Stands in for a list that has been damaged or lost. No stamp from before the node has next caught up is proven.
     pub fn forgotten() -> Self {
-        Self::of_nobody(SliceRange { start: Slice(0), end: SliceRange::END_MAX })
+        Self::of_unknown(NOBODY, SliceRange { start: Slice(0), end: SliceRange::END_MAX })
     }
 
-    fn of_nobody(range: SliceRange) -> Self {
+    fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) =
-            (Identity { key: NOBODY, dialled: None, pseudonym: None }, Default::default());
+            (Identity { key, dialled: None, pseudonym: None }, Default::default());
         let unproven = vec![Unproven::all_of(range)];
         Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven }
     }
@@ -94,7 +96,7 @@ impl Debt {
     }
 
     fn is_of(&self, witness: &Witness) -> bool {
-        self.debtor.key != NOBODY && witness.identity.is(&self.debtor)
+        ![NOBODY, STRANGERS].contains(&self.debtor.key) && witness.identity.is(&self.debtor)
     }
 
     /// Anyone may dial in and claim.
@@ -123,17 +125,17 @@ impl Debts {
         self.list.split_off(self.list.len().min(DEBTS_MAX)).into_iter().for_each(|debt| self.add_met(debt));
     }
 
-    /// Keeps what is unproven of it. If there are too many, those of inbound peers go first, and then the oldest are joined.
+    /// Keeps what is unproven of it. If there are too many, the oldest two are joined, those of inbound peers first.
     fn add_met(&mut self, debt: Debt) {
         let (shown, samples, outline) = Default::default();
         self.met.extend(debt.unproven().map(|_| Debt { shown, samples, outline, ..debt }));
         if self.met.len() <= DEBTS_MAX {
             return;
         }
-        if let Some(inbound) = self.met.iter().position(|debt| !debt.is_believed(true)) {
-            self.met.remove(inbound);
-        } else if let Some(both) = hull(self.met.drain(..2).filter_map(|debt| debt.unproven())) {
-            self.met.insert(0, Debt::of_nobody(both));
+        let are_strangers = self.met.iter().filter(|debt| !debt.is_believed(true)).count() >= 2;
+        let oldest = self.met.extract_if(.., |debt| debt.is_believed(true) != are_strangers).take(2);
+        if let Some(both) = hull(oldest.filter_map(|debt| debt.unproven())) {
+            self.met.insert(0, Debt::of_unknown(if are_strangers { STRANGERS } else { NOBODY }, both));
         }
     }
 
@@ -228,6 +230,11 @@ impl Debts {
         are_known.then(|| self.list.iter().map(|debt| &debt.debtor).chain(unheard))
     }
 
+    /// Where the debtors listen, of those that the node had dialled.
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.list.iter().chain(&self.met).filter_map(|debt| debt.debtor.dialled.as_ref())
+    }
+
     pub fn has_any(&self) -> bool {
         !self.list.is_empty()
     }
@@ -294,5 +301,20 @@ impl FromStr for Debt {
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
         };
         read().ok_or(MalformedDebt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_of_departures_pushes_out_what_is_unproven_or_lends_it_weight() {
+        for (name, is_believed) in [("-", false), ("192.0.2.1:7400", true)] {
+            let debt = |at: u8| format!("{} {name} claimed 900 {at}?{}", NodeKey([at; 32]), at + 1).parse().unwrap();
+            let debts = Debts::new((0..200).map(debt).collect());
+            assert_eq!(debts.unproven(Slice(900)), Some(SliceRange { start: Slice(0), end: Slice(200) }));
+            assert!(debts.met.len() <= DEBTS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
+        }
     }
 }

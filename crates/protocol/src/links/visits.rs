@@ -1,0 +1,84 @@
+//! Brief links to listeners that had shown the node something when their link ended.
+//!
+//! Often only such a peer can settle its debt, and the dialer does not always go back to it: not to a stand-in that has made
+//! way, nor after a restart. So the node calls on each in turn, until it has covered it.
+//!
+//! Anyone who was once drawn can leave a debt on purpose. So a visit takes no slot and has no vote on the time, there is only
+//! one at a time, and it ends whether or not it has been of use.
+
+use std::time::Duration;
+
+use super::Links;
+use crate::context::Context;
+use crate::{Address, Instant, LinkId, Output};
+
+/// After a visit that settled nothing, and before the first, which leaves the dialer its turn.
+const PAUSE: Duration = Duration::from_secs(3);
+/// After any outbound peer has misbehaved or been dropped, since it may well have left a debt.
+const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(120);
+/// As long as a heal may take.
+const STAY_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Visits {
+    /// The address that was dialled last, and whether that is under way.
+    last: Option<(Address, bool)>,
+    due_at: Instant,
+    held_until: Instant,
+}
+
+impl Visits {
+    pub fn is_dialling_at(&self, address: &Address) -> bool {
+        self.last.as_ref().is_some_and(|(last, is_under_way)| *is_under_way && last == address)
+    }
+
+    /// Whether the dial that has just succeeded or failed was for a visit.
+    pub fn take(&mut self, address: &Address) -> bool {
+        let was_dialling = self.is_dialling_at(address);
+        self.last.iter_mut().for_each(|(_, is_under_way)| *is_under_way &= !was_dialling);
+        was_dialling
+    }
+
+    pub fn hold_off(&mut self, now: Instant) {
+        self.held_until = now + PAUSE_AFTER_TROUBLE;
+    }
+}
+
+impl Links {
+    /// Dials the next of the `debtors`, if it is time. Returns the visit that is over, if one is.
+    pub fn visit(
+        &mut self,
+        context: &mut Context,
+        debtors: &[&Address],
+        is_settled: impl Fn(LinkId) -> bool,
+    ) -> Option<LinkId> {
+        let now = context.now;
+        let visit = self.all().find(|(_, link)| link.is_visit).map(|(id, link)| (id, link.seniority));
+        if let Some((id, began_at)) = visit {
+            let is_settled = is_settled(id);
+            self.visits.due_at = if is_settled { now } else { now + PAUSE };
+            return (is_settled || now - began_at > STAY_MAX).then_some(id);
+        }
+        let (last, is_under_way) = self.visits.last.as_ref().map_or((None, false), |(last, is)| (Some(last), *is));
+        let wanted = debtors.iter().copied().filter(|address| self.may_visit(context, address));
+        match wanted.min_by_key(|&it| (Some(it) <= last, it)).filter(|_| !is_under_way) {
+            Some(address) if now >= self.visits.due_at.max(self.visits.held_until) => {
+                (self.visits.last, self.visits.due_at) = (Some((address.clone(), true)), now + PAUSE);
+                context.output(Output::Dial(address.clone()));
+            }
+            Some(_) => {}
+            None => self.visits.due_at = now + PAUSE,
+        }
+        None
+    }
+
+    /// Whether the operator allows that, and nothing else leads there.
+    fn may_visit(&self, context: &Context, address: &Address) -> bool {
+        let is_allowed = context.config.discovers || self.dialer.book.is_seed(address);
+        let is_seen_to = self.dialer.expects(address) || self.pins.contains(address);
+        is_allowed
+            && !self.bans.has_address(address)
+            && !is_seen_to
+            && self.all().all(|(_, link)| link.dialled.as_ref() != Some(address))
+    }
+}
