@@ -20,7 +20,7 @@ use crate::repair::zones::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
 use crate::{Instant, Pool, SliceRange};
 
 /// What a peer shows has had the flood's time already, and its claim may have to wait for what is in flight.
-const OVERDUE: Duration = FLIGHT_TIME.saturating_add(Duration::from_secs(1));
+pub(super) const OVERDUE: Duration = FLIGHT_TIME.saturating_add(Duration::from_secs(1));
 /// Of a peer's word, and of a delivery. It is longer than a dead link lasts, so such a peer leaves a debt.
 const LIFE: Duration = TIMEOUT;
 const SHOWN_MAX: usize = 512;
@@ -152,6 +152,6 @@ impl Lag {
     }
 }
 
-fn is_old(slice: Slice, present: Slice) -> bool {
+pub(super) fn is_old(slice: Slice, present: Slice) -> bool {
     slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS
 }
