@@ -537,3 +537,12 @@ Checked only by their author.
 | `epoch::a_slow_answer_is_no_change_and_hides_none_from_the_next` sets the clock back by 65 s, and not by 5 | That 5 s counted was N28. A slow answer must still neither count nor hide a step. New tests hold restarts to the old limit |
 | The proxy of the bridge's `troubles` takes a closure | No test's refusals have changed |
 | `Node::stop` of the clients' tests gives up after a minute | Stricter: it waited for ever |
+
+## Correctness: unproven stamps
+
+Checked by somebody who did not write W33's fix. The replacements in the last column have been checked only by their author.
+
+| Change | Verdict |
+|---|---|
+| The stories' `denies_any` overlooked unproven stamps | **Looser.** That is right for a 404, but a digest denies too, so every story that used it had stopped guarding those. It is as it was before. Only `unproven.rs` and the test below go by 404s alone, with `run_without_404` |
+| `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment` is no longer expected to fail | The same story, but it passes only for 404s, and now says so. The digest is still wrong there, which `nor_is_a_pool_without_it_passed_off_as_whole` shows for a like case |

@@ -1,0 +1,22 @@
+# T33: after a partition, healthy nodes refused some 404s for a lifetime
+
+- **State:** fixed, unless the peer is gone for good. It came with the fix of [W33](bug-W33-debts-met-by-others.md).
+- **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.
+- **Cause:** A node that is cut off dials stand-ins, and drops them when its lost peers are back. Those that it had not yet covered left unproven stamps, and were never dialled again. Nor need a debtor be after a restart.
+- **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
+- **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
+- **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
+- **Left:** A debtor that is gone for good, has no room for the link, or only dials. Nobody else can prove what it held.
+
+The share of the time for which a node was whole but had unproven stamps, before and after. One run each, of 150 s, with 60 nodes of 8 outbound links at 100 tx/s:
+
+| Faults | Right clocks | 5% of clients up to 90 s wrong | And nodes up to 3 s wrong |
+|---|---|---|---|
+| A kill every 3 s, for 5 s | 0, 0 | 0, 0 | 1.3%, 0.2% |
+| The same, and a listener every 10 s, for a minute | 0, 0 | 0.8%, 0.2% | 1.3%, 0.3% |
+| Two partitions of 20 s | 2.1%, 0.1% | 5.7%, 0.5% | 5.7%, 0.5% |
+| Kills, wipes, pauses and cuts, one in 2.6 s | 14.9%, 2.8% | 12.9%, 3.0% | 13.6%, 2.9% |
+| The same among 300 nodes, for 100 s at 30 tx/s | | 0.6%, 0.1% | |
+
+Before, the number of such nodes grew: a minute after the second partition there were two to five, and at the end of the churn 18 or 19. Now there were none, and three.
+Six or eight listeners that died for good during the others' catch-up left no such node with right clocks. With wrong ones they left 8 of 54 after restarts, and 2 of 52 after a heal.
