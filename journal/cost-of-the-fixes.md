@@ -22,4 +22,20 @@ A heal costs clearly more. With `--nodes 60 --outbound 8 --partition 5,90,0.5`, 
 | Overhead | 7.41 B | 10.80 B |
 | CPU for each transaction | 10.4 µs | 15.0 µs |
 
+## Later, with faults
+
+`4d7d72a` beside `a6e6f50`, in the same way. That is before the last fixes to the store, the stop and the debts.
+
+| | 32 links, before | After | 8 links, `--crash-every 2 --pause-every 5`, before | After |
+|---|---|---|---|---|
+| Overhead | 4.94 B | 4.89 B | 5.44 B | 5.51 B |
+| p99 | 1.06 s | 1.04 s | 3.38 s | 2.85 s |
+| CPU for each transaction | 6.10 µs | 7.17 µs | 6.55 µs | 7.09 µs |
+| Memory | 39.3 MiB | 40.7 MiB | 39.7 MiB | 40.7 MiB |
+
+All twelve passed. With `--nodes 100 --outbound 8 --partition 5,90,0.5` the machine ran out of processor time in all six runs, so the rig gave no verdict. Overhead was 7.98 B before and 9.48 B after,
+and CPU 9.6 µs and 13.7 µs. In one of the three runs after, the last node took 31.2 s to heal, which none did before: the fixes have made [T7](bug-T7-heal-short-of-processor-time.md) more likely.
+
+## Answers
+
 The other cost is time in which a node [answers 503](bug-W1-denials-while-behind.md), where it used to deny.
