@@ -86,3 +86,11 @@ fn strangers_that_say_that_they_are_behind_make_nobody_busy() {
         assert_eq!((report.outcome, report.answers.busy), (Outcome::Pass, 0), "{report}");
     });
 }
+
+/// Scenarios have no pins, so it is a story that shows what this could do to one.
+#[test]
+fn requests_to_dial_a_listener_back_break_no_promise() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/dial-backs.toml"), &[]).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    assert_eq!((report.outcome, report.answers.busy), (Outcome::Pass, 0), "{report}");
+}

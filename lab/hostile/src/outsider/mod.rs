@@ -9,7 +9,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_protocol::wire::{Echo, Selection};
-use tidewire_protocol::{Busy, Instant, LinkId, Message, Output, Ticket, Verdict};
+use tidewire_protocol::{Address, Busy, Instant, LinkId, Message, Output, Ticket, Verdict};
 use tidewire_scenario::Way;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
@@ -27,6 +27,8 @@ const EMPTY_SPLITS: usize = 1000;
 const ORPHANS: usize = 256;
 const ORPHAN_PAYLOAD: usize = 1000;
 const PEERS_AT_ONCE: usize = 4;
+/// So few that the links last from one round of dials to the next, and some dial-back is always under way.
+const DIAL_BACKS_AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Outsider {
@@ -148,6 +150,9 @@ impl Outsider {
             self.stuffed_until.into_iter().for_each(|end| repair::ask_for_digests(stage, end));
             return self.pour(stage);
         }
+        if stage.role.way == Way::DialBacks {
+            return ask_for_dial_backs(stage);
+        }
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
         let count = match way {
             Way::Greedy | Way::Orphans => 1,
@@ -177,6 +182,16 @@ impl Outsider {
                 _ => {}
             }
         }
+    }
+}
+
+/// A link gets one dial a minute, so each is used once.
+fn ask_for_dial_backs(stage: &mut Stage) {
+    let Some(named) = stage.role.targets.first().and_then(|target| target.parse::<Address>().ok()) else { return };
+    let own: Vec<_> = stage.peers().map(|(link, _)| link).filter(|&link| stage.is_own(link)).collect();
+    for link in own.into_iter().take(DIAL_BACKS_AT_ONCE) {
+        stage.send(link, Message::DialBack(named.clone()));
+        stage.hang_up_on(link);
     }
 }
 

@@ -84,6 +84,9 @@ pub enum Way {
     /// Tells the listeners that it dials that it is behind, and pulls a little to bear that out. It needs numbers, so it is
     /// in no mix unless it is named.
     FalseAlarm,
+    /// Asks the listeners that it dials to dial one honest listener back, and makes a new link for each request. It is in no
+    /// mix unless it is named.
+    DialBacks,
     /// Announces [a chosen few](Way::is_chosen) first, sends a twin with the same short ID, and announces them again.
     Twins,
     /// Makes tiny valid transactions all through the run, stamped in its last quarter, so that each slice of that is
@@ -103,7 +106,7 @@ pub enum Way {
 }
 
 impl Way {
-    /// Every way but the [costly](Self::COSTLY) ones and the [false alarm](Self::FalseAlarm).
+    /// Every way but the [costly](Self::COSTLY) ones, the [false alarm](Self::FalseAlarm) and [dial-backs](Self::DialBacks).
     pub const ALL: [Self; 24] = [
         Self::Silent,
         Self::Withholding,
