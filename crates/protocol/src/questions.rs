@@ -5,18 +5,25 @@
 //!
 //! None waits for long enough to end a peer's lease. If that does not slow them enough, only the first query of each split is
 //! answered, so every peer still gets on.
+//!
+//! Anyone can use up the room. So each peer has a share of its own, within which it is answered at once and in full.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::wire::{Probe, Query};
-use crate::{Instant, LinkId, Salt};
+use crate::{Instant, LinkId, Message, Salt};
 
 /// With a tick more, that is still no queue to which a peer's readiness would yield.
 const WAIT_MAX: Duration = Duration::from_millis(400);
 /// A peer has one comparison and one sweep.
 const PER_LINK_MAX: usize = 2;
+/// The part of the cap that is divided into the peers' own shares. With more, a crowd that catches up exceeds the cap.
+const OWN_SHARES: f64 = 0.5;
+/// For how long a peer can save its share, which is longer than a sweep pauses, and for how long it can owe it.
+const SAVED_MAX: Duration = Duration::from_secs(8);
+const OWED_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) enum Question {
     Probe(Probe),
@@ -24,26 +31,51 @@ pub(crate) enum Question {
     Survey(Salt, Vec<Query>),
 }
 
-/// In the order in which they came, which on each link is the order in which they have to be answered.
 #[derive(Default)]
-pub(crate) struct Questions(VecDeque<(Instant, LinkId, Question)>);
+pub(crate) struct Questions {
+    /// In the order in which they came, which on each link is the order in which they have to be answered.
+    waiting: VecDeque<(Instant, LinkId, Question)>,
+    /// When each peer's share will have paid for the answers that it has had.
+    paid_at: BTreeMap<LinkId, Instant>,
+}
 
 impl Questions {
     /// Returns one of the same link that has to be answered now, if that has too many.
     pub fn add(&mut self, now: Instant, link: LinkId, question: Question) -> Option<Question> {
-        self.0.push_back((now, link, question));
-        let mut places = (0..self.0.len()).filter(|&at| self.0[at].1 == link);
+        self.waiting.push_back((now, link, question));
+        let mut places = (0..self.waiting.len()).filter(|&at| self.waiting[at].1 == link);
         let oldest = places.next().filter(|_| places.count() >= PER_LINK_MAX)?;
-        self.0.remove(oldest).map(|(.., question)| question)
+        self.waiting.remove(oldest).map(|(.., question)| question)
     }
 
-    /// The next, if there is room for an answer or it can wait no longer.
+    /// The first that there is room to answer, or that can wait no longer.
     pub fn next(&mut self, context: &mut Context) -> Option<(LinkId, Question)> {
-        let due = self.0.pop_front_if(|(since, ..)| context.now - *since >= WAIT_MAX || context.may_answer());
-        due.map(|(_, link, question)| (link, question))
+        let (now, has_room) = (context.now, context.may_answer());
+        let is_due = |since, link| has_room || now - since >= WAIT_MAX || self.is_within_share(now, link);
+        let at = self.waiting.iter().position(|&(since, link, _)| is_due(since, link))?;
+        self.waiting.remove(at).map(|(_, link, question)| (link, question))
+    }
+
+    /// Whether only the first query of a peer's split is to be answered.
+    pub fn cuts_short(&self, context: &mut Context, link: LinkId) -> bool {
+        context.is_overdrawn() && !self.is_within_share(context.now, link)
+    }
+
+    /// Counts an answer against the share of one of so many peers.
+    pub fn answered(&mut self, context: &Context, link: LinkId, peers: usize, answer: &Message) {
+        let (Some(cap), now) = (context.config.max_upload, context.now) else { return };
+        let seconds = (answer.encoded_size() * peers) as f64 / (OWN_SHARES * cap.get() as f64);
+        let paid_at = self.paid_at.entry(link).or_insert(now);
+        *paid_at = (*paid_at).max(now - SAVED_MAX) + Duration::from_secs_f64(seconds);
+        *paid_at = (*paid_at).min(now + OWED_MAX);
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.0.retain(|&(_, other, _)| other != link);
+        self.waiting.retain(|&(_, other, _)| other != link);
+        self.paid_at.remove(&link);
+    }
+
+    fn is_within_share(&self, now: Instant, link: LinkId) -> bool {
+        self.paid_at.get(&link).is_none_or(|&at| at <= now)
     }
 }
