@@ -7,3 +7,4 @@
 - **Test:** `requests_to_dial_back_keep_no_pinned_peer_away`.
 - **Cost:** None: an honest listener that asks is being dialled anyway.
 - **Attacked:** Held, for a seed and a lost peer too, and after cuts of up to 400 s. The slowest link took 10.8 s.
+  It is also the way `dial-backs` of `lab/hostile`. Scenarios have no pins, so `dial-backs.toml` passes without the fix too.

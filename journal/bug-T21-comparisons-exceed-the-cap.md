@@ -6,6 +6,7 @@
 - **Fix:** While messages take over three quarters of the limit, probes and splits wait their turn, for half a second at most (`questions.rs`). That ends no lease.
   If the limit is overdrawn even so, only the first query of a split is answered. Those stories now send 100 to 103 kB/s, and [bodies keep their quarter](bug-N19-comparisons-fill-the-upload-cap.md).
 - **Test:** `the_operators_cap_holds_however_many_peers_catch_up`. `the_operators_cap_holds_though_strangers_probe_without_a_pause` is expected to fail.
-- **Cost:** At such a time, each step of a comparison takes up to half a second longer, for every peer, and strangers can bring that about. 120 peers were all whole after 153 s, where it took 158. Without a limit nothing changes.
+- **Cost:** At such a time, each step of a comparison takes up to half a second longer, for every peer that has had more than [its share](bug-N30-strangers-use-up-the-room-for-answers.md). 120 peers were all whole after 153 s, where it took 158. Without a limit nothing changes.
 - **Failed attempts:** Waiting alone left 223 kB/s, and 144 with a wait of 0.8 s. A longer one would end leases.
 - **What is left:** Every probe is answered in full, since a refusal keeps an honest peer from its proof. So only the budget of processor time bounds those answers.
+- **Attacked:** Strangers could use the fix to hold up honest peers: [N30](bug-N30-strangers-use-up-the-room-for-answers.md). A real node at 100 kB/s, with 32 empty peers and 20,000 small payments, sent 152 kB/s before the fix and 108 after it, by TCP's count.

@@ -546,3 +546,9 @@ Checked by somebody who did not write W33's fix. The replacements in the last co
 |---|---|
 | The stories' `denies_any` overlooked unproven stamps | **Looser.** That is right for a 404, but a digest denies too, so every story that used it had stopped guarding those. It is as it was before. Only `unproven.rs` and the test below go by 404s alone, with `run_without_404` |
 | `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment` is no longer expected to fail | The same story, but it passes only for 404s, and now says so. The digest is still wrong there, which `nor_is_a_pool_without_it_passed_off_as_whole` shows for a like case |
+## With the fixes for T21 and N30
+
+| Change | Why it is as strict |
+|---|---|
+| `the_operators_cap_holds_however_many_peers_catch_up` is no longer expected to fail | Checked by somebody else. Its first size has the same 96 peers, load, 8 s and 20 s, and limit of 105%. It adds a size, and demands that transactions arrive and no link closes |
+| `the_operators_cap_holds_though_strangers_probe_without_a_pause` shares its probes with a new test | The same peers, probes, time and limit, and the same 366 kB/s. Checked only by its author |
