@@ -506,7 +506,8 @@ All by reading.
 
 ## With the fixes for the rest of N16 and N17
 
-Checked only by their author.
+Checked by a second reader, against the diff: all three are as strict. The first is right to take feature 4 from its peer, since 0.1.0 lacks it, and a peer that has it does keep what has expired.
+That reader then gave the first a body that it shares with two new tests, with the same load, clock and limit.
 
 | Change | Why it is as strict |
 |---|---|

@@ -10,17 +10,17 @@
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
+use super::Parties;
+use super::readiness::Readiness;
 use crate::context::Context;
 use crate::holdings::Holdings;
-use crate::links::{Links, Peer};
+use crate::links::Peer;
 use crate::range::BUCKET;
 use crate::wire::Features;
 use crate::{LinkId, Pool, SliceRange};
 
 /// Once the parents at the edge of expiry have gone here too, it takes this long to get clear of that edge.
 const RACE_TIME: Duration = Duration::from_secs(5);
-/// The default for the greatest clock error. A greater one must not let the orphans take all the memory there is.
-const KEPT_MAX: Duration = Duration::from_secs(120);
 
 /// How many of the oldest slices are left out with this peer.
 pub(super) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> u64 {
@@ -63,12 +63,17 @@ pub(crate) fn note_pulled(
 }
 
 /// How much traffic a racing node has to keep as orphans, since it could fetch none of it again. Each outbound peer can
-/// make that less, so nobody gains room by it who does not have them all.
-pub(super) fn time_to_keep(context: &Context, holdings: &Holdings<impl Pool>, links: &Links) -> Duration {
+/// make that less, so nobody gains room by it who does not have them all. Those that are catching up are left out, or two
+/// new nodes would each count on the other.
+pub(super) fn time_to_keep(
+    Parties { context, links, holdings }: &Parties<impl Pool>,
+    readiness: &Readiness,
+) -> Duration {
     let lead = |peer: &Peer| if peer.features.has(Features::CHAINS) { Duration::ZERO } else { peer.clock_lead };
-    let least = links.outbound().filter(|(_, peer)| peer.report.is_some()).map(|(_, peer)| lead(peer)).min();
+    let suppliers = links.outbound().filter(|&(link, peer)| peer.report.is_some() && !readiness.is_catching_up(link));
+    let least = suppliers.map(|(_, peer)| lead(peer)).min();
     let least = least.filter(|_| context.now < holdings.orphans.races_expiry_until).unwrap_or_default();
-    least.min(Duration::from_millis(context.config.lifetime.max_clock_error_ms)).min(KEPT_MAX)
+    least.min(Duration::from_millis(context.config.lifetime.max_clock_error_ms))
 }
 
 /// How many of the node's oldest slices have expired by a peer's clock.

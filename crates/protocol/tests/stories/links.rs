@@ -160,6 +160,18 @@ fn or_if_they_may_have_only_one() {
     }
 }
 
+/// A known issue: `journal/bug-T32-one-link-behind-a-balancer.md`.
+#[test]
+#[should_panic(expected = "a payment is late")]
+fn and_within_ten_seconds() {
+    let mut network = behind_a_balancer(10, 1, |config| config.outbound = 1);
+    time_to_meet(&mut network, 10);
+    for _ in 0..360 {
+        assert!(time_to_meet(&mut network, 10) <= 10, "a payment is late");
+        network.run_for(seconds(10));
+    }
+}
+
 /// Twelve listeners that may have so many links, and have as many load balancers for seeds.
 fn behind_as_many_balancers(outbound: usize, discovers: bool) -> Network {
     let mut network = Network::new(&vec![&[] as &[usize]; 12 + outbound], |_, config| {
@@ -235,6 +247,25 @@ fn a_seed_that_is_one_listener_is_dialled_again_seldom_and_keeps_its_link() {
     network.run_for(seconds(3600));
     assert!(network.dials(BOB) <= 17, "{} dials", network.dials(BOB));
     assert_eq!(links(&network), before);
+}
+
+#[test]
+fn so_do_such_seeds_if_they_fill_every_slot() {
+    let pair_ring_and_star: [&[&[usize]]; 3] = [&[&[1], &[0]], &[&[1], &[2], &[0]], &[&[1, 2], &[0], &[0]]];
+    for seeds in pair_ring_and_star {
+        let mut network = Network::new(seeds, |node, config| config.outbound = seeds[node].len());
+        let all = Vec::from_iter(0..seeds.len());
+        let links = |network: &Network| {
+            Vec::from_iter(all.iter().flat_map(|&node| network.status(node).peers).map(|peer| peer.link))
+        };
+        let (before, dials) = (links(&network), network.dials(ALICE));
+        for _ in 0..1800 {
+            let payments = network.load(&all, 1, seconds(1));
+            assert!(all.iter().all(|&node| network.holds_all(node, &payments) && network.status(node).caught_up));
+        }
+        assert_eq!(links(&network), before);
+        assert!((1..=10).contains(&(network.dials(ALICE) - dials)));
+    }
 }
 
 #[test]
