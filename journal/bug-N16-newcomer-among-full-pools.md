@@ -22,3 +22,4 @@
 - **Attacked again:** The room could at first grow to 1.4 GB, where a node is given 256 MB. A node's only outbound peer had it keep all the 288 MiB that it had forged, though the node's clock was right: `a_peer_that_stages_a_race_with_its_expiry_…`.
   The bound costs the newcomers that are further behind, as at the peak 30 s. Those have to set their clock, or find one peer of this release.
   Two newcomers that had dialled each other denied each other the room, and never caught up: `so_do_two_that_have_dialled_each_other_too`.
+  Among real nodes of 0.1.0, at the peak, a newcomer that was 14 s behind was ready after 21 s, and one that was 19 s behind after 27 s, in 191 MiB of memory. That is the edge: on overloaded cores it was not ready after 99 s.

@@ -10,4 +10,6 @@
 - **Failed attempts.** Each was tried with two and four peers, with and without chains, for 140 s.
   Answering every comparison, and pulls that insist, left the worst at 125 s. Sending slices to all as well left it at 71 s, and growing.
   Turning clients away while peers pull kept two peers within 25 s in three stories of four, but four peers were at 120 s: the node stops taking its uplink for thin, and accepts everything again.
+  Announcing each confirmed batch to the peers that have had to pull left the worst at 131 s. Also turning clients away for 2 s after each pull that was served, and staying limited meanwhile, kept two peers within 23 s, but four were at up to 83 s.
+  It also let any peer that pulls keep the node `busy`.
   A fix has to keep clients waiting for the slowest peer, and must not let a stranger that only pretends to be one keep the node `busy`.

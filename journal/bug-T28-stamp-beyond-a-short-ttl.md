@@ -6,3 +6,4 @@
 - **Fix.** It takes stamps up to three times the clock error ahead, if that is more than the `ttl`.
 - **Test.** `clocks::a_stamp_that_is_ahead_reaches_a_node_that_is_behind`.
 - **Cost.** In such a network, what a peer stamps far ahead can stay in the pool for up to two clock errors longer.
+- **Attacked:** With a `ttl` of 60 s, overhead among 40 simulated nodes rose by 0.01 B for each transaction, at 8 links and at 32. Peers of 0.1.0 were not tried.
