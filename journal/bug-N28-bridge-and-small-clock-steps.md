@@ -6,3 +6,4 @@
 - **Fix:** So small a move of the node's start counts only if its uptime allows for a restart. Otherwise the moves must add up to a minute.
 - **Test:** `payments_cross_though_the_nodes_clock_is_set_by_a_second_again_and_again`, and those of `epoch.rs`.
 - **Cost:** A payment that a clock under a minute out has made look too old is not looked at again. It was within that minute of the limit.
+- **Attacked:** With a slow answer on either side of a restart, which showed [L31](bug-L31-slow-answer-hides-a-restart.md).

@@ -531,7 +531,9 @@ Not yet checked by anybody but its author. A full node now carries payments betw
 
 ## With the fixes for N28, N29, L27 and H29
 
-Checked only by their author.
+Checked by somebody who did not write them. The two changes to harnesses are as strict. **The first row was looser:** the old test also showed that a slow answer
+hides no restart within 5 s, and no new one did. That was [L31](bug-L31-slow-answer-hides-a-restart.md), and `nor_does_it_hide_a_restart` now demands it.
+Since then the proxy can edit a status, and the clients' `Node` can log to a pipe. No test's assertions or limits have changed with that.
 
 | Change | Why it is as strict |
 |---|---|

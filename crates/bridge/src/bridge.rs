@@ -40,6 +40,10 @@ const BATCH_TIME: Duration = Duration::from_secs(15);
 const BATCH_BYTES_MIN: usize = 15_000;
 /// A small batch may pass as a burst, and so says little about a much larger one.
 const BATCH_GROWTH_MAX: f64 = 4.0;
+/// A node that has caught up and is still partial after this is not about to be mended by its peers.
+const MENDING_TIME: Duration = Duration::from_secs(15);
+/// A legacy node that has sent nothing for so long has sent its whole pool.
+const LEGACY_SILENCE: Duration = Duration::from_secs(5);
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -62,10 +66,21 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
             sender.send(reader.receive().await?).await?;
         }
     };
-    let (waiting, epoch, index, orphans, cursor) = Default::default();
-    let batch_bytes = BATCH_BYTES_MIN;
-    let bridge =
-        Bridge { node, lifetime, legacy, inbox, waiting, batch_bytes, epoch, damage_found, index, orphans, cursor };
+    let bridge = Bridge {
+        node,
+        lifetime,
+        legacy,
+        inbox,
+        legacy_pool: LegacyPool::new(status.time_ms),
+        waiting: VecDeque::new(),
+        batch_bytes: BATCH_BYTES_MIN,
+        epoch: Epoch::default(),
+        damage_found,
+        partial_since: None,
+        index: Index::default(),
+        orphans: BTreeSet::new(),
+        cursor: None,
+    };
     tokio::select! {
         end = read => end,
         end = bridge.carry() => end,
@@ -102,12 +117,41 @@ impl Status {
         Ok(Lifetime { ttl_ms: self.ttl_ms, max_clock_error_ms: self.max_clock_error_ms })
     }
 
+    /// A network of one has nobody to catch up with. The first listener may yet be dialled by those who have more.
+    fn has_caught_up(&self) -> bool {
+        self.caught_up || self.peers.inbound_max == 0
+    }
+
     /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a
     /// parent that nobody has would stay so for longer than payments may wait.
-    fn allows_wrapping(&self) -> bool {
-        // A network of one has nobody to catch up with. The first listener may yet be dialled by those who have more.
-        let has_caught_up = !self.partial && (self.caught_up || self.peers.inbound_max == 0);
-        self.not_ready.is_none() || self.busy.is_none() && has_caught_up
+    fn allows_wrapping(&self, partial_since: Option<Instant>) -> bool {
+        let may_be_mended = partial_since.is_some_and(|since| since.elapsed() < MENDING_TIME);
+        self.not_ready.is_none() || self.busy.is_none() && self.has_caught_up() && !may_be_mended
+    }
+}
+
+/// Whether the legacy node has sent all that it held when it was dialled. Its protocol marks no end.
+struct LegacyPool {
+    /// By the Tidewire node's clock.
+    dialled_ms: u64,
+    dialled_at: Instant,
+    heard_at: Instant,
+    has_ended: bool,
+}
+
+impl LegacyPool {
+    fn new(now_ms: u64) -> Self {
+        Self { dialled_ms: now_ms, dialled_at: Instant::now(), heard_at: Instant::now(), has_ended: false }
+    }
+
+    /// Notes what has come since the last round. A payment that is dated far ahead may have come at any time.
+    fn note<'a>(&mut self, payments: impl Iterator<Item = &'a Payment>) {
+        let latest_ms = self.dialled_ms + self.dialled_at.elapsed().as_millis() as u64 + STEP_MS;
+        for payment in payments {
+            self.heard_at = Instant::now();
+            self.has_ended |= (self.dialled_ms..=latest_ms).contains(&payment.time_ms());
+        }
+        self.has_ended |= self.heard_at.elapsed() > LEGACY_SILENCE;
     }
 }
 
@@ -127,6 +171,7 @@ struct Bridge<'a> {
     lifetime: Lifetime,
     legacy: legacy::Writer,
     inbox: mpsc::Receiver<Payment>,
+    legacy_pool: LegacyPool,
     /// Up to a batch of payments from the legacy node that Tidewire may lack, parents first.
     waiting: VecDeque<Payment>,
     /// The next batch is full at this size.
@@ -134,6 +179,8 @@ struct Bridge<'a> {
     epoch: Epoch,
     /// How much the node had found before the bridge began to read its pool.
     damage_found: u64,
+    /// Since when the node has been partial although it has caught up.
+    partial_since: Option<Instant>,
     index: Index,
     /// The envelopes in the node's pool that descend from one that it has lost.
     orphans: BTreeSet<TransactionId>,
@@ -144,23 +191,31 @@ struct Bridge<'a> {
 impl Bridge<'_> {
     async fn carry(mut self) -> Result<Infallible> {
         loop {
-            let room = BATCH_LENGTH_MAX - self.waiting.len();
-            self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(room));
+            self.take_from_legacy();
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
 
             let status = self.status().await?;
             let now_ms = status.time_ms;
             self.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            if !status.allows_wrapping() || !self.read_all(now_ms).await? {
+            if !status.allows_wrapping(self.partial_since) || !self.read_all(now_ms).await? {
                 self.follow_for(RETRY_INTERVAL, now_ms).await?;
                 continue;
             }
             let is_final = self.carry_to_tidewire(now_ms).await?;
-            // A backlog comes first, or on a disk that is often damaged the bridge would never get to its end.
             if !(is_final && has_backlog) {
-                ensure!(status.damage_found == self.damage_found, "the node may have lost payments to damage");
+                // A backlog comes first, or on a disk that is often damaged the bridge would never get to its end.
+                let can_go_on = status.damage_found == self.damage_found || is_final && !self.legacy_pool.has_ended;
+                ensure!(can_go_on, "the node may have lost payments to damage");
                 sleep(if is_final { ROUND_INTERVAL } else { RETRY_INTERVAL }).await;
             }
+        }
+    }
+
+    fn take_from_legacy(&mut self) {
+        let count = self.waiting.len();
+        if count < BATCH_LENGTH_MAX {
+            self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(BATCH_LENGTH_MAX - count));
+            self.legacy_pool.note(self.waiting.range(count..));
         }
     }
 
@@ -174,6 +229,8 @@ impl Bridge<'_> {
         let status @ Status { time_ms, uptime_ms, .. } = status_of(self.node).await?;
         let is_the_same = self.epoch.continues(Reading { time_ms, uptime_ms, asked_at, took: asked_at.elapsed() });
         ensure!(is_the_same, "the node has restarted, its clock has been set, or another answers in its place");
+        let is_partial = status.partial && status.has_caught_up();
+        self.partial_since = is_partial.then_some(self.partial_since.unwrap_or(asked_at));
         Ok(status)
     }
 
@@ -186,7 +243,7 @@ impl Bridge<'_> {
             self.orphans.clear();
             return Ok(true);
         }
-        Ok(self.status().await?.allows_wrapping()
+        Ok(self.status().await?.allows_wrapping(self.partial_since)
             && self.read_to_end(AdmissionsQuery { partial: true, ..self.query(false) }, now_ms).await?)
     }
 

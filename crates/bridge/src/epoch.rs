@@ -37,7 +37,7 @@ impl Reading {
     }
 }
 
-/// The first reading and the last, once there is one.
+/// The first reading, and the last that was about as quick as the one before it. A slow one could be of either run.
 #[derive(Default)]
 pub(crate) struct Epoch(Option<[Reading; 2]>);
 
@@ -45,7 +45,7 @@ impl Epoch {
     /// Whether a reading agrees with those before it.
     pub fn continues(&mut self, reading: Reading) -> bool {
         let [first, last] = self.0.unwrap_or([reading; 2]);
-        self.0 = Some([first, reading]);
+        self.0 = Some([first, if reading.took <= last.took + SLACK { reading } else { last }]);
         let has_restarted = reading.may_be_new_since(&last) && reading.differs(&last, SLACK);
         !has_restarted && !reading.differs(&first, CORRECTION_MAX)
     }
@@ -79,6 +79,15 @@ mod tests {
             [66_000, QUICK_MS, 961_000, 976_000],
         ];
         assert_eq!(verdicts(readings), [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn nor_does_it_hide_a_restart() {
+        let first = [0, QUICK_MS, 60_000, 1000];
+        // The second run began 5 s after the first, and the slow answer is from either.
+        for slow in [[1000, SLOW_MS, 61_000, 2000], [5000, SLOW_MS, 70_000, 6000]] {
+            assert_eq!(verdicts([first, slow, [26_000, QUICK_MS, 86_000, 22_000]]), [true, true, false]);
+        }
     }
 
     #[test]

@@ -211,7 +211,10 @@ fn await_stop() -> std::io::Result<oneshot::Receiver<()>> {
         runtime.block_on(stop);
         let _ = tell.send(());
         (0..STOP_SECONDS_MAX).for_each(|_| std::thread::sleep(Duration::from_secs(1)));
-        warn!("gave up waiting for the disk; start the node again before you remove its pool");
+        // The log may be on the same disk.
+        let warn = || warn!("gave up waiting for the disk; start the node again before you remove its pool");
+        let _ = std::thread::Builder::new().spawn(warn);
+        std::thread::sleep(Duration::from_secs(1));
         std::process::exit(0)
     };
     std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)

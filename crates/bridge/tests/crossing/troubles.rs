@@ -77,6 +77,8 @@ struct Proxy {
     refuses: Box<dyn Refuses>,
     /// How often the bridge has asked for the node's status, as it does in each round.
     rounds: AtomicU64,
+    /// What it makes of the node's status in each round. The length must stay the same.
+    edit_status: Mutex<fn(String, u64) -> String>,
 }
 
 impl Proxy {
@@ -89,7 +91,8 @@ impl Proxy {
         let size = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         let mut body = vec![0; size.unwrap_or(0)];
         bridge.read_exact(&mut body).await.ok()?;
-        self.rounds.fetch_add(head.starts_with("GET /v1/status").into(), SeqCst);
+        let is_status = head.starts_with("GET /v1/status");
+        let round = self.rounds.fetch_add(is_status.into(), SeqCst);
         if (self.refuses)(head.lines().next()?, body.len()) {
             return bridge.write_all(b"HTTP/1.1 503 Refused\r\nconnection: close\r\n\r\n").await.ok();
         }
@@ -97,6 +100,11 @@ impl Proxy {
         let (mut node, head) =
             (TcpStream::connect(address).await.ok()?, head.replacen("\r\n", "\r\nconnection: close\r\n", 1));
         node.write_all(&[head.as_bytes(), &body].concat()).await.ok()?;
+        if is_status {
+            let (mut status, edit) = (String::new(), *self.edit_status.lock());
+            node.read_to_string(&mut status).await.ok()?;
+            return bridge.write_all(edit(status, round).as_bytes()).await.ok();
+        }
         tokio::io::copy(&mut node, &mut bridge).await.ok().map(drop)
     }
 }
@@ -109,26 +117,32 @@ struct Crossing {
 impl Crossing {
     /// Starts the bridge once the legacy node has this backlog.
     async fn start(node: &Node, refuses: impl Refuses, backlog: &[Payment]) -> Self {
-        let [api, legacy] =
-            [TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await].map(Result::unwrap);
-        let proxy = Arc::new(Proxy { node: node.api_address().into(), refuses: Box::new(refuses), rounds: 0.into() });
-        let crossing = Self { proxy: proxy.clone(), legacy: legacy.local_addr().unwrap().to_string() };
-        let (client, address) = (Client::new(&api.local_addr().unwrap().to_string()).unwrap(), crossing.legacy.clone());
-        tokio::spawn(stand_in::run(legacy, Vec::new()));
+        let (listener, legacy) = listen().await;
+        tokio::spawn(stand_in::run(listener, Vec::new()));
+        pay_on(&legacy, backlog).await;
+        Self::start_between(node, refuses, legacy).await
+    }
+
+    async fn start_between(node: &Node, refuses: impl Refuses, legacy: String) -> Self {
+        let (api, address) = listen().await;
+        let proxy = Arc::new(Proxy {
+            node: node.api_address().into(),
+            refuses: Box::new(refuses),
+            rounds: 0.into(),
+            edit_status: Mutex::new(|status, _| status),
+        });
+        let crossing = Self { proxy: proxy.clone(), legacy: legacy.clone() };
         tokio::spawn(async move {
             while let Ok((bridge, _)) = api.accept().await {
                 tokio::spawn(proxy.clone().serve(bridge));
             }
         });
-        crossing.pay_on_legacy(backlog).await;
-        tokio::spawn(async move { tidewire_bridge::run(client, &address).await });
+        tokio::spawn(async move { tidewire_bridge::run(Client::new(&address).unwrap(), &legacy).await });
         crossing
     }
 
     async fn pay_on_legacy(&self, payments: &[Payment]) {
-        let (reader, mut writer) = legacy::dial(&self.legacy).await.unwrap();
-        writer.send(payments).await.unwrap();
-        read_until_all(reader, payments).await;
+        pay_on(&self.legacy, payments).await;
     }
 
     /// Waits until the bridge has begun and ended a few more rounds.
@@ -156,6 +170,36 @@ impl Crossing {
     /// One that goes straight to the node.
     fn client(&self) -> Client {
         Client::new(&self.proxy.node.lock().to_string()).unwrap()
+    }
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn pay_on(legacy: &str, payments: &[Payment]) {
+    let (reader, mut writer) = legacy::dial(legacy).await.unwrap();
+    writer.send(payments).await.unwrap();
+    read_until_all(reader, payments).await;
+}
+
+/// A legacy node behind a thin line. It sends its pool from the beginning on each link.
+async fn trickle(listener: TcpListener, pool: Vec<Payment>) {
+    while let Ok((stream, _)) = listener.accept().await {
+        let Ok((mut reader, mut writer)) = legacy::link(stream) else { continue };
+        let send = async {
+            for payment in pool.chunks(1) {
+                let _ = writer.send(payment).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = send => {}
+            () = async { while reader.receive().await.is_ok() {} } => {}
+        }
     }
 }
 
@@ -258,18 +302,35 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
 }
 
 #[tokio::test]
+async fn a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again() {
+    let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
+    let backlog: Vec<_> = (0..30).map(|serial| Payment::new(now_ms() - 60_000, &[], &[serial]).unwrap()).collect();
+    tokio::spawn(trickle(listener, backlog.clone()));
+    let crossing = Crossing::start_between(&node, |_, _| false, legacy).await;
+    *crossing.proxy.edit_status.lock() =
+        |status, round| status.replace(r#""damage_found":0"#, &format!(r#""damage_found":{}"#, round % 10));
+    crossing.carrier_of(backlog.last().unwrap()).await;
+}
+
+#[tokio::test]
 async fn a_parent_that_is_lost_for_good_holds_up_neither_strangers_nor_its_descendants() {
-    carry_past_a_lost_parent(None).await;
+    carry_past_a_lost_parent(None, |status, _| status).await;
+}
+
+/// As when another file cannot be read.
+#[tokio::test]
+async fn nor_does_it_for_long_if_the_node_stays_partial() {
+    carry_past_a_lost_parent(None, |status, _| status.replace(r#""partial":false"#, r#""partial": true"#)).await;
 }
 
 #[tokio::test]
 async fn nor_does_it_keep_them_from_a_peer() {
     let folder = tempfile::tempdir().unwrap();
-    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap())).await;
+    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap()), |status, _| status).await;
 }
 
 /// The envelopes are not those that the bridge makes, as if it had been late. So the lost one never comes back.
-async fn carry_past_a_lost_parent(peer: Option<&Node>) {
+async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: fn(String, u64) -> String) {
     let parent = payment(b"parent");
     let child = Payment::new(parent.time_ms(), &[parent.id()], b"child").unwrap();
     let lost = Transaction::new(parent.time_ms() - 1, &[], parent.bytes()).unwrap();
@@ -282,7 +343,8 @@ async fn carry_past_a_lost_parent(peer: Option<&Node>) {
     node.reload(&Config { seeds, ..Config::local(folder.path()) }).unwrap();
 
     let (stranger, grandchild) = (payment(b"stranger"), Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap());
-    let _crossing = Crossing::start(&node, |_, _| false, &[parent, child, stranger.clone(), grandchild.clone()]).await;
+    let crossing = Crossing::start(&node, |_, _| false, &[parent, child, stranger.clone(), grandchild.clone()]).await;
+    *crossing.proxy.edit_status.lock() = edit_status;
     reaches_a_ledger(peer.unwrap_or(&node), &stranger).await;
     reaches_a_ledger(peer.unwrap_or(&node), &grandchild).await;
 }

@@ -1,6 +1,7 @@
 //! A node's folder that is started with other settings, comes from an older release, or is copied.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use crate::node::{Node, network, until_status};
@@ -81,6 +82,17 @@ fn a_node_whose_disk_hangs_stops_all_the_same() {
     let mut node = Node::start("");
     let draft = node.folder().join("addresses.new");
     assert_eq!(shell(&node.api(), &format!("until mkfifo {}; do sleep 0.1; done", draft.display())).0, 0);
+    assert_eq!(node.stop(), Some(0));
+}
+
+/// The log may be on that disk too. Here it is a pipe that is full.
+#[test]
+fn so_does_one_whose_log_hangs() {
+    let (mut node, (_reader, mut log)) = (Node::absent(""), std::io::pipe().unwrap());
+    node.restart_logging_to(log.try_clone().unwrap());
+    std::thread::spawn(move || log.write_all(&vec![0; 2 << 20]));
+    // A stop that comes before the pipe is full passes too, but shows nothing.
+    std::thread::sleep(std::time::Duration::from_millis(200));
     assert_eq!(node.stop(), Some(0));
 }
 

@@ -3,7 +3,7 @@
 use clap::{Args, FromArgMatches};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::net::{Ipv4Addr, TcpStream};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -59,9 +59,19 @@ impl Node {
     }
 
     pub fn restart(&mut self) {
+        self.restart_as(self.arguments(), Stdio::inherit());
+    }
+
+    /// With the usual log, and not only its errors.
+    pub fn restart_logging_to(&mut self, log: impl Into<Stdio>) {
+        let arguments = self.arguments().into_iter().filter(|argument| !argument.starts_with("--log-level"));
+        self.restart_as(arguments.collect(), log.into());
+    }
+
+    fn restart_as(&mut self, arguments: Vec<String>, log: Stdio) {
         self.kill();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
-        self.process = Some(command.args(self.arguments()).env_clear().spawn().unwrap());
+        self.process = Some(command.args(arguments).stderr(log).env_clear().spawn().unwrap());
         until("the node has started", || TcpStream::connect(self.api()).is_ok());
     }
 
