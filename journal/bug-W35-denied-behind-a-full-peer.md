@@ -15,5 +15,9 @@
   - Passing on only words, such as counts or IDs, was given up on paper. An inbound peer that names what it turned away says nothing that a stranger cannot, so either strangers stop denials for free or the honest are ignored.
     Referring the peers to each other fails where neither listens, or discovery is off.
   - Ordering only the slices in which the giver has more. Chains on both sides then crossed by a few slices at a time, since their parents lay in the others.
+- **Attacked:** With liars as strangers and as givers, which found [H30](bug-H30-liars-use-the-ferry.md), and with wrong clocks at peak load, which found [T34](bug-T34-ferry-unsettles-sound-peers.md).
+  All eight nodes of a mesh full at once, and a heal of chains beside two full nodes, went as without the ferry. A node with too thin an uplink accepted up to 5% fewer. Among late stamps, each full node's surveys cost about 130 kB/s.
+  Where 150 nodes had only a full hub to dial, over a quarter of their copies of 4,000 payments had not come after a minute. None was denied.
+  Five real nodes ran around a full pool or disk at up to 800 tx/s, some with a node of 0.1.0 or without the feature. All had crossed 5 s after the load, unless the ferry or the giver lacked it.
 - **Still open:** Nothing is ferried through two full nodes in a row (`nor_what_lies_behind_two_full_nodes_in_a_row` is expected to fail), or if one of the three is of 0.1.0.
   The second full node would have to answer surveys and pulls for a peer of its own. That was not tried. A node with a thin uplink takes part only in its turns, and liars among the full node's peers can delay a crossing.

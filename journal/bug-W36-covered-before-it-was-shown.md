@@ -6,3 +6,4 @@
 - **Fix:** What was shown is forgotten only if every range has closed since the node was last full.
 - **Test:** `nor_by_the_end_of_what_was_open_before_it_was_shown`.
 - **Cost:** None.
+- **Attacked:** Only by running its story with ferries too, which passes.

@@ -516,7 +516,11 @@ That reader then gave the first a body that it shares with two new tests, with t
 | `chains::a_clock_that_is_behind_does_not_hold_up_a_heal` shares its body with a new test | The same load, errors and limit |
 ## Correctness: the ferry
 
-Not yet checked by anybody but its author. A full node now carries payments between its peers, so a story in which one lies beyond a full node would pass merely because it arrives.
+Checked by somebody else: with feature 32 switched back on, all of these stories pass but `one_of_several_peers_that_stays_and_delivers_nothing_is_waited_for_only_for_a_while`.
+There the ferry gives all peers the backlog, so the node has been absent, and the outbound peer that withholds keeps a range open. The node is ready after 32 s and denies nothing, just as it does without ferries
+if those peers are linked. The case's first layout, with both peers there from the start, is in `full_disks_share_a_slice`.
+
+A full node now carries payments between its peers, so a story in which one lies beyond a full node would pass merely because it arrives.
 
 | Change | Why it is as strict |
 |---|---|

@@ -120,7 +120,7 @@ impl Ferry {
         let Some(Awaited::Load(left)) = self.awaited.get_mut(&link) else { return Err(unasked) };
         *left = left.checked_sub(bodies.len()).ok_or(unasked)?;
         if let Some(at) = self.find(link) {
-            bodies.retain(|body| self.crossings[at].takes_aboard(body.size()));
+            bodies.retain(|body| self.crossings[at].takes_aboard(body));
             if !bodies.is_empty() {
                 let message = Message::Bodies { reason: Reason::Ferried, transactions: bodies };
                 context.send(self.crossings[at].taker(), message);

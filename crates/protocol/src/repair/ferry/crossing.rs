@@ -8,13 +8,13 @@
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, Transaction};
 
 use super::LOAD_MAX;
 use crate::context::{Context, Violation};
 use crate::uploads::Class;
-use crate::wire::{Description, Held, Outcome, Parts, Pull, Query};
-use crate::{Instant, LinkId, Salt};
+use crate::wire::{Description, Held, Outcome, Parts, Pull, Query, SliceFingerprint};
+use crate::{Instant, Key, LinkId, Salt};
 
 /// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
 /// from the rest, so that no difference can hide behind others.
@@ -58,9 +58,10 @@ pub(super) struct Crossing {
 
 #[derive(Default)]
 struct Load {
-    slices: Vec<Slice>,
+    /// What the taker holds, and what is aboard.
+    order: Option<Pull>,
     limit: usize,
-    /// Of all that has come, whether or not it was taken aboard.
+    /// Of all that has come as ordered, whether or not it was taken aboard.
     size: usize,
     size_max: usize,
     has_overflowed: bool,
@@ -106,9 +107,7 @@ impl Crossing {
                 }
                 (Parts::Slices(givers), Parts::Slices(takers)) => {
                     let each = query.range.slices().zip(givers.iter().zip(takers));
-                    let differing = each.filter(|(_, (giver, taker))| {
-                        giver.whole.count > 0 && giver.whole != taker.whole && !giver.is_in_flight
-                    });
+                    let differing = each.filter(|(_, (giver, taker))| is_worth_ordering(giver, taker));
                     self.slices.extend(
                         differing.map(|(slice, (giver, taker))| (slice, giver.whole.count < taker.whole.count)),
                     );
@@ -132,24 +131,28 @@ impl Crossing {
             return self.turn_back(context);
         }
         let limit = order.limit.min(self.load.limit as u64);
-        let slices = order.slices.iter().map(|held| held.slice).collect();
         let size_max =
             context.config.max_upload.map_or(LOAD_SIZE_MAX, |cap| LOAD_SIZE_MAX.min((cap.get() as usize).div_ceil(2)));
-        self.load = Load { slices, limit: self.load.limit, size: 0, size_max, has_overflowed: false };
+        self.load = Load { order: Some(order.clone()), size_max, limit: self.load.limit, ..Load::default() };
         Step::Fetch(Pull { limit, insists: false, ..order })
     }
 
-    /// Whether the load has room for one more, of this size. Once it has none, it has none for a child either.
-    pub fn takes_aboard(&mut self, size: usize) -> bool {
+    /// Whether this was ordered, and the load has room for it. Once it has none, it has none for a child either.
+    pub fn takes_aboard(&mut self, body: &Transaction) -> bool {
+        if self.load.order.as_mut().is_none_or(|order| !enter_if_lacking(order, body)) {
+            return false;
+        }
         self.load.has_overflowed = self.load.size >= self.load.size_max;
-        self.load.size += size;
+        self.load.size += body.size();
         !self.load.has_overflowed
     }
 
     pub fn loaded(&mut self, context: &mut Context, outcomes: &[Outcome]) -> Step {
-        let Load { ref slices, limit, size, size_max, has_overflowed } = self.load;
-        let ended = slices.iter().zip(outcomes).filter(|(_, it)| **it != Outcome::Truncated && !has_overflowed);
-        ended.for_each(|(slice, _)| _ = self.slices.remove(slice));
+        let Load { limit, size, size_max, has_overflowed, .. } = self.load;
+        // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
+        let has_more = |at| size > 0 && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
+        let ordered = self.load.order.take().into_iter().flat_map(|order| order.slices).enumerate();
+        ordered.filter(|&(at, _)| !has_more(at)).for_each(|(_, held)| _ = self.slices.remove(&held.slice));
         if size == 0 {
             self.slices.retain(|_, has_fewer| !*has_fewer);
         } else if has_overflowed || context.now - self.asked_at > PROMPT_WITHIN {
@@ -201,6 +204,20 @@ impl Crossing {
         *self = Self { zones_back: Vec::new(), ..back };
         step
     }
+}
+
+/// What is in flight at either end is the flood's. Racing that would have a sound peer take itself for one that is behind.
+fn is_worth_ordering(giver: &SliceFingerprint, taker: &SliceFingerprint) -> bool {
+    let is_taker_ahead = taker.is_in_flight && taker.whole.count > giver.whole.count;
+    giver.whole.count > 0 && giver.whole != taker.whole && !giver.is_in_flight && !is_taker_ahead
+}
+
+/// Whether an order asks for this, and has not had it. Copies are free, so a liar could otherwise fill the taker's line.
+fn enter_if_lacking(order: &mut Pull, body: &Transaction) -> bool {
+    let element = order.salt.element(Key::of(&body.id().hash));
+    let held = order.slices.iter_mut().find(|held| held.slice == body.id().slice());
+    let Some(Held { description: Description::Filter(page, elements), .. }) = held else { return false };
+    page.contains(element) && elements.binary_search(&element).map_err(|at| elements.insert(at, element)).is_err()
 }
 
 fn fits(query: &Query, parts: &Parts) -> bool {

@@ -1,0 +1,57 @@
+"""W33: Two disks are full. A third node shows one of them a payment, and dies. The other has one of its own in that slice.
+
+The first node is restarted with room and gets that one, which meets the count. The sample is one of many that all share, so
+it denies the payment. It mounts small tmpfs, by way of `unshare -Urnm`.
+"""
+
+import atexit
+import subprocess
+import sys
+import time
+
+from harness import Node, isolate, make, need, now, until
+
+isolate()
+
+
+def on_a_small_disk(node):
+    node.folder.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m,nr_inodes=200", "none", node.folder], check=True)
+    atexit.register(subprocess.run, ["umount", "--lazy", node.folder])
+    return node
+
+
+def fill(node):
+    try:
+        (node.folder / "other").write_bytes(bytes(4 << 20))
+    except OSError:
+        need(until(lambda: node.submit(make(size=20_000)) == "busy"))
+
+
+holder = Node("holder", "--no-discovery", listens=True).start()
+other = on_a_small_disk(Node("other", "--no-discovery", listens=True)).start()
+node = on_a_small_disk(Node("node", "--no-discovery", holder, other)).start()
+need(until(lambda: node.is_ready() and node.status()["peers"]["outbound"] == 2))
+stamp = now()
+shared = holder.accept([make(size=100, created=stamp) for _ in range(200)])
+need(until(lambda: all(other.holds(it) for it in shared)))
+fill(node)
+time.sleep(0.5)
+own = other.pay(make(created=stamp))
+fill(other)
+payment = holder.pay(make(created=stamp))
+time.sleep(20)
+need(not (other.holds(payment) or holder.holds(own)), "a payment has spread")
+holder.kill()
+time.sleep(1)
+need(node.get(payment) == 503, "it was denied before the restart")
+node.kill()
+for it in (node, other):
+    (it.folder / "other").unlink()
+node.start()
+need(until(lambda: node.holds(own)))
+is_denied = until(lambda: node.get(payment) == 404, 15)
+print(f"denied after the restart: {is_denied}. Its peer gives {other.get(payment)}")
+holder.start()
+need(until(lambda: node.holds(payment) and node.get(make()) == 404, 60), "the debt was not met")
+sys.exit(1 if is_denied else 0)
