@@ -11,4 +11,5 @@
   and the cases `child_grows_old_while_it_waits` and `child_grows_old_early_in_its_wait`. The first [used to demand](changed-tests.md#correctness-a-parent-that-comes-too-late) `clock`.
 - **Cost:** The wallet learns of `clock` only when it sends the child again. If another node has accepted such a child, it gets `missing_parents` where the rest of the wait might have brought it.
 - **Attacked:** the limit of 3 s only by reading, for pauses, a small `max-clock-error` and chains in one batch, which found no hole.
+  The new answer too only by reading. The client sends the same bytes again, and wraps anew on `clock`. The bridge does not take the parent for lost, since it had not seen the node hold it. The answer can come in less than the contract's few seconds, and names a parent that the node has just got.
 - **Failed attempts:** The limit of 3 s alone left the stamps that grow too old sooner. Handing those back at once would have `missing_parents` follow no wait at all, even if the parent never comes.

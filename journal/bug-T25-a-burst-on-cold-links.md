@@ -11,3 +11,7 @@
   So is 3001323 (2%), where [no peer heard](bug-T24-busy-though-no-honest-peer-hears.md) a node that still heard them.
   In 3001050 (80%), 2001353 (38%), 2001845 (34%), 3001235 (9%), 3001270 (8%) and 2001002 (2%), every `busy` was for a child with a missing parent that found the room for waiting children full.
   Wipes had destroyed those parents, and wallets went on sending thousands of children a second. That is the [documented limit](../docs/api.md) of a bounded queue, and no other submission was refused. The search counts it all the same.
+- **Seven more,** by the reason and the time of each `busy`. 1842071 (3%) is this bug: all nodes had just restarted. So is a tenth of 4002826 (2%), just after a pause had ended.
+  The rest of that, 4000773 (1%), 4002719 (6%) and 731093 (9%) are [the uplink's](bug-T3-busy-with-an-idle-uplink.md): all of a node's peers had been paused, or cut off for up to 1.1 s.
+  4000291 (3%) begins with the uplink of a node with three links, around a short cut and a pause, and goes on at nodes [that no peer hears](bug-T24-busy-though-no-honest-peer-hears.md).
+  In 4001161 (12%) the room for waiting children was full. Nothing was wiped, but both nodes were down for longer than the clients' patience, so many parents were never accepted.

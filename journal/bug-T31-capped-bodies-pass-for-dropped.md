@@ -6,3 +6,4 @@
 - **Fix.** An echo shows nothing while the cap holds back some of the flood's bodies. The node then accepts 94 to 96% of its cap, and the slowest takes 12 s, which is [T2](bug-T2-accepted-before-noticing.md).
 - **Test.** `what_the_operators_cap_holds_back_is_not_announced_again_and_again`.
 - **Cost.** None without a cap. Under one that is reached, a batch that really was dropped waits as long as it did before T3's rule.
+- **Attacked:** only by reading. A peer that requests bodies under a cap can keep the echo's rule off, which costs no more than the above.

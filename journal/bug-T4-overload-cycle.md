@@ -1,6 +1,6 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. The cycle is gone in the simulator. Eight real nodes have kept the 15 s in every run since [the last fix](#the-first-seconds). One starved node among sound ones has missed it once, and thirty have not been run again. The case `starved_nodes_deliver_late` is still allowed to fail.
+- **State.** Partly fixed. The cycle is gone in the simulator. Since [the last fix](#the-first-seconds), eight real nodes have missed the 15 s only at the harshest quota, in one run of seven. One starved node among sound ones has missed it once, and thirty have not been run again. The case `starved_nodes_deliver_late` is still allowed to fail.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -45,3 +45,16 @@
 - **What is left.** One starved listener among three sound ones raises no alarm, so only its uplink's window holds its clients back. What it accepted took 2 to 11 s at p99, and once **16.5 s**, nearly all of it before the first hop.
   With that window it asks for [more at a time](bug-T23-late-behind-its-own-queue.md), and its answers then queued for up to 5 s. Not asking for more while it is starved was no better in four runs.
   Turning clients away while it is starved and a receipt is overdue gave 2 to 5 s in four, but would also make a slow node that is cut off `busy`.
+
+## What that rule does on crowded processors
+
+Real nodes were run on two cores, side by side with the same build without the rule. The machine had other work, so runs differ widely.
+
+- **A steady load.** With 18 and 24 nodes at 7,000 tx/s, the rule held on many nodes only where the network also fell behind without it. Three spinning processes on each core made none of ten nodes `busy` at 4,000 tx/s.
+- **Stops.** Nodes that were stopped for 60% of every 100 to 250 ms were never `busy`. Stopped for three quarters of every 250 ms, they refused 5 and 57%, where without the rule they refused nothing and took 1.5 and 2.4 s at p99.
+  That is left. How long the lag lasts does not tell it from an overload.
+- **A heal.** After a partition of 6 s among 14 to 16 nodes at 7,000 tx/s, five runs of seven refused 33 to 47%. Without the rule, three of eight refused 11 to 35%, and all delivered in time.
+  Comparing and serving take processor time at nodes that pull too little to count as catching up. In the traces those had nearly all lacked over 500 transactions just before, and nodes in the first seconds of an overload had not.
+- **Failed attempt.** The rule rested for 10 s after a node had lacked so many by the word of its outbound peers, unless it had lately been shut. Four more pairs of heals showed no gain: one run refused 29% with that, and one 0.5% without.
+  At 0.025 of a core, p99 was 22.6, 16.5, 9.9 and 9.2 s with it, and 17.0, 13.1, 12.4 and 10.7 s without. So **a heal on crowded processors can make nodes `busy`**, with the rule or without. No test shows that yet.
+- **Strangers,** by reading only: no claim of theirs enters the rule. They can bring it about only with [work](bug-T26-strangers-splits-take-a-core.md) that really starves a node, and one node raises no alarm.

@@ -531,7 +531,7 @@ A full node now carries payments between its peers, so a story in which one lies
 
 | Change | Why, and whether it is as strict |
 |---|---|
-| `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bug-T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked only by its author |
+| `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bug-T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked by a second reader, and as strict: it still allows one answer only, and no OK. The contract lets a child whose parent did not come while it could be accepted be sent again, and that repeat gets `clock` |
 
 ## With the fixes for N28, N29, L27 and H29
 
