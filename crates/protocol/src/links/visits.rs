@@ -74,7 +74,7 @@ impl Links {
 
     /// Whether the operator allows that, and nothing else leads there.
     fn may_visit(&self, context: &Context, address: &Address) -> bool {
-        let is_allowed = context.config.discovers || self.dialer.book.is_seed(address);
+        let is_allowed = context.config.outbound > 0 && (context.config.discovers || self.dialer.book.is_seed(address));
         let is_seen_to = self.dialer.expects(address) || self.pins.contains(address);
         is_allowed
             && !self.bans.has_address(address)
