@@ -547,7 +547,9 @@ Since then the proxy can edit a status, and the clients' `Node` can log to a pip
 
 ## Correctness: unproven stamps
 
-Checked by somebody who did not write W33's fix. The replacements in the last column have been checked only by their author.
+Checked by somebody who did not write W33's fix. A third person has checked the replacements in the last column.
+`denies_any` has the same body as at `0420ad8`. `run_without_404` leaves out just the stamps for which the node's `holds_at` refuses a 404, so it is as strict for 404s, and does not guard digests.
+The only older test that uses it was expected to fail.
 
 | Change | Verdict |
 |---|---|
