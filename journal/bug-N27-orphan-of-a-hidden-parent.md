@@ -6,3 +6,4 @@
 - **Fix:** What is no longer hidden frees its children, as what is salvaged does.
 - **Test:** `protocol: an_orphan_is_admitted_once_the_parent_that_a_wrong_clock_hid_is_shown_again`.
 - **Cost:** None.
+- **Attacked:** Its sibling, a submission whose parent returns just as its wait ends, showed [W41](bug-W41-no-parent-missing.md).

@@ -1,4 +1,4 @@
-use tidewire_protocol::{Config, Event, Message, Traffic};
+use tidewire_protocol::{Config, Event, Message, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, never_announce};
@@ -189,4 +189,19 @@ fn so_are_orphans_of_which_only_stubs_were_left() {
     network.salvage(BOB, &other);
     network.run_for(seconds(15));
     assert!(network.holds(BOB, &child));
+}
+
+#[test]
+fn so_is_a_submission_whose_wait_is_just_ending() {
+    for waited_ms in (7_800..8_200).step_by(10) {
+        let mut network = Network::line(2);
+        let parent = network.transaction();
+        let child = network.child_of(&[&parent]);
+        let ticket = network.submit(BOB, &child);
+        network.run_for(milliseconds(waited_ms));
+        let expected = network.verdict(ticket).map_or(Verdict::Held, |_| Verdict::MissingParents(vec![*parent.id()]));
+        network.salvage(BOB, &parent);
+        network.run_for(seconds(1));
+        assert_eq!(network.verdict(ticket), Some(expected), "after {waited_ms} ms");
+    }
 }
