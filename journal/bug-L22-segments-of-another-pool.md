@@ -7,3 +7,4 @@
 - **Test:** The store's `foreign.rs`, whose last test shows what is left; the case `segments_of_another_pool_are_destroyed`.
 - **Cost:** Two reads at a start, and before each rewrite. Such a file does not count towards `--max-pool-size`, and only the operator removes it.
 - **What cannot be told:** A file whose first record is damaged too, or that has one record, no index, and a number that this pool has used, looks just like the pool's own damage, and is treated so. One that replaces a sealed file of the very same size under a running node is noticed only at the next start.
+- **Attacked:** With the pool's own first records damaged alike, which showed [L30](bug-L30-own-segment-taken-for-anothers.md).

@@ -76,6 +76,20 @@ fn so_are_the_pools_own_under_the_format_of_another() {
     assert_holds(&open(&own, START_MS), &held);
 }
 
+/// A CRC is linear, so records of one size that have the same bit flipped agree on another secret too.
+#[test]
+fn but_not_a_segment_of_its_own_whose_first_records_are_damaged_alike() {
+    for (is_sealed, damaged) in [(false, 2), (false, 99), (true, 2), (true, 100)] {
+        let (disk, name, held) = closed_pool(is_sealed);
+        disk.tamper(&name, |bytes| (1..=damaged).for_each(|nth| bytes[nth * RECORD_SIZE - 1] ^= 1));
+        let store = open(&disk, START_MS);
+        assert_eq!(admitted(&store, None), held[damaged..], "{is_sealed}, {damaged}");
+        store.tidy().unwrap();
+        assert_holds(&store, &held[damaged..]);
+        assert!(!store.has_foreign_files(), "{is_sealed}, {damaged}");
+    }
+}
+
 #[test]
 fn anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of() {
     let disk = closed_pool(true).0;
