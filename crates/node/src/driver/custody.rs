@@ -3,7 +3,7 @@
 //! That takes a sync, and then a reading of the newest records. Anyone may ask, so neither turns a client away, and the
 //! reading gets only a share of the time.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewire_store::Store;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -11,6 +11,8 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 pub(crate) const CUSTODY_READERS: usize = 1;
 /// What a reading has found stands for so many times as long as it took.
 const REST_FACTOR: u32 = 9;
+/// But no longer, or one that a pause or a hanging disk has drawn out would answer for the next several minutes.
+const REST_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Custody {
@@ -40,7 +42,7 @@ fn begin(store: &Store, standing: Option<Reading>) -> oneshot::Receiver<Reading>
     let (done, outcome) = oneshot::channel();
     let read = move || {
         let (began_at, is_intact) = (Instant::now(), records.are_intact());
-        Reading { is_intact, stands_until: Instant::now() + REST_FACTOR * began_at.elapsed() }
+        Reading { is_intact, stands_until: Instant::now() + rest_after(began_at.elapsed()) }
     };
     store.when_synced(move |synced| {
         if synced.is_ok() {
@@ -48,4 +50,19 @@ fn begin(store: &Store, standing: Option<Reading>) -> oneshot::Receiver<Reading>
         }
     });
     outcome
+}
+
+fn rest_after(reading: Duration) -> Duration {
+    (REST_FACTOR * reading).min(REST_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reading_that_has_hung_does_not_stand_for_minutes() {
+        assert_eq!(rest_after(Duration::from_millis(50)), Duration::from_millis(450));
+        assert_eq!(rest_after(Duration::from_secs(60)), Duration::from_secs(5));
+    }
 }
