@@ -508,6 +508,7 @@ All by reading.
 
 Checked by a second reader, against the diff: all three are as strict. The first is right to take feature 4 from its peer, since 0.1.0 lacks it, and a peer that has it does keep what has expired.
 That reader then gave the first a body that it shares with two new tests, with the same load, clock and limit.
+A third person has checked that against the diff, and it is as strict: 45 s of load, a clock 9.9 s behind, one newcomer that does not listen, and twelve looks 5 s apart at the same condition.
 
 | Change | Why it is as strict |
 |---|---|
@@ -538,6 +539,8 @@ A full node now carries payments between its peers, so a story in which one lies
 Checked by somebody who did not write them. The two changes to harnesses are as strict. **The first row was looser:** the old test also showed that a slow answer
 hides no restart within 5 s, and no new one did. That was [L31](bug-L31-slow-answer-hides-a-restart.md), and `nor_does_it_hide_a_restart` now demands it.
 Since then the proxy can edit a status, and the clients' `Node` can log to a pipe. No test's assertions or limits have changed with that.
+A third person has checked both against the diff, and they are as strict. The proxy passes a status on unchanged unless a test says otherwise, a backlog is still paid before the bridge starts,
+and `restart` has the same arguments and log. One weakness of the two new tests that edit a status: they replace text, and would pass without showing anything if the JSON were spelt otherwise.
 
 | Change | Why it is as strict |
 |---|---|
@@ -560,4 +563,4 @@ The only older test that uses it was expected to fail.
 | Change | Why it is as strict |
 |---|---|
 | `the_operators_cap_holds_however_many_peers_catch_up` is no longer expected to fail | Checked by somebody else. Its first size has the same 96 peers, load, 8 s and 20 s, and limit of 105%. It adds a size, and demands that transactions arrive and no link closes |
-| `the_operators_cap_holds_though_strangers_probe_without_a_pause` shares its probes with a new test | The same peers, probes, time and limit, and the same 366 kB/s. Checked only by its author |
+| `the_operators_cap_holds_though_strangers_probe_without_a_pause` shares its probes with a new test | The same peers, probes, time and limit, and the same 366 kB/s. Checked by a second reader against the diff, and as strict: the same probe from 8 peers, 1,000 times at 10 ms, and the same assertion |

@@ -393,4 +393,24 @@ mod tests {
             assert!(times.iter().all(|&time| time < UPLOAD_TIME_MAX / 3) && times[5] > BATCH_TIME / 2, "{times:?}");
         }
     }
+
+    /// A known issue: `journal/bug-N32-bridge-and-recurring-damage.md`.
+    #[test]
+    #[should_panic(expected = "the rest of the backlog is not waited for")]
+    fn a_stall_does_not_pass_for_the_end_of_the_legacy_pool() {
+        let (mut pool, old) = (LegacyPool::new(100_000), Payment::new(40_000, &[], &[]).unwrap());
+        pool.heard_at -= Duration::from_secs(6);
+        pool.note([].iter());
+        pool.note([old].iter());
+        assert!(!pool.has_ended, "the rest of the backlog is not waited for");
+    }
+
+    /// The same issue.
+    #[test]
+    #[should_panic(expected = "the rest of the backlog is not waited for")]
+    fn nor_does_a_payment_that_was_dated_ahead_to_the_time_of_the_link() {
+        let mut pool = LegacyPool::new(100_000);
+        pool.note([100_000, 40_000].map(|time_ms| Payment::new(time_ms, &[], &[]).unwrap()).iter());
+        assert!(!pool.has_ended, "the rest of the backlog is not waited for");
+    }
 }

@@ -139,3 +139,18 @@ fn a_node_that_a_ferry_feeds_stays_ready_meanwhile() {
     }
     assert!(network.holds(BOB, &accepted[0]) && !network.denies_any(BOB, &accepted));
 }
+
+/// A known issue: `journal/bug-T34-ferry-unsettles-sound-peers.md`. Many of the stamps are from before Bob's start.
+#[test]
+#[should_panic(expected = "he is not ready after")]
+fn so_does_one_that_began_empty_and_is_ferried_late_stamps() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE, 3], &[]], |_, _| {});
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    assert!(network.status(BOB).caught_up);
+    for halves in 0..60 {
+        network.load_with(&[3], 1000, milliseconds(500), |it| {
+            it.stamped(it.now_ms() - random.random_range(0..=100_000), &[])
+        });
+        assert!(network.status(BOB).caught_up, "he is not ready after {halves} halves of a second");
+    }
+}
