@@ -8,3 +8,15 @@
 - **Fix:** With `--outbound 0` nobody is visited. No more was tried: to disbelieve a visited peer could deny what only an honest one holds. A ban ends the visits.
 - **Test:** `a_node_that_is_to_make_no_outbound_link_visits_nobody`. `a_pause_during_a_visit_is_soon_over` is expected to fail.
 - **Cost:** A node that is restarted with `--outbound 0` keeps its unproven stamps until the debtor dials it, or they expire.
+
+## A visit was mistaken for the link in a slot
+
+- **State:** fixed for visits. A pin's link is mistaken in the same way, which is open.
+- **How it showed:** In stories, where the visited address leads to several listeners and the dialer dials it during the visit.
+  When all links fell silent, a subtraction in `Dialer::tick` overflowed, which is a panic where overflow is checked.
+  When a lost peer came back, the visit was closed instead of the stand-in, so a node with one slot kept two links.
+- **Cause:** `cut_off`, `welcomed` and `rotate` find a slot's link by its address, and did not leave visits out.
+- **Fix:** All three ask `Link::is_auxiliary`.
+- **Test:** `a_silent_visit_is_not_counted_as_the_link_in_a_slot_at_the_same_address` and `a_visit_does_not_make_way_instead_of_a_stand_in_at_the_same_address`. None shows the case in `rotate`.
+  `a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address` is expected to fail.
+- **Cost:** None.

@@ -51,6 +51,21 @@ fn a_pinned_peer_takes_no_slot_and_is_dialled_until_it_is_unpinned() {
 }
 
 #[test]
+#[should_panic(expected = "the pin has made way")]
+fn a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address() {
+    let mut network = Network::new(&[&[], &[], &[BOB], &[]], |_, config| config.outbound = 1);
+    decree(&mut network, CAROL, pin([PeerAddress { address: address_of(ALICE), key: None }]));
+    network.balance(ALICE, &[3]);
+    network.introduce(CAROL, ALICE);
+    network.cut_off([BOB]);
+    network.run_for(seconds(12));
+    assert_eq!(network.peers(CAROL, is_outbound), [ALICE, 3].into());
+    network.heal();
+    network.run_for(seconds(12));
+    assert_eq!(network.peers(CAROL, is_outbound), [ALICE, BOB].into(), "the pin has made way");
+}
+
+#[test]
 fn a_pin_that_is_taken_back_during_its_dial_gives_no_link() {
     let mut network = Network::new(&[&[], &[]], |_, _| {});
     network.tell(ALICE, Input::Policy(Box::new(pin([with_key(BOB)]))));
