@@ -11,12 +11,12 @@
 
 ## A visit was mistaken for the link in a slot
 
-- **State:** fixed for visits. A pin's link is mistaken in the same way, which is open.
+- **State:** fixed, also for a pin's link, which was mistaken in the same way.
 - **How it showed:** In stories, where the visited address leads to several listeners and the dialer dials it during the visit.
   When all links fell silent, a subtraction in `Dialer::tick` overflowed, which is a panic where overflow is checked.
   When a lost peer came back, the visit was closed instead of the stand-in, so a node with one slot kept two links.
 - **Cause:** `cut_off`, `welcomed` and `rotate` find a slot's link by its address, and did not leave visits out.
 - **Fix:** All three ask `Link::is_auxiliary`.
 - **Test:** `a_silent_visit_is_not_counted_as_the_link_in_a_slot_at_the_same_address` and `a_visit_does_not_make_way_instead_of_a_stand_in_at_the_same_address`. None shows the case in `rotate`.
-  `a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address` is expected to fail.
+  `a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address` shows it for a pin.
 - **Cost:** None.

@@ -51,7 +51,6 @@ fn a_pinned_peer_takes_no_slot_and_is_dialled_until_it_is_unpinned() {
 }
 
 #[test]
-#[should_panic(expected = "the pin has made way")]
 fn a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address() {
     let mut network = Network::new(&[&[], &[], &[BOB], &[]], |_, config| config.outbound = 1);
     decree(&mut network, CAROL, pin([PeerAddress { address: address_of(ALICE), key: None }]));
