@@ -257,6 +257,24 @@ The fix is sound among honest peers. Its story only adds, and without the fix fa
 - **By reading, an honest peer can do so too**, if it answers but cannot get the transaction, while the only holder is inbound and so is not among those probed in rotation.
 - **Attackers gain little.** Outbound peers that refuse or stall for 2 s make a thin node answer all comers. The limits on work still apply, and a Split was never refused for a thin uplink. I did not measure the bytes.
 
+## Everything since 0.1.0, read again
+
+From `4d7d72a` to `f97a773`, by someone who wrote none of the code or the tests. I read every line that was removed or changed in a test, a harness, the audit, the laboratory or `.ci`,
+tests inside source files included. Of tests that are newer than 0.1.0, I read only the history of the scenarios and of `hostile_network`.
+
+No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and the successor of each is recorded above. These had no entry, or no second reader:
+
+| Change | As strict? |
+|---|---|
+| `arbitrary_messages` sends and answers the new messages | The 1,500 steps, the 100 cases and the assertions are the same. **The older messages are thinner:** most come a tenth less often, and `Backpressure` half as often. With the peers of 0.1.0 put back, both tests passed on `f97a773`, in one run |
+| The liars of `hostile_network` send and answer them too | Yes. No seed, step or assertion has changed, and no kind of message has gone. Each seed draws another run |
+| A stop in `hostile_network` ends after 4 s in a restart, where it never ended | Yes. A real stop does. No assertion has changed, and it adds restarts |
+| H30 and T34: `Source` has `is_ferried: false` in two unit tests, and the readiness tests' `gain` also calls `pulled` | Yes. The first is what every source was. The second is the half of `delivered` that the fix moved out, with the same arguments |
+| The unit tests of the clock, the requests, the pulls and the pace pass other arguments | Yes. Each outbound peer has a vote of its own, the window has its old floor, and every claim counts, as it did there |
+| The search allows `busy` if a pool is limited | Yes. Only seeds from 1,000,000 on draw that, and the earlier ones draw what they did |
+| The store's `ancestry.rs` has a second search | Yes. The first draws the same steps from the same seeds |
+| `a_wiped_node_denies_nothing…` repeats a submission while the answer is "disk is falling behind" | **Still looser than in 0.1.0**, which took the first answer. A sync that is overdue must get that answer at once, so the old form can fail on a slow disk. Any other refusal fails it, unless the node was held up for half a second |
+
 ## Correctness: stopping, clocks and links
 
 By a reviewer who wrote none of it.
@@ -280,7 +298,9 @@ By a reviewer who wrote none of it. The new tests of connections, digests, setti
 | The harness gave every answer 60 s, where 41 reproducers had 10, 15, 30 or 120 s | It was eased for most of those. Each that asks a node anything has its own limit again |
 | `ok_for_dropped_batch_member`, `relayed_true_for_what_no_peer_received` and `thin_uplink_real_tcp` could pass if a batch got no answer | It was eased, and they fail again |
 | A node has 30 s to start and a batch 20 s to be accepted, where it was 20 or 30 s for each. `thin_uplink_never_busy` connects anew for each batch. An exception ends in status 2, and not 1 | The first two are set-up, which no verdict rests on, and the connection does not cross the thin line. Status 2 fails a run too |
+| `settings_that_a_node_would_refuse_do_not_pass` has more rows | Stricter. A second reader has checked this, and the reviewer's own changes above |
 | `old_folder_has_stale_digests`, with a folder of `b743d6d` | It fails on `4d7d72a`, and passes now |
+
 ## Correctness: the store
 
 By a reviewer who wrote none of it, but for the last two rows.
@@ -324,6 +344,7 @@ These are the reviewer's own. Someone else has [checked them](#correctness-the-a
 |---|---|
 | The audit's readers and waiters take `busy` from a node that says that it is stopping, if it got SIGTERM and exits within 3 s | Such a request used to get no answer, which was never judged. [H14](bug-H14-submissions-unanswered.md) made it an answer |
 | `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The contract asks for 503, and a node that takes nothing from its peers is behind. Its 3 s to work again are unchanged: see [T11](bug-T11-slow-after-failed-reads.md) |
+
 ## Correctness: sweeps and thin lines
 
 | Change | As strict? |
@@ -331,14 +352,6 @@ These are the reviewer's own. Someone else has [checked them](#correctness-the-a
 | The log in `lab/sim/src/network/tests.rs` skips `Input::Receiving` | Yes. That input is new, and no assertion changed |
 | The stories' lines and the simulator report `Receiving`, and stories may set a `send_buffer` | Yes. The node's own driver reports it too, and the buffer is 0 unless a story sets it |
 | `MemoryPool` caches its counts | Yes. No test changed with it |
-
-## Correctness: a second look at the API's tests
-
-| Test | Change | Verdict |
-|---|---|---|
-| `strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer` | The quiet client asks before the others connect | Stricter: it is now the one that has been idle longest |
-| The cases' `Node.timeout_s`, and three that need an answer to each batch | Shorter limits, and silence no longer passes | Stricter |
-| `settings_that_a_node_would_refuse_do_not_pass` | More rows | Stricter |
 
 ## Correctness: the follow-ups in the store and the sweeps
 
@@ -349,6 +362,7 @@ By a reviewer who wrote none of it, but for the last row.
 | `faults.rs`: `ask` also demands that what could not be read is in doubt | Yes. It draws nothing, and real time only ever excuses more. But its `get` may now be the first to meet damage, so a seed can take another course |
 | The node's `OldReadsFail` spares `format`, `synced` and `roll` | Yes. A running store never reads those, and the one earlier test sets the fault after the start |
 | The siege in `glances.rs` takes the honest peer's lag | The earlier test has none, and the same limit |
+
 ## Correctness: admission
 
 By a reviewer who wrote none of it, but for the added test.
@@ -357,6 +371,7 @@ By a reviewer who wrote none of it, but for the added test.
 |---|---|
 | The throttle's tests moved to `admission/throttle/tests.rs`, and submit through `submitted()` | Yes. The times, loads and assertions are the same |
 | `more_clients_get_no_more_in` passes if the share halves in 2.5 or 2.7 s, and not in 2.8 to 3.0 | It is unchanged, and that is rounding: 900 against 700 is three open ticks against seven. The added `nor_do_they_after_alarms_of_other_lengths` sums twenty alarms, and passes at all five |
+
 ## Correctness: denials and readiness
 
 By a reviewer who wrote none of it.
@@ -370,6 +385,7 @@ By a reviewer who wrote none of it.
 | `lab/cli/tests/testnet.rs`: a jumped clock shows by `busy`, not `clock` | That line only checks that the fault took effect, and `clock` would now be a wrong answer. The promises that it judges are the same |
 | `audit/`: `not_ready` passes for a 404 of something expired at any time, and a listing or digest is asked for again for 35 s | Eased: it no longer catches a needless 503 on those reads. The old rule, never after the first `ready`, is against the contract. `healthy_nodes_under_load_do_not_flap` covers that, but not with real processes |
 | `lab/testnet`'s last listing is `partial` | It is judged for completeness all the same |
+
 ## Correctness: the audit's two relaxations
 
 By a reviewer who wrote neither.
@@ -381,7 +397,7 @@ By a reviewer who wrote neither.
 
 ## Correctness: two loosened tests made strict again
 
-These are their author's account, and await a check by someone else.
+These are their author's account. Someone else has [checked them](#correctness-the-stores-model-and-the-tests-made-strict-again).
 
 | Change | Why |
 |---|---|
@@ -416,6 +432,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | Change | Why |
 |---|---|
 | `busy` is not counted if it says that it may be a repeat, the stamp was too old when sent or when the node woke, and a fault had struck that node within 10 s | The contract demands that answer. `expiry` got it 36 times in 34,204, for what its wallets had sent to a paused or dead node, and one in 1,000 is allowed. A stamp that grows old inside the node, as in [T18](bug-T18-child-grows-old-while-it-waits.md), still counts |
+
 ## Correctness: the store's model, and the tests made strict again
 
 | Change | As strict? |
@@ -425,7 +442,8 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `audit/`: each `not_ready` needs a cause | Yes, by reading. 0.1.0 allowed none after the first ready, and the contract now demands one after a pause or a silence. It judges more requests than 0.1.0 did. The 30 s after a partition, at every node, are the promised time for a heal |
 | `strangers_and_clocks.rs`: the helper takes the error | Yes. Same inputs and assertions, and one more case |
 | `what_a_peer_had_shown_in_an_earlier_run_is_still_owed` waits 2 s | Yes, stricter. The wait cannot fail a node that is right |
-| `the_time_is_saved_even_if_no_file_can_be_made` looks at the saved time, and not at that plus the downtime | Its author's account: the same number is demanded of the same file. It had loaded with a clock at 1970, which now counts as set back |
+| `the_time_is_saved_even_if_no_file_can_be_made` looks at the saved time, and not at that plus the downtime | Yes, [by a second reader too](#correctness-the-stores-tightened-model): the same number is demanded of the same file. It had loaded with a clock at 1970, which now counts as set back |
+
 ## Correctness: tests that were changed because they failed by chance
 
 | Change | As strict? |
@@ -437,6 +455,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `what_no_peer_has_confirmed…` sends the same bytes until they are accepted | Yes. The counts are exact as before |
 | `fill` asks the status whether the pool is full | Stricter: a slow disk passed for a full pool |
 | `kill` waits for the ports, the fleet's `crash` for the locks, and `room_for_a_crowd` for its turn; reads outlast EINTR; three cases wait for their setup | Yes. No workload or assertion has changed, and an end of file still fails a read |
+
 ## Correctness: thin uplinks
 
 | Change | Verdict |
@@ -446,6 +465,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `a_listener_whose_line_turns_thin_says_busy_in_time` is now `so_does_a_listener_that_is_linked_both_ways` | The same inputs and limits, and still expected to fail |
 | The stories of slow peers in `thin_uplinks.rs` count only `busy` for the uplink | They are new, and are named for that |
 | The body of `and_it_keeps_up_with_the_traffic_of_others_meanwhile` has moved into a function | Unchanged, and run with 15 more timings |
+
 ## Correctness: what a node owes, and its strays
 
 | Change | As strict? |
@@ -459,7 +479,6 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 |---|---|
 | `growth.rs` shares a helper between two scenarios | As strict: the same scenario, sizes, seed, limit and expected message |
 | `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | Stricter. [Checked again below](#correctness-full-peers-strain-and-the-judges-clocks) |
-| The liars of `hostile_network` also send `Unfed` and `Pseudonym` | The same seeds and assertions, but the seeds now draw other runs |
 | The judge is told of the errors that `--node-clock-error` gives | It excuses only the node whose clock it is, and only what exceeds 1.5 s, so the search's runs that outlast a `ttl` are judged as before |
 
 ## Correctness: overload
@@ -479,6 +498,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `faults.rs` excuses a lost later copy only if that had gone, or a rewrite was under way | Stricter, and no race was found. A copy is judged while the draft exists, and the model looks after the fault, so it sees the draft or its result. A judgement after the fault reads the faulty file. A slow test thread can only excuse more. 100 runs of CI's seeds on a slowed disk passed |
 | It excuses the same after an outage of the earlier file | As strict as is right: that was the only copy, and it must still be there once the outage is over |
 | `the_time_is_saved_even_if_no_file_can_be_made` | As strict: `saved_ms` is what the file holds, and the same number is demanded. No clock has a part in it. That it becomes `time_ms` is shown by `the_downtime_is_added_as_far_as_the_wall_clock_bears_it_out` |
+
 ## Correctness: a second reading
 
 The overload's tests above, and the two that were restored in `7eaa693`, against `a4ae6b4`. By reading alone, by someone who wrote none of them.
@@ -493,6 +513,7 @@ The overload's tests above, and the two that were restored in `7eaa693`, against
 | `a_full_uplink_is_a_vote_…` | No. Its last assertion has gained a condition, but the case that it gave up is now held to the opposite, which is H4's rule |
 | `a_disk_in_trouble_means_busy_until_it_recovers` | Hardly. A repeat that is refused at once, or waits for the hung sync, fails it, and the trouble is shown to have lasted. Only a stall of half a second that ends by itself passes |
 | `a_wiped_node_denies_nothing_until_it_has_caught_up` | Not the one that it is there for: `clock`, or a `busy` for not having caught up, fails it at once. **It is looser in one way:** "disk is falling behind" is excused however soon it comes, for up to 60 s, and those words are also in the refusal of a full pool. The test above excuses neither |
+
 ## Correctness: full peers, strain and the judge's clocks
 
 All by reading.
@@ -502,7 +523,7 @@ All by reading.
 | `a_strain_that_never_ends_is_yielded_to_…` demands 20 s in place of 60 | As strict. It is still an equality over the same five minutes, so it fails if the wait is longer, shorter or begins again. The limit that it pins is tighter |
 | `checker/clocks.rs` | As strict while no clock is set over 1.5 s wrong: the three rules are then the old expressions. Beyond that it is looser, as it must be, and only for that node. With jumping clocks it is looser than it need be: a node's worst error so far excuses it for the rest of the run, also for `clock` answers and after a restart |
 | H26's fix adds two wire vectors, and a field to a unit test's `Signs` | As strict |
-| The liars of `hostile_network` also send `Sources`, and the peers of `arbitrary_messages` that, `Unfed` and `Pseudonym` | The same seeds, steps and assertions, but the seeds now draw other runs. Checked only by its author |
+| The liars of `hostile_network` also send `Sources`, and the peers of `arbitrary_messages` that, `Unfed` and `Pseudonym` | The same seeds, steps and assertions, but the seeds now draw other runs. [Checked by somebody else](#everything-since-010-read-again) |
 
 ## With the fixes for the rest of N16 and N17
 
@@ -515,6 +536,7 @@ A third person has checked that against the diff, and it is as strict: 45 s of l
 | `chains::or_from_one_that_keeps_nothing_that_has_expired` is no longer expected to fail, and its peer lacks feature 4 | It stands for a peer of 0.1.0, which lacks that. The load, the clock and the limit are the same |
 | `links::also_if_that_is_all_the_links_that_they_may_have` is no longer expected to fail | Nothing else has changed |
 | `chains::a_clock_that_is_behind_does_not_hold_up_a_heal` shares its body with a new test | The same load, errors and limit |
+
 ## Correctness: the ferry
 
 Checked by somebody else: with feature 32 switched back on, all of these stories pass but `one_of_several_peers_that_stays_and_delivers_nothing_is_waited_for_only_for_a_while`.
@@ -528,6 +550,7 @@ A full node now carries payments between its peers, so a story in which one lies
 | `turned_away.rs`, most of `bypass.rs`, `nor_does_it_end_what_is_owed`, `nor_is_it_denied_by_a_node_that_was_shown_it_while_full`, and the two stories of a full source in `hearsay.rs` run without feature 32 | They run just as they did. They were found by making every Ferried message fail its story. The random stops of `rolling_stops.rs` met one too, and keep the ferry |
 | In the case `full_disk_forgets_at_a_restart`, the other peer starts only once the holder has died | It needs a whole peer that lacks the payment, and still checks that it has one. It still fails if `debts.txt` is removed before the restart |
 | Both fuzzers send and answer the ferry's messages | The same steps and assertions, but the seeds now draw other runs |
+
 ## Correctness: a parent that comes too late
 
 | Change | Why, and whether it is as strict |
@@ -558,6 +581,7 @@ The only older test that uses it was expected to fail.
 |---|---|
 | The stories' `denies_any` overlooked unproven stamps | **Looser.** That is right for a 404, but a digest denies too, so every story that used it had stopped guarding those. It is as it was before. Only `unproven.rs` and the test below go by 404s alone, with `run_without_404` |
 | `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment` is no longer expected to fail | The same story, but it passes only for 404s, and now says so. The digest is still wrong there, which `nor_is_a_pool_without_it_passed_off_as_whole` shows for a like case |
+
 ## With the fixes for T21 and N30
 
 | Change | Why it is as strict |
