@@ -588,3 +588,11 @@ The only older test that uses it was expected to fail.
 |---|---|
 | `the_operators_cap_holds_however_many_peers_catch_up` is no longer expected to fail | Checked by somebody else. Its first size has the same 96 peers, load, 8 s and 20 s, and limit of 105%. It adds a size, and demands that transactions arrive and no link closes |
 | `the_operators_cap_holds_though_strangers_probe_without_a_pause` shares its probes with a new test | The same peers, probes, time and limit, and the same 366 kB/s. Checked by a second reader against the diff, and as strict: the same probe from 8 peers, 1,000 times at 10 ms, and the same assertion |
+
+## With the fixes for what was left of N22 and N32
+
+| Change | Why it is as strict |
+|---|---|
+| `nor_should_others_wait_for_so_many` is now `others_do_not_wait_for_so_many_…`, and no longer expected to fail | The same store and assertion, and then more |
+| `a_stall_does_not_pass_for_the_end_of_the_legacy_pool` and `nor_does_a_payment_that_was_dated_ahead_…` are no longer expected to fail | They looked at a flag that is gone, and that no rule could get right on a first link. Now they demand that a link outlasts a backlog of ten minutes, with stalls of 49 s or many such payments |
+| Two of the bridge's tests that edit a status also demand that an edit took effect | Nothing else has changed in them |

@@ -23,6 +23,7 @@ use tracing::{info, warn};
 use crate::envelope::{STEP_MS, lasts};
 use crate::epoch::{Epoch, Reading};
 use crate::index::Index;
+use crate::legacy_pool::{LegacyPool, Patience};
 use crate::{Payment, PaymentId, envelope, legacy};
 
 /// The rest after a round that left no backlog. It is also what a crossing adds to delivery, at the most.
@@ -42,19 +43,18 @@ const BATCH_BYTES_MIN: usize = 15_000;
 const BATCH_GROWTH_MAX: f64 = 4.0;
 /// A node that has caught up and is still partial after this is not about to be mended by its peers.
 const MENDING_TIME: Duration = Duration::from_secs(15);
-/// A legacy node that has sent nothing for so long has sent its whole pool.
-const LEGACY_SILENCE: Duration = Duration::from_secs(5);
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
+    let mut patience = Patience::default();
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address).await;
+        let Err(error) = connect_and_carry(&node, legacy_address, &mut patience).await;
         warn!("starting over: {error:#}");
         sleep(RETRY_INTERVAL).await;
     }
 }
 
-async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infallible> {
+async fn connect_and_carry(node: &Client, legacy_address: &str, patience: &mut Patience) -> Result<Infallible> {
     let status = status_of(node).await?;
     let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
@@ -71,7 +71,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
         lifetime,
         legacy,
         inbox,
-        legacy_pool: LegacyPool::new(status.time_ms),
+        legacy_pool: LegacyPool::new(Instant::now(), status.time_ms, *patience),
         waiting: VecDeque::new(),
         batch_bytes: BATCH_BYTES_MIN,
         epoch: Epoch::default(),
@@ -83,7 +83,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
     };
     tokio::select! {
         end = read => end,
-        end = bridge.carry() => end,
+        end = bridge.carry(patience) => end,
     }
 }
 
@@ -130,31 +130,6 @@ impl Status {
     }
 }
 
-/// Whether the legacy node has sent all that it held when it was dialled. Its protocol marks no end.
-struct LegacyPool {
-    /// By the Tidewire node's clock.
-    dialled_ms: u64,
-    dialled_at: Instant,
-    heard_at: Instant,
-    has_ended: bool,
-}
-
-impl LegacyPool {
-    fn new(now_ms: u64) -> Self {
-        Self { dialled_ms: now_ms, dialled_at: Instant::now(), heard_at: Instant::now(), has_ended: false }
-    }
-
-    /// Notes what has come since the last round. A payment that is dated far ahead may have come at any time.
-    fn note<'a>(&mut self, payments: impl Iterator<Item = &'a Payment>) {
-        let latest_ms = self.dialled_ms + self.dialled_at.elapsed().as_millis() as u64 + STEP_MS;
-        for payment in payments {
-            self.heard_at = Instant::now();
-            self.has_ended |= (self.dialled_ms..=latest_ms).contains(&payment.time_ms());
-        }
-        self.has_ended |= self.heard_at.elapsed() > LEGACY_SILENCE;
-    }
-}
-
 async fn status_of(node: &Client) -> Result<Status> {
     let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
     Status::deserialize(status).context("the node's status is malformed")
@@ -189,7 +164,7 @@ struct Bridge<'a> {
 }
 
 impl Bridge<'_> {
-    async fn carry(mut self) -> Result<Infallible> {
+    async fn carry(mut self, patience: &mut Patience) -> Result<Infallible> {
         loop {
             self.take_from_legacy();
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
@@ -204,8 +179,12 @@ impl Bridge<'_> {
             let is_final = self.carry_to_tidewire(now_ms).await?;
             if !(is_final && has_backlog) {
                 // A backlog comes first, or on a disk that is often damaged the bridge would never get to its end.
-                let can_go_on = status.damage_found == self.damage_found || is_final && !self.legacy_pool.has_ended;
-                ensure!(can_go_on, "the node may have lost payments to damage");
+                if status.damage_found != self.damage_found
+                    && let Some(next) = self.legacy_pool.give_up(Instant::now(), !is_final, self.lifetime.ttl_ms)
+                {
+                    *patience = next;
+                    bail!("the node may have lost payments to damage");
+                }
                 sleep(if is_final { ROUND_INTERVAL } else { RETRY_INTERVAL }).await;
             }
         }
@@ -215,7 +194,7 @@ impl Bridge<'_> {
         let count = self.waiting.len();
         if count < BATCH_LENGTH_MAX {
             self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(BATCH_LENGTH_MAX - count));
-            self.legacy_pool.note(self.waiting.range(count..));
+            self.legacy_pool.note(Instant::now(), self.waiting.range(count..));
         }
     }
 
@@ -392,25 +371,5 @@ mod tests {
             let times: Vec<_> = sizes.take(6).map(time).collect();
             assert!(times.iter().all(|&time| time < UPLOAD_TIME_MAX / 3) && times[5] > BATCH_TIME / 2, "{times:?}");
         }
-    }
-
-    /// A known issue: `journal/bug-N32-bridge-and-recurring-damage.md`.
-    #[test]
-    #[should_panic(expected = "the rest of the backlog is not waited for")]
-    fn a_stall_does_not_pass_for_the_end_of_the_legacy_pool() {
-        let (mut pool, old) = (LegacyPool::new(100_000), Payment::new(40_000, &[], &[]).unwrap());
-        pool.heard_at -= Duration::from_secs(6);
-        pool.note([].iter());
-        pool.note([old].iter());
-        assert!(!pool.has_ended, "the rest of the backlog is not waited for");
-    }
-
-    /// The same issue.
-    #[test]
-    #[should_panic(expected = "the rest of the backlog is not waited for")]
-    fn nor_does_a_payment_that_was_dated_ahead_to_the_time_of_the_link() {
-        let mut pool = LegacyPool::new(100_000);
-        pool.note([100_000, 40_000].map(|time_ms| Payment::new(time_ms, &[], &[]).unwrap()).iter());
-        assert!(!pool.has_ended, "the rest of the backlog is not waited for");
     }
 }

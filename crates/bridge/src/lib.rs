@@ -16,6 +16,7 @@ mod envelope;
 mod epoch;
 mod index;
 pub mod legacy;
+mod legacy_pool;
 mod payment;
 pub mod stand_in;
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewire_bridge::{Payment, legacy, stand_in};
@@ -75,10 +75,14 @@ impl<T: Fn(&str, usize) -> bool + Send + Sync + 'static> Refuses for T {}
 struct Proxy {
     node: Mutex<SocketAddr>,
     refuses: Box<dyn Refuses>,
+    /// Whether a refusal passes for the node's own.
+    says_busy: AtomicBool,
     /// How often the bridge has asked for the node's status, as it does in each round.
     rounds: AtomicU64,
     /// What it makes of the node's status in each round. The length must stay the same.
     edit_status: Mutex<fn(String, u64) -> String>,
+    /// How many of those it has changed.
+    edits: AtomicU64,
 }
 
 impl Proxy {
@@ -94,7 +98,9 @@ impl Proxy {
         let is_status = head.starts_with("GET /v1/status");
         let round = self.rounds.fetch_add(is_status.into(), SeqCst);
         if (self.refuses)(head.lines().next()?, body.len()) {
-            return bridge.write_all(b"HTTP/1.1 503 Refused\r\nconnection: close\r\n\r\n").await.ok();
+            let busy = if self.says_busy.load(SeqCst) { r#"{"code":"busy","detail":""}"# } else { "" };
+            let answer = format!("HTTP/1.1 503 Refused\r\nconnection: close\r\n\r\n{busy}");
+            return bridge.write_all(answer.as_bytes()).await.ok();
         }
         let address = *self.node.lock();
         let (mut node, head) =
@@ -103,7 +109,9 @@ impl Proxy {
         if is_status {
             let (mut status, edit) = (String::new(), *self.edit_status.lock());
             node.read_to_string(&mut status).await.ok()?;
-            return bridge.write_all(edit(status, round).as_bytes()).await.ok();
+            let edited = edit(status.clone(), round);
+            self.edits.fetch_add((edited != status).into(), SeqCst);
+            return bridge.write_all(edited.as_bytes()).await.ok();
         }
         tokio::io::copy(&mut node, &mut bridge).await.ok().map(drop)
     }
@@ -128,7 +136,9 @@ impl Crossing {
         let proxy = Arc::new(Proxy {
             node: node.api_address().into(),
             refuses: Box::new(refuses),
+            says_busy: false.into(),
             rounds: 0.into(),
+            edits: 0.into(),
             edit_status: Mutex::new(|status, _| status),
         });
         let crossing = Self { proxy: proxy.clone(), legacy: legacy.clone() };
@@ -149,6 +159,11 @@ impl Crossing {
     async fn let_it_work(&self) {
         let enough = self.proxy.rounds.load(SeqCst) + 4;
         until("the bridge has gone round", async || (self.proxy.rounds.load(SeqCst) >= enough).then_some(())).await;
+    }
+
+    /// An edit replaces text, which it would not find if the node spelt its status otherwise.
+    async fn assert_status_is_edited(&self) {
+        until("an edit has changed a status", async || (self.proxy.edits.load(SeqCst) > 0).then_some(())).await;
     }
 
     /// The transaction that carries a payment, once the node has one.
@@ -303,34 +318,47 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
 
 #[tokio::test]
 async fn a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again() {
+    carry_through_recurring_damage(|_, _| false).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_node_is_often_busy_too() {
+    let batches = AtomicU64::new(0);
+    let every_other = move |request: &str, _| request.contains("/v1/batches") && batches.fetch_add(1, SeqCst) % 2 == 1;
+    carry_through_recurring_damage(every_other).await;
+}
+
+async fn carry_through_recurring_damage(is_busy: impl Refuses) {
     let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
     let backlog: Vec<_> = (0..30).map(|serial| Payment::new(now_ms() - 60_000, &[], &[serial]).unwrap()).collect();
     tokio::spawn(trickle(listener, backlog.clone()));
-    let crossing = Crossing::start_between(&node, |_, _| false, legacy).await;
+    let crossing = Crossing::start_between(&node, is_busy, legacy).await;
+    crossing.proxy.says_busy.store(true, SeqCst);
     *crossing.proxy.edit_status.lock() =
         |status, round| status.replace(r#""damage_found":0"#, &format!(r#""damage_found":{}"#, round % 10));
     crossing.carrier_of(backlog.last().unwrap()).await;
+    crossing.assert_status_is_edited().await;
 }
 
 #[tokio::test]
 async fn a_parent_that_is_lost_for_good_holds_up_neither_strangers_nor_its_descendants() {
-    carry_past_a_lost_parent(None, |status, _| status).await;
+    carry_past_a_lost_parent(None, None).await;
 }
 
 /// As when another file cannot be read.
 #[tokio::test]
 async fn nor_does_it_for_long_if_the_node_stays_partial() {
-    carry_past_a_lost_parent(None, |status, _| status.replace(r#""partial":false"#, r#""partial": true"#)).await;
+    carry_past_a_lost_parent(None, Some(|status, _| status.replace(r#""partial":false"#, r#""partial": true"#))).await;
 }
 
 #[tokio::test]
 async fn nor_does_it_keep_them_from_a_peer() {
     let folder = tempfile::tempdir().unwrap();
-    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap()), |status, _| status).await;
+    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap()), None).await;
 }
 
 /// The envelopes are not those that the bridge makes, as if it had been late. So the lost one never comes back.
-async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: fn(String, u64) -> String) {
+async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: Option<fn(String, u64) -> String>) {
     let parent = payment(b"parent");
     let child = Payment::new(parent.time_ms(), &[parent.id()], b"child").unwrap();
     let lost = Transaction::new(parent.time_ms() - 1, &[], parent.bytes()).unwrap();
@@ -344,7 +372,10 @@ async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: fn(String, u
 
     let (stranger, grandchild) = (payment(b"stranger"), Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap());
     let crossing = Crossing::start(&node, |_, _| false, &[parent, child, stranger.clone(), grandchild.clone()]).await;
-    *crossing.proxy.edit_status.lock() = edit_status;
+    *crossing.proxy.edit_status.lock() = edit_status.unwrap_or(|status, _| status);
     reaches_a_ledger(peer.unwrap_or(&node), &stranger).await;
     reaches_a_ledger(peer.unwrap_or(&node), &grandchild).await;
+    if edit_status.is_some() {
+        crossing.assert_status_is_edited().await;
+    }
 }
