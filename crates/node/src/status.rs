@@ -57,7 +57,7 @@ pub struct Report {
     pub recent: Recent,
     /// About how many transactions it lacks. Null until it has compared with a peer.
     pub backlog: Option<u64>,
-    /// Whether it lacks no more than what is in flight.
+    /// Whether it has caught up as far as `/readyz` goes. It may still be `partial`.
     pub caught_up: bool,
     /// Whether it may lack something, and so refuses a digest or a listing of the whole pool.
     #[serde(default)]
