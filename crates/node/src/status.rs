@@ -66,7 +66,7 @@ pub struct Report {
     pub catch_up: Option<CatchUp>,
     /// How many transactions are on their way to it.
     pub downloads: usize,
-    /// How many of its own clients' transactions no peer is known to hold yet.
+    /// How many of the transactions that it has accepted since it started no peer is known to hold yet.
     #[serde(default)]
     pub unbroadcast: usize,
     /// The memory of those that wait for a parent.

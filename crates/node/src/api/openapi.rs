@@ -66,9 +66,10 @@ pub(super) fn routes() -> Router<Arc<Api>> {
             describe_problems(operation);
         }
     }
-    let routes = routes.route_layer(from_fn_with_state(Parameters::of(&document), refuse_unknown));
-    let document = Bytes::from(to_json(&document));
-    routes.route("/openapi.json", get(async || respond(JSON, document)))
+    let (parameters, document) = (Parameters::of(&document), Bytes::from(to_json(&document)));
+    routes
+        .route("/openapi.json", get(async || respond(JSON, document)))
+        .route_layer(from_fn_with_state(parameters, refuse_unknown))
 }
 
 /// Whether a token is needed is up to the node's operator, which the empty requirement says.

@@ -59,7 +59,8 @@ pub(super) struct Parameters(HashMap<(Method, String), Vec<String>>);
 
 impl Parameters {
     pub fn of(document: &OpenApi) -> Arc<Self> {
-        let mut names = HashMap::new();
+        // The description does not list itself.
+        let mut names = HashMap::from([Method::GET, Method::HEAD].map(|it| ((it, "/openapi.json".into()), Vec::new())));
         for (path, item) in &document.paths.paths {
             let operations = [
                 (Method::GET, &item.get),

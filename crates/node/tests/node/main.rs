@@ -256,6 +256,7 @@ fn malformed_requests_are_told_what_is_wrong() {
         ("GET", "/v1/admissions/page?wait=1h", 400, "at most 5m"),
         ("GET", "/v1/digest?from=1", 400, "from_ms, to_ms"),
         ("GET", "/v1/status?verbose", 400, "takes none"),
+        ("GET", "/openapi.json?format=yaml", 400, "takes none"),
         ("POST", "/v1/batches?until=settled", 400, "`relayed`"),
         ("GET", "/v1/batches", 405, "GET"),
         ("GET", "/v2", 404, "/v2"),
