@@ -7,6 +7,6 @@
   The catch-up stopped there, all that was later became orphans, and the node went on at the pace of its clock until it happened to get across.
   It also took the seconds before for news, whose orphans make way for a catch-up, and so fetched them again and again.
 - **Fix.** While a node may have a backlog, it compares those slices by counts, and pulls them, with a peer whose clock is 3 s or more ahead of its own. Nothing that it pulls from that peer then counts as news.
-- **Test.** `chains::a_clock_that_is_behind_does_not_hold_up_a_heal`. The last of those heals now takes 15 s, as with a right clock.
+- **Test.** `chains::a_clock_that_is_behind_does_not_hold_up_a_heal`, and the story after it. The last of those heals now takes 15 s, as with a right clock.
 - **Cost.** A listener does not pass on by the flood what it pulls so, and its own peers have to pull that. A peer that lies about the time can be asked, within its window, for what the flood is bringing too.
 - **Attacked:** It held with a clock that was 2.9 s, 30 s and 110 s behind, and 30 s ahead. It did not if the stamps were ahead of the peers' clocks too: [N25](bug-N25-stamps-ahead-hold-up-a-heal.md).

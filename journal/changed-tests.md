@@ -260,7 +260,7 @@ The fix is sound among honest peers. Its story only adds, and without the fix fa
 ## Everything since 0.1.0, read again
 
 From `4d7d72a` to `f97a773`, by someone who wrote none of the code or the tests. I read every line that was removed or changed in a test, a harness, the audit, the laboratory or `.ci`,
-tests inside source files included. Of tests that are newer than 0.1.0, I read only the history of the scenarios and of `hostile_network`.
+tests inside source files included. Of tests that are newer than 0.1.0, I read the history of the scenarios and of `hostile_network`, and each commit's changes to an assertion, a constant or a time in `tests` and `audit/cases`.
 
 No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and the successor of each is recorded above. These had no entry, or no second reader:
 
@@ -273,6 +273,9 @@ No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and th
 | The unit tests of the clock, the requests, the pulls and the pace pass other arguments | Yes. Each outbound peer has a vote of its own, the window has its old floor, and every claim counts, as it did there |
 | The search allows `busy` if a pool is limited | Yes. Only seeds from 1,000,000 on draw that, and the earlier ones draw what they did |
 | The store's `ancestry.rs` has a second search | Yes. The first draws the same steps from the same seeds |
+| `f1fa42b`: `a_clock_that_is_behind_does_not_hold_up_a_heal` has 500 payments of 4 kB a second, where it had 3,000 of 400 B, and 18 s, where it had 15 | **No.** It gained a case, and lost the one that first showed [N18](bug-N18-slow-clock-holds-up-a-heal.md). That is back, unchanged, as `nor_a_heal_of_many_small_payments`, and passed at the first try |
+| `aaaa688`: `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat` has become a test of the node, as the rule moved to the driver | **Narrower:** it tries only a clock that is behind, where the story also tried one that is ahead. One line of the driver serves both |
+| `96eb5ef`: `nor_if_it_has_been_linked_for_long` has other times and stamps | Yes. It was an expected failure, and expects the same message |
 | `a_wiped_node_denies_nothing…` repeats a submission while the answer is "disk is falling behind" | **Still looser than in 0.1.0**, which took the first answer. A sync that is overdue must get that answer at once, so the old form can fail on a slow disk. Any other refusal fails it, unless the node was held up for half a second |
 
 ## Correctness: stopping, clocks and links
