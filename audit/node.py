@@ -23,9 +23,9 @@ processes = []
 _numbers = itertools.count()
 
 
-def launch(*arguments, environment=ENVIRONMENT, **options):
+def launch(*arguments, environment=ENVIRONMENT, program=None, **options):
     """Starts the command. Whatever still runs at the end of the trial is killed."""
-    process = subprocess.Popen([Trial.binary, *map(str, arguments)], env=environment, **options)
+    process = subprocess.Popen([program or Trial.binary, *map(str, arguments)], env=environment, **options)
     processes.append(process)
     return process
 
@@ -53,6 +53,7 @@ class Node:
             file.truncate(48)
             self.dials = mmap.mmap(file.fileno(), 48)
         self.doubts = []  # (when asked, when answered, what) for each `not_ready` from a run that had been ready.
+        self.program = Trial.binary
         self.afflict()
 
     def __repr__(self):
@@ -66,7 +67,8 @@ class Node:
         shim["AUDIT_STALLS"] = str(self.folder.with_suffix(".stalls"))
         arguments = ["node", "--data-dir", self.folder, "--api", self.api, *self.flags]
         with open(self.folder.with_suffix(".log"), "a") as errors:
-            self.process = launch(*arguments, environment=ENVIRONMENT | shim, stdin=subprocess.DEVNULL, stderr=errors)
+            pipes = {"stdin": subprocess.DEVNULL, "stderr": errors}
+            self.process = launch(*arguments, environment=ENVIRONMENT | shim, program=self.program, **pipes)
         until(lambda: self.process.poll() is not None or self.status_of("/healthz") == 200, 20)
         assert self.process.poll() is None, f"{self} did not start: {self.said()}"
         log("started", self.number)

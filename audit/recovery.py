@@ -8,10 +8,11 @@ import random
 from history import DELIVERY_S, HEAL_S
 from network import Network
 from node import command, parse_lines
-from record import check, now, sleep, spawn, together, until
+from record import check, log, now, sleep, spawn, together, until
 from transactions import id_of, make, stamp
 
 HOUR_S = 3600
+RECOVERY_S = 3
 
 
 def wiped():
@@ -123,14 +124,13 @@ def disks():
     sleep(DELIVERY_S + 2)
     together(*[(network.restart, node, "SIGTERM") for node in (a, b)])  # Which seals their segments.
     together(*[(network.restart, node, "SIGTERM") for node in (c, d)])
-    fail_reads(network, a, old, 5)
-    with network.fault("partition", b):
-        network.wires.cut_off([b])
-        sleep(4)
-        failing = spawn(fail_reads, network, b, old, 3)
-        sleep(0.5)
-        network.wires.cut_off([])
-        failing.join()
+    seconds = fail_reads(network, a, old, 5)
+    check("a node that can read again gives a digest in 3 s", seconds <= RECOVERY_S, seconds)
+    # The contract has a node catch up after a cut, and sets no time for that. T11 made every such return slow.
+    times = [fail_reads_at_a_heal(network, b, old) for _ in range(3)]
+    check("one that was also cut off always does in 10 s", max(times) <= DELIVERY_S, times)
+    check("and nothing keeps it from doing so in 3 s", min(times) <= RECOVERY_S, times)
+    log("summary", "digests after " + ", ".join(f"{it:.1f}" for it in [seconds, *times]) + " s")
     for node in a, b:
         network.restart(node, "power")
 
@@ -190,7 +190,20 @@ def holds(node, ids):
     return status == 200 and {line["id"] for line in parse_lines(lines.splitlines())}.issuperset(ids)
 
 
+def fail_reads_at_a_heal(network, node, old):
+    def heal():
+        sleep(0.5)
+        network.wires.cut_off([])
+
+    with network.fault("partition", node):
+        network.wires.cut_off([node])
+        sleep(4)
+        spawn(heal)
+        return fail_reads(network, node, old, 3)
+
+
 def fail_reads(network, node, old, seconds):
+    """Gives how long it then takes the node to give a digest."""
     history, path = network.history, f"/v1/digest?to_ms={max(map(stamp, old)) + 1}"
     whole = network.nodes[-1].json(path)
     with network.fault("failing reads", node):
@@ -208,9 +221,23 @@ def fail_reads(network, node, old, seconds):
         node.afflict()
         node.unreadable_until = now() + 3
     check("the reads really failed", refusals > 0, node)
-    sleep(3)
-    answers = node.json(path)["count"], node.submit(history.send(make()))["code"], holds(node, old)
-    check("a node works once it can read again", answers[0] >= whole["count"] and answers[1:] == ("accepted", True), answers)
+    mended_at = now()
+    working = spawn(expect_work, network, node, old)
+    while True:
+        waited_s, answer = now() - mended_at, node.json(path)
+        refusals = ["not_ready"] + ["busy"] * (waited_s < RECOVERY_S)
+        is_true = answer.get("code") in refusals or answer.get("count", 0) >= whole["count"]
+        check("a node that can read again gives no wrong answer", is_true, (node, answer))
+        if "count" in answer or waited_s > DELIVERY_S:
+            working.join()
+            return waited_s
+        sleep(0.02)
+
+
+def expect_work(network, node, old):
+    sleep(RECOVERY_S)
+    answers = node.submit(network.history.send(make()))["code"], holds(node, old)
+    check("a node works once it can read again", answers == ("accepted", True), answers)
 
 
 def clocks():

@@ -599,3 +599,14 @@ The only older test that uses it was expected to fail.
 | `nor_should_others_wait_for_so_many` is now `others_do_not_wait_for_so_many_…`, and no longer expected to fail | The same store and assertion, and then more |
 | `a_stall_does_not_pass_for_the_end_of_the_legacy_pool` and `nor_does_a_payment_that_was_dated_ahead_…` are no longer expected to fail | They looked at a flag that is gone, and that no rule could get right on a first link. Now they demand that a link outlasts a backlog of ten minutes, with stalls of 49 s or many such payments |
 | Two of the bridge's tests that edit a status also demand that an edit took effect | Nothing else has changed in them |
+
+## The audit's `disks`, at a heal
+
+The trial asked for a digest 3 s after reads had recovered, and died of a `KeyError` if it was refused. That happened now and then, always at the node that had also just been cut off.
+No promise was broken. The contract makes that node catch up, demands `not_ready` until it has, and sets no time. It takes 1.9 to 3.7 s, where failing reads alone take 0.7 to 1.9 s.
+
+| Change | How strict it is |
+|---|---|
+| After failing reads alone, the digest must come in 3 s. After either outage, the node must accept, and list what it held, at 3 s | As before |
+| The digest is asked for every 20 ms from the recovery on. It must be whole or refused, and `busy` only in the first 3 s | Stricter: nothing was asked during those 3 s |
+| The outage at a heal comes three times. Each digest must come in 10 s, and one of them in 3 s | **Looser for a single slow return.** A cause that slows every return, as [T11](bug-T11-slow-after-failed-reads.md) did to 3.7 s, still fails it. T11's stories keep their limits |
