@@ -201,8 +201,9 @@ async fn pay_on(legacy: &str, payments: &[Payment]) {
 }
 
 /// A legacy node behind a thin line. It sends its pool from the beginning on each link.
-async fn trickle(listener: TcpListener, pool: Vec<Payment>) {
+async fn trickle(listener: TcpListener, pool: Vec<Payment>, on_link: impl Fn()) {
     while let Ok((stream, _)) = listener.accept().await {
+        on_link();
         let Ok((mut reader, mut writer)) = legacy::link(stream) else { continue };
         let send = async {
             for payment in pool.chunks(1) {
@@ -318,20 +319,22 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
 
 #[tokio::test]
 async fn a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again() {
-    carry_through_recurring_damage(|_, _| false).await;
+    carry_through_recurring_damage(0).await;
 }
 
 #[tokio::test]
 async fn so_it_does_if_the_node_is_often_busy_too() {
-    let batches = AtomicU64::new(0);
-    let every_other = move |request: &str, _| request.contains("/v1/batches") && batches.fetch_add(1, SeqCst) % 2 == 1;
-    carry_through_recurring_damage(every_other).await;
+    carry_through_recurring_damage(2).await;
 }
 
-async fn carry_through_recurring_damage(is_busy: impl Refuses) {
+/// The node is `busy` for so many batches after each start of the bridge.
+async fn carry_through_recurring_damage(busy_for: u64) {
+    let batches = Arc::new(AtomicU64::new(0));
+    let counter = batches.clone();
+    let is_busy = move |request: &str, _| request.contains("/v1/batches") && counter.fetch_add(1, SeqCst) < busy_for;
     let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
     let backlog: Vec<_> = (0..30).map(|serial| Payment::new(now_ms() - 60_000, &[], &[serial]).unwrap()).collect();
-    tokio::spawn(trickle(listener, backlog.clone()));
+    tokio::spawn(trickle(listener, backlog.clone(), move || batches.store(0, SeqCst)));
     let crossing = Crossing::start_between(&node, is_busy, legacy).await;
     crossing.proxy.says_busy.store(true, SeqCst);
     *crossing.proxy.edit_status.lock() =
