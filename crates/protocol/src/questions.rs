@@ -4,7 +4,7 @@
 //! question that waits, and not the answer, which could then be overtaken by a later word about the node's doubt.
 //!
 //! None waits for long enough to end a peer's lease. If that does not slow them enough, only the first query of each split is
-//! answered, so every peer still gets on.
+//! answered, so every peer still gets on. Only one that does not wait for its answers, or is deep in debt, is refused outright.
 //!
 //! Anyone can use up the room. So each peer has a share of its own, within which it is answered at once and in full.
 
@@ -24,6 +24,8 @@ const OWN_SHARES: f64 = 0.5;
 /// For how long a peer can save its share, which is longer than a sweep pauses, and for how long it can owe it.
 const SAVED_MAX: Duration = Duration::from_secs(8);
 const OWED_MAX: Duration = Duration::from_secs(30);
+/// A peer that owes its share of so long is deep in debt. Its last answer can still be charged in full.
+const DEEP_DEBT: Duration = Duration::from_secs(15);
 
 pub(crate) enum Question {
     Probe(Probe),
@@ -59,6 +61,12 @@ impl Questions {
     /// Whether only the first query of a peer's split is to be answered.
     pub fn cuts_short(&self, context: &mut Context, link: LinkId) -> bool {
         context.is_overdrawn() && !self.is_within_share(context.now, link)
+    }
+
+    /// Whether all of a question is to be refused. It is hasty if it had to make way for a later one of its link.
+    pub fn refuses(&self, context: &mut Context, link: LinkId, is_hasty: bool) -> bool {
+        is_hasty && !context.may_answer() && !self.is_within_share(context.now, link)
+            || context.is_overdrawn() && !self.is_within_share(context.now + DEEP_DEBT, link)
     }
 
     /// Counts an answer against the share of one of so many peers.
