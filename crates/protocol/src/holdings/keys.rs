@@ -61,6 +61,13 @@ impl Keys {
         self.count -= self.slices.remove(&slice).map_or(0, |cached| cached.keys.len());
     }
 
+    /// The pool mends and salvages by itself, and says so only at the next tick.
+    pub fn forget_unless(&mut self, slice: Slice, count: u64) {
+        if self.slices.get(&slice).is_some_and(|cached| cached.keys.len() as u64 != count) {
+            self.forget(slice);
+        }
+    }
+
     pub fn sweep(&mut self, now: Instant, floor: Slice) {
         let is_stale = |slice: &Slice, cached: &mut Cached| *slice < floor || now - cached.used_at > UNUSED_FOR;
         self.count -= self.slices.extract_if(.., is_stale).map(|(_, cached)| cached.keys.len()).sum::<usize>();

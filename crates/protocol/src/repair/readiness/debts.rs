@@ -125,6 +125,14 @@ impl Debts {
         self.list.split_off(self.list.len().min(DEBTS_MAX)).into_iter().for_each(|debt| self.add_met(debt));
     }
 
+    /// Puts these in the place of whatever is left of them.
+    pub fn restore(&mut self, debts: &[Debt]) {
+        let is_other = |left: &Debt| debts.iter().all(|debt| (&debt.debtor, debt.end) != (&left.debtor, left.end));
+        self.list.retain(is_other);
+        self.met.retain(is_other);
+        debts.iter().for_each(|debt| self.add(debt.clone()));
+    }
+
     /// Keeps what is unproven of it. If there are too many, the oldest two are joined, those of inbound peers first.
     fn add_met(&mut self, debt: Debt) {
         let (shown, samples, outline) = Default::default();

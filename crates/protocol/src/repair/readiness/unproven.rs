@@ -99,8 +99,9 @@ impl Unproven {
         } else if ours == theirs.count {
             holdings.fingerprint(Query { range, method }, &salt).map(|ours| ours == theirs)
         } else if method == Method::Sum && range.width() == 1 && !holdings.is_stuffed(range.start) {
-            // The orphans come last.
-            holdings.hashes(range.start, &salt).map(|hashes| holdings::is_subset(theirs, &hashes[..ours as usize]))
+            // The orphans come last. The pool may have dropped damaged ones since it was counted.
+            let hashes = holdings.hashes(range.start, &salt);
+            hashes.map(|hashes| holdings::is_subset(theirs, &hashes[..hashes.len().min(ours as usize)]))
         } else {
             Ok(false)
         };

@@ -1,0 +1,122 @@
+//! What a peer that has gone had shown stays owed, whatever else happens to the node meanwhile.
+
+use tidewire_protocol::{Input, MemoryPool, Pool};
+use tidewire_transaction::Transaction;
+
+use crate::interceptors::{behave, is_delivery};
+use crate::network::Network;
+use crate::unproven::run_without_404;
+use crate::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Carol restarts. Alice, whom she has not met, describes her pool to her, delivers nothing, and leaves.
+fn described_by_alice(network: &mut Network) {
+    network.restart(CAROL);
+    network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(2));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(1));
+    assert!(!network.pool(CAROL).recorded_debts().is_empty(), "nothing is owed");
+}
+
+fn apart() -> Network {
+    Network::new(&[&[], &[], &[BOB]], |_, _| {})
+}
+
+/// Alice has one payment of her own, in a slice whose count and sample Carol meets without it.
+fn hidden_among_shared(network: &mut Network) -> [Transaction; 1] {
+    let stamp = network.now_ms();
+    for _ in 0..200 {
+        let (shared, his) = (network.stamped(stamp, &[]), network.stamped(stamp, &[]));
+        [(ALICE, &shared), (BOB, &shared), (BOB, &his)].into_iter().for_each(|(node, it)| network.accept(node, it));
+    }
+    let hers = network.stamped(stamp, &[]);
+    network.accept(ALICE, &hers);
+    network.run_for(seconds(10));
+    *network.pool(CAROL) = MemoryPool::default();
+    [hers]
+}
+
+#[test]
+fn a_start_with_the_clock_ahead_does_not_let_a_debt_expire() {
+    for (is_refuted, starts) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+        let mut network = apart();
+        let hers = network.load(&[ALICE], 10, seconds(10));
+        described_by_alice(&mut network);
+        network.cut_off((!is_refuted).then_some(CAROL));
+        network.set_clock_error(CAROL, 3 * HOUR_MS);
+        for _ in 0..starts {
+            network.restart_without_seeds(CAROL);
+            network.introduce(CAROL, BOB);
+            network.run_for(seconds(5));
+        }
+        network.set_clock_error(CAROL, 0);
+        network.heal();
+        network.cut_off([ALICE]);
+        for second in 0..60 {
+            network.run_for(seconds(1));
+            assert!(!network.denies_any(CAROL, &hers), "it denies after {second} s");
+        }
+        network.intercept(ALICE, behave);
+        network.heal();
+        network.introduce(CAROL, ALICE);
+        network.run_for(seconds(30));
+        assert!(network.holds_all(CAROL, &hers) && network.is_whole(CAROL));
+        assert!(network.pool(CAROL).recorded_debts().is_empty());
+    }
+}
+
+#[test]
+fn one_that_did_expire_while_the_node_was_down_holds_nothing_up() {
+    let mut network = apart();
+    network.load(&[ALICE], 10, seconds(10));
+    described_by_alice(&mut network);
+    for node in [BOB, CAROL] {
+        network.set_clock_error(node, 3 * HOUR_MS);
+        network.restart(node);
+    }
+    network.run_for(seconds(6));
+    assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
+    network.run_for(seconds(10));
+    assert!(network.pool(CAROL).recorded_debts().is_empty());
+}
+
+#[test]
+fn a_debtor_that_dials_in_with_a_new_key_before_it_is_dialled_has_yet_to_be_covered() {
+    let mut network = apart();
+    let hers = hidden_among_shared(&mut network);
+    described_by_alice(&mut network);
+    run_without_404(&mut network, CAROL, &hers, 40);
+    assert!(network.is_whole(CAROL));
+    network.restart_with_new_key(ALICE);
+    network.heal();
+    network.introduce(ALICE, CAROL);
+    run_without_404(&mut network, CAROL, &hers, 30);
+    assert_eq!(network.status(CAROL).peers.len(), 3, "they have no link each way");
+    network.intercept(ALICE, behave);
+    run_without_404(&mut network, CAROL, &hers, 30);
+    assert!(network.holds_all(CAROL, &hers) && network.status(CAROL).unproven_ms.is_empty());
+}
+
+/// The store salvages on its own, and the protocol is told a tick later.
+#[test]
+fn a_slice_that_gains_by_salvage_before_the_node_is_told_still_meets_a_debt() {
+    let mut network = apart();
+    let stamp = network.now_ms();
+    let mut make = |count| Vec::from_iter((0..count).map(|_| network.stamped(stamp, &[])));
+    let (shared, hers, others) = (make(3), make(3), make(1));
+    shared.iter().for_each(|it| network.accept(BOB, it));
+    shared.iter().chain(&hers).for_each(|it| network.accept(ALICE, it));
+    network.run_for(seconds(2));
+    described_by_alice(&mut network);
+    for it in hers.iter().chain(&others) {
+        network.pool(CAROL).insert(it, stamp);
+    }
+    network.run_for(milliseconds(100));
+    network.tell(CAROL, Input::Damaged(hers[0].id().slice()));
+    network.run_for(seconds(40));
+    assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
+}
