@@ -40,6 +40,20 @@ fn hidden_among_shared(network: &mut Network) -> [Transaction; 1] {
     [hers]
 }
 
+#[track_caller]
+fn assert_owed_until_she_is_back(network: &mut Network, hers: &[Transaction]) {
+    for second in 0..60 {
+        network.run_for(seconds(1));
+        assert!(!network.denies_any(CAROL, hers), "it denies after {second} s");
+    }
+    network.intercept(ALICE, behave);
+    network.heal();
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, hers) && network.is_whole(CAROL));
+    assert!(network.pool(CAROL).recorded_debts().is_empty());
+}
+
 #[test]
 fn a_start_with_the_clock_ahead_does_not_let_a_debt_expire() {
     for (is_refuted, starts) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
@@ -56,16 +70,7 @@ fn a_start_with_the_clock_ahead_does_not_let_a_debt_expire() {
         network.set_clock_error(CAROL, 0);
         network.heal();
         network.cut_off([ALICE]);
-        for second in 0..60 {
-            network.run_for(seconds(1));
-            assert!(!network.denies_any(CAROL, &hers), "it denies after {second} s");
-        }
-        network.intercept(ALICE, behave);
-        network.heal();
-        network.introduce(CAROL, ALICE);
-        network.run_for(seconds(30));
-        assert!(network.holds_all(CAROL, &hers) && network.is_whole(CAROL));
-        assert!(network.pool(CAROL).recorded_debts().is_empty());
+        assert_owed_until_she_is_back(&mut network, &hers);
     }
 }
 
@@ -82,6 +87,38 @@ fn one_that_did_expire_while_the_node_was_down_holds_nothing_up() {
     assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
     network.run_for(seconds(10));
     assert!(network.pool(CAROL).recorded_debts().is_empty());
+}
+
+#[test]
+fn a_debtor_is_not_covered_by_a_clock_that_is_behind() {
+    for error_ms in [-HOUR_MS / 6, -3 * HOUR_MS] {
+        let mut network = apart();
+        let hers = network.load(&[ALICE], 10, seconds(10));
+        described_by_alice(&mut network);
+        network.set_clock_error(CAROL, error_ms);
+        network.heal();
+        network.run_for(seconds(20));
+        assert!(network.peers(CAROL, |_| true).contains(&ALICE), "she is not back");
+        network.cut_off([ALICE]);
+        network.run_for(seconds(15));
+        network.set_clock_error(CAROL, 0);
+        assert_owed_until_she_is_back(&mut network, &hers);
+    }
+}
+
+#[test]
+fn what_is_shown_to_a_node_whose_clock_is_behind_is_owed_too() {
+    for is_wiped in [false, true] {
+        let mut network = apart();
+        let hers = network.load(&[ALICE], 10, seconds(10));
+        if is_wiped {
+            *network.pool(CAROL) = MemoryPool::default();
+        }
+        network.set_clock_error(CAROL, -HOUR_MS / 6);
+        described_by_alice(&mut network);
+        network.set_clock_error(CAROL, 0);
+        assert_owed_until_she_is_back(&mut network, &hers);
+    }
 }
 
 #[test]
