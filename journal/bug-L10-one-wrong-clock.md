@@ -23,3 +23,4 @@
 - **Attacked:** The proof used to say that a correction during a downtime looks just like a longer downtime. That is so only across
   a reboot: see [W11](bug-W11-stranger-revives.md). It no longer rests on that.
 - **Attacked again:** The proof holds for a clock that was wrong from the start, or across a reboot. But one second clock was not used: [L16](bug-L16-clock-set-back-during-a-downtime.md).
+- **Since [W44](bug-W44-clock-set-ahead-during-a-downtime.md):** a lone node that is restarted without a reboot goes on serving the payment until peers confirm the new time. It still reaches none of them. Both tests now reboot.

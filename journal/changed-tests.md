@@ -617,3 +617,8 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | After failing reads alone, the digest must come in 3 s. After either outage, the node must accept, and list what it held, at 3 s | As before |
 | The digest is asked for every 20 ms from the recovery on. It must be whole or refused, and `busy` only in the first 3 s | Stricter: nothing was asked during those 3 s |
 | The outage at a heal comes three times. Each digest must come in 10 s, and one of them in 3 s | **Looser for a single slow return.** A cause that slows every return, as [T11](bug-T11-slow-after-failed-reads.md) did to 3.7 s, still fails it. T11's stories keep their limits |
+## With the fix of W44
+
+| Change | Why it is as strict |
+|---|---|
+| Four tests in `tidewire: clocks.rs`, and those in `node: waiting.rs` that restart a day ahead, first remove the file `expiry`, as if the machine had been rebooted ([W44](bug-W44-clock-set-ahead-during-a-downtime.md)) | They are about a node that hides by a clock that is ahead, which it now does only then. Their assertions are unchanged. Without a reboot, `what_a_correction_expires_is_counted` had the same inputs as W44, and demanded its wrong answer |

@@ -1,4 +1,4 @@
-"""W44: A lone node denies what it accepted if its clock was set ahead while it was down, though the uptime shows that.
+"""W44: A lone node denied what it accepted if its clock was set ahead while it was down, though the uptime showed that.
 
 With --control the clock is set ahead while it runs, and it goes on serving.
 """

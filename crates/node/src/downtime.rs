@@ -45,6 +45,12 @@ impl Uptime {
         let then_ms = text.strip_prefix(&format!("{time_ms} {} ", self.boot_id))?.strip_suffix('\n')?;
         self.ms.checked_sub(then_ms.parse().ok()?)
     }
+
+    /// Whichever time was saved, and how long it is since.
+    pub fn read(&self, path: &Path) -> Option<(u64, u64)> {
+        let time_ms = small_file::read(path).ok()??.split_once(' ')?.0.parse().ok()?;
+        Some((time_ms, self.since(path, time_ms)?))
+    }
 }
 
 /// The seconds that a time namespace adds to the uptime.

@@ -11,6 +11,8 @@ use crate::small_file;
 
 /// Beside `time`, since earlier releases read that.
 const UPTIME_FILE: &str = "uptime";
+/// The same for the time that hiding went by. After a reboot that is ahead of `time`, until peers have confirmed it.
+const EXPIRY_FILE: &str = "expiry";
 /// No working clock runs fast by a thousandth.
 const DRIFT_DIVISOR: u64 = 1000;
 
@@ -21,6 +23,8 @@ pub(crate) struct TimeFile {
     /// How stale the file may be: well within what clocks may differ by anyway.
     lag_max_ms: u64,
     pub time_ms: Option<u64>,
+    /// At the start it is known only if the wall clock has been set ahead of it.
+    pub expiry_ms: Option<u64>,
     /// A file of its own, since earlier releases read this one.
     pub wrong_clock: RefutationFile,
     saved_ms: Option<u64>,
@@ -40,12 +44,15 @@ impl TimeFile {
             let downtime_ms = Uptime::now().and_then(|uptime| uptime.since(&data_dir.join(UPTIME_FILE), saved_ms));
             downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
+        let expiry = saved_ms.and_then(|_| Uptime::now()?.read(&data_dir.join(EXPIRY_FILE)));
+        let expiry_ms = expiry.and_then(|(then_ms, downtime_ms)| if_set_ahead(then_ms, downtime_ms, wall_ms, lifetime));
         let wrong_clock = RefutationFile::load(data_dir);
         Self {
             path,
             wrong_clock,
             lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000),
             time_ms,
+            expiry_ms,
             saved_ms,
             saving: None,
         }
@@ -57,22 +64,31 @@ impl TimeFile {
         let Some(time_ms) = self.time_ms else { return };
         let is_stale = self.saved_ms.is_none_or(|saved_ms| saved_ms.abs_diff(time_ms) > self.lag_max_ms);
         if is_stale && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
-            let path = self.path.clone();
             self.saved_ms = Some(time_ms);
-            self.saving = Some(tokio::task::spawn_blocking(move || save(&path, time_ms)));
+            self.saving = Some(tokio::task::spawn_blocking(self.saver()));
         }
     }
 
     /// Saves for the last time.
     pub async fn close(&mut self) {
+        let saver = self.saver();
         let time = async {
             if let Some(saving) = self.saving.take() {
                 let _ = saving.await;
             }
-            let (path, time_ms) = (self.path.clone(), self.time_ms);
-            let _ = tokio::task::spawn_blocking(move || time_ms.map(|time_ms| save(&path, time_ms))).await;
+            let _ = tokio::task::spawn_blocking(saver).await;
         };
         tokio::join!(time, self.wrong_clock.close());
+    }
+
+    fn saver(&self) -> impl FnOnce() + use<> {
+        let (path, time_ms, expiry_ms) = (self.path.clone(), self.time_ms, self.expiry_ms);
+        let expiry = Uptime::now().zip(expiry_ms);
+        move || {
+            let Some(time_ms) = time_ms else { return };
+            expiry.inspect(|(uptime, expiry_ms)| uptime.save(&path.with_file_name(EXPIRY_FILE), *expiry_ms));
+            save(&path, time_ms);
+        }
     }
 }
 
@@ -81,6 +97,13 @@ fn after_downtime(saved_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Life
     let surely_ms = saved_ms.saturating_add(downtime_ms - downtime_ms / DRIFT_DIVISOR);
     let is_set_back = surely_ms.saturating_sub(wall_ms) > lifetime.max_clock_error_ms.max(1000);
     if is_set_back { surely_ms } else { saved_ms + downtime_ms.min(wall_ms.saturating_sub(saved_ms)) }
+}
+
+/// The time after a downtime, if the wall clock leads that by more than clocks differ and drift.
+fn if_set_ahead(then_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Lifetime) -> Option<u64> {
+    let now_ms = then_ms.checked_add(downtime_ms)?;
+    let lead_max_ms = lifetime.max_clock_error_ms.max(1000) + downtime_ms / DRIFT_DIVISOR;
+    (wall_ms.saturating_sub(now_ms) > lead_max_ms).then_some(now_ms)
 }
 
 fn save(path: &Path, time_ms: u64) {

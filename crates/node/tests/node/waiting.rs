@@ -163,9 +163,33 @@ fn payees_that_resume_together_after_a_restart_share_one_reading_of_the_log() {
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
+/// As after a reboot, it cannot tell that from a long downtime, and so hides all that it holds.
 fn restart_a_day_ahead(node: TestNode) -> TestNode {
     let faults = node.faults.clone();
-    node.restart(|_| faults.clock_ahead_ms.store(DAY_MS, SeqCst))
+    node.restart(|config| {
+        faults.clock_ahead_ms.store(DAY_MS, SeqCst);
+        let _ = std::fs::remove_file(config.data_dir.join("expiry"));
+    })
+}
+
+#[test]
+fn a_lone_node_whose_uptime_shows_that_its_clock_was_set_ahead_hides_nothing() {
+    let (mut node, held) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&held);
+    for _ in 0..2 {
+        let faults = node.faults.clone();
+        node = node.restart(|_| faults.clock_ahead_ms.store(DAY_MS, SeqCst));
+        assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 200);
+        node.accept(&held);
+    }
+}
+
+#[test]
+fn nor_does_it_revive_what_it_hid_after_a_reboot() {
+    let (node, expired) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&expired);
+    let node = restart_a_day_ahead(node).restart(|_| {});
+    assert_eq!(node.request("GET", &path(&expired, "0s"), b"").0, 404);
 }
 
 /// The wait is longer than the test's client has patience for.

@@ -17,6 +17,12 @@ fn blames_the_clock(answer: &Answer) -> bool {
     matches!(answer, Answer::Busy { detail } if detail.contains("clock"))
 }
 
+/// Stops it, and leaves it unable to tell a step of its clock from a downtime.
+fn reboot(node: &mut Node) {
+    node.kill();
+    let _ = std::fs::remove_file(node.folder().join("expiry"));
+}
+
 #[tokio::test]
 async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
     let mut node = Node::start("--max-pool-size 4MiB");
@@ -24,6 +30,7 @@ async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
     let held = node.client().status().await.unwrap().transactions;
     // The second start must not take the first one's word for the time.
     for _ in 0..2 {
+        reboot(&mut node);
         node.restart_with_clock_error(8 * HOUR_MS);
         sleep(Duration::from_millis(1500)).await;
     }
@@ -36,6 +43,7 @@ async fn a_node_that_starts_hours_ahead_serves_what_it_accepted_once_a_peer_refu
     let mut peer = Node::absent("--listen {ip}:17400");
     let mut node = Node::start(&format!("--seed {}", peer.address()));
     let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    reboot(&mut node);
     node.restart_with_clock_error(8 * HOUR_MS);
     peer.restart();
     until_status(&peer, "transactions", |count| count == 1).await;
@@ -84,6 +92,7 @@ async fn what_a_correction_expires_is_counted() {
     node.restart_with_clock_error(-3 * HOUR_MS);
     while !matches!(submit_by_its_clock(&node).await, Answer::Accepted { .. }) {}
     let held = node.client().status().await.unwrap().transactions;
+    reboot(&mut node);
     node.restart();
     let expected = format!("tidewire_clock_expired_transactions_total {held}");
     assert!(node.client().metrics().await.unwrap().lines().any(|line| line == expected));
@@ -117,6 +126,7 @@ async fn a_client_does_not_pay_again_on_the_word_of_a_clock_that_is_ahead() {
 async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had() {
     let mut node = Node::start("");
     let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    reboot(&mut node);
     node.restart_with_clock_error(3 * HOUR_MS);
     assert!(matches!(node.client().transaction(&id).await, Ok(Some(_))), "the payment has vanished");
 }
