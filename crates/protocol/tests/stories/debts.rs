@@ -1,6 +1,6 @@
 //! What a peer that has gone had shown stays owed, whatever else happens to the node meanwhile.
 
-use tidewire_protocol::{Input, MemoryPool, Pool};
+use tidewire_protocol::{Input, MemoryPool, Message, Pool};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery};
@@ -156,4 +156,39 @@ fn a_slice_that_gains_by_salvage_before_the_node_is_told_still_meets_a_debt() {
     network.tell(CAROL, Input::Damaged(hers[0].id().slice()));
     network.run_for(seconds(40));
     assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
+}
+
+/// All start together. Carol, who is merely behind, gives Alice one answer, and leaves for good.
+fn are_whole_after_a_blackout(link: fn(&mut Network)) -> bool {
+    let mut network = Network::new(&[&[BOB], &[ALICE], &[BOB]], |_, _| {});
+    network.load(&[ALICE], 50, seconds(5));
+    network.cut_off([CAROL]);
+    network.load(&[ALICE], 50, seconds(15));
+    network.heal();
+    network.cut_off([BOB]);
+    network.restart(ALICE);
+    network.restart_without_seeds(CAROL);
+    network.intercept(CAROL, |_, it| (!matches!(it, Message::Parts(_) | Message::Pull(_))).then_some(it));
+    link(&mut network);
+    network.run_for(seconds(1));
+    network.restart_without_seeds(CAROL);
+    network.heal();
+    network.cut_off([CAROL]);
+    network.restart(BOB);
+    network.run_for(seconds(1));
+    assert!(!network.pool(ALICE).recorded_debts().is_empty(), "nothing is owed");
+    network.run_for(seconds(45));
+    network.is_whole(ALICE) && network.is_whole(BOB)
+}
+
+#[test]
+fn nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind() {
+    assert!(are_whole_after_a_blackout(|network| network.introduce(CAROL, ALICE)));
+}
+
+/// H32 is still open here. A listener with payments of its own, among fewer in all, would have answered alike.
+#[test]
+#[should_panic(expected = "they wait until it expires")]
+fn nor_for_a_listener() {
+    assert!(are_whole_after_a_blackout(|network| network.introduce(ALICE, CAROL)), "they wait until it expires");
 }

@@ -210,6 +210,13 @@ impl Debts {
         self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
     }
 
+    /// Waits no longer for inbound peers that may only have been behind. A whole peer's word would have ended that, but
+    /// where all start together, none becomes whole while one waits. What they described stays unproven.
+    pub fn forgive_outlines(&mut self) {
+        let forgiven = self.list.extract_if(.., |debt| debt.debtor.dialled.is_none() && !debt.is_certain());
+        Vec::from_iter(forgiven).into_iter().for_each(|debt| self.add_met(debt));
+    }
+
     /// The stamps that are unproven though their debts have been met, and those between. Forgotten ones go up to `end`.
     pub fn unproven(&self, end: Slice) -> Option<SliceRange> {
         let bounded = |it: SliceRange| if it.end == SliceRange::END_MAX { SliceRange { end, ..it } } else { it };
