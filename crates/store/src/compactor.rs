@@ -16,7 +16,7 @@ use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::foreign::Owner;
 use crate::index::Listing;
-use crate::partial::{Pace, Partials};
+use crate::partial::{Pace, Partials, is_short_of_room};
 use crate::quarantine::Quarantine;
 use crate::scrub::Scrub;
 use crate::segment::Segment;
@@ -239,6 +239,8 @@ impl Compactor {
             let damage_found = self.shared.catalog().stats().damage_found;
             folder.record_later_tags(&self.shared.runs, damage_found);
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
+            let (number, may_set_aside) = (segment.number(), !matches!(job, Job::Seal));
+            may_set_aside.then(|| self.partials.lock().expect(POISONED).retire(&segment));
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 Job::Seal => self.seal(&folder, &segment),
@@ -247,7 +249,12 @@ impl Compactor {
                     self.rewrite(&folder, &segment, may_give_up)
                 }
             };
-            outcome.map_err(|error| Stall { segment: segment.number(), error: self.shared.note_failure(error) })?;
+            outcome.map_err(|error| Stall { segment: number, error: self.shared.note_failure(error) })?;
+            drop(segment);
+            if may_set_aside && is_short_of_room(&self.shared) {
+                // The next job may need the room. If this fails, the next check of the files will do it.
+                let _ = self.partials.lock().expect(POISONED).review(&folder, &self.shared, Pace::Usual);
+            }
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -42,6 +43,25 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Asks the system to drop what is synced of it from its cache, so that the next read goes to the device.
     fn uncache(&self) {}
+    /// Turns these bytes into zeros that take no room, if the file system can. Its length stays.
+    fn punch_hole(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// What the file system knows of it, if that tells.
+    fn metadata(&self) -> Option<Metadata> {
+        None
+    }
+}
+
+/// What a file is, whatever its name.
+#[derive(Debug, Clone, Copy)]
+pub struct Metadata {
+    /// Tells it from the other files in its folder.
+    pub inode: u64,
+    /// How many names it has.
+    pub links: u64,
+    /// The bytes that it takes on the disk.
+    pub allocated: u64,
 }
 
 /// A real folder, locked against other processes for as long as this exists.
@@ -100,7 +120,7 @@ impl Disk for Directory {
 
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(fs::File::metadata(self)?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -123,5 +143,17 @@ impl File for fs::File {
     fn uncache(&self) {
         // It is only advice, which some file systems do not take.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(self, flags, bytes.start, bytes.end - bytes.start)?)
+    }
+
+    fn metadata(&self) -> Option<Metadata> {
+        let found = fs::File::metadata(self).ok()?;
+        Some(Metadata { inode: found.ino(), links: found.nlink(), allocated: found.blocks() * 512 })
     }
 }

@@ -272,6 +272,14 @@ impl Folder {
         self.move_durably(name, &partial_name(number, fingerprint))
     }
 
+    /// Notes that the store itself has changed a partial file. If the old name comes back, it is only read again.
+    pub fn rename_partial(&self, partial: &mut PartialName, fingerprint: Fingerprint) -> io::Result<()> {
+        let name = partial_name(partial.segment, fingerprint);
+        self.disk.rename(&partial.name, &name)?;
+        (partial.name, partial.fingerprint) = (name, fingerprint);
+        Ok(())
+    }
+
     /// Gives a segment's file a second name as a partial one, and returns that, unless the file system cannot.
     ///
     /// It must keep its own until it is replaced, since no start looks for records in a partial file.

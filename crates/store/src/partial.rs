@@ -7,17 +7,20 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tidewire_transaction::Slice;
 
 use crate::folder::Folder;
-use crate::record::Position;
+use crate::hollow::{Hollowing, punch_blanks};
+use crate::record::{Position, RECORD_SIZE_MAX};
+use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::unreadable::read_into;
 use crate::{File, Room};
 
-/// A file gives up its room to new transactions only once it has not changed for so long.
+/// The need for a file's room is pressing once it has not changed for so long.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// A file is read again after this fraction of the time for which it has not changed: some forty times in all.
 const READING_FRACTION: u32 = 4;
@@ -87,14 +90,31 @@ pub(crate) struct PartialName {
     pub fingerprint: Fingerprint,
 }
 
-/// The compactor's watch over the partial files, by name.
+/// The compactor's watch over the partial files.
 #[derive(Default)]
-pub(crate) struct Partials(BTreeMap<String, Watched>);
+pub(crate) struct Partials {
+    /// By name.
+    watched: BTreeMap<String, Watched>,
+    /// The files that segments with these numbers have had. Whoever took such a segment may still be reading it.
+    retired: Vec<(u64, Weak<dyn File>)>,
+}
 
 struct Watched {
     term: Term,
     /// How long into its term it is to be read again.
     reading_due: Duration,
+    /// The greatest that it has given up room for.
+    yielded_to: Need,
+}
+
+/// How badly the room of a partial file is wanted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    None,
+    /// It gives up its intact records, which can cost nothing.
+    Some,
+    /// It gives up its zeros too, and goes if what is left is plainly damage.
+    Pressing,
 }
 
 /// How a review treats the waits.
@@ -106,28 +126,58 @@ pub(crate) enum Pace {
 }
 
 impl Partials {
-    /// Moves those that have changed into quarantine, and removes those that are too old or in the way.
+    /// Call it before a segment's file may become a partial one.
+    pub fn retire(&mut self, segment: &Segment) {
+        let file = Arc::downgrade(segment.file());
+        self.retired.retain(|(_, other)| other.strong_count() > 0 && !other.ptr_eq(&file));
+        self.retired.push((segment.number(), file));
+    }
+
+    /// Moves those that have changed into quarantine, hollows those that are in the way, and removes those that are too old.
     pub fn review(&mut self, folder: &Folder, shared: &Shared, pace: Pace) -> io::Result<()> {
         let listed = folder.partial_files()?;
-        self.0.retain(|name, _| listed.iter().any(|partial| partial.name == *name));
-        for partial in listed.iter().take_while(|_| !shared.is_closing()) {
-            let new = || Watched { term: Term::begin(), reading_due: Duration::ZERO };
+        self.watched.retain(|name, _| listed.iter().any(|partial| partial.name == *name));
+        for mut partial in listed.into_iter().take_while(|_| !shared.is_closing()) {
+            let new = || Watched { term: Term::begin(), reading_due: Duration::ZERO, yielded_to: Need::None };
+            let mut watched = self.watched.remove(&partial.name).unwrap_or_else(new);
+            let is_in_use = self.retired.iter().any(|(it, file)| *it == partial.segment && file.strong_count() > 0);
+            let need = if is_in_use { Need::None } else { watched.need(shared, pace) };
             // The next review tries again, and one file's trouble must not keep the others.
-            let _ = self.0.entry(partial.name.clone()).or_insert_with(new).review(partial, folder, shared, pace);
+            let _ = watched.review(&mut partial, folder, shared, pace, need);
+            self.watched.insert(partial.name, watched);
         }
         count_room(folder, shared)
     }
 }
 
 impl Watched {
-    fn review(&mut self, partial: &PartialName, folder: &Folder, shared: &Shared, pace: Pace) -> io::Result<()> {
+    fn has_waited(&self, time: Duration, pace: Pace) -> bool {
+        pace == Pace::AtOnce || self.term.began_at.elapsed() >= time
+    }
+
+    fn need(&self, shared: &Shared, pace: Pace) -> Need {
+        let size_with_a_draft = shared.catalog().size() + shared.config.segment_size() + RECORD_SIZE_MAX as u64;
+        match is_short_of_room(shared) {
+            true if self.has_waited(PAUSE_MAX, pace) || size_with_a_draft > shared.config.max_size => Need::Pressing,
+            true => Need::Some,
+            false => Need::None,
+        }
+    }
+
+    fn review(
+        &mut self,
+        partial: &mut PartialName,
+        folder: &Folder,
+        shared: &Shared,
+        pace: Pace,
+        need: Need,
+    ) -> io::Result<()> {
         if self.term.is_over(shared) {
             return folder.remove_set_aside(&partial.name);
         }
         let (file, age) = (folder.open_set_aside(&partial.name)?, self.term.began_at.elapsed());
-        let has_waited = |time| pace == Pace::AtOnce || age >= time;
-        let is_in_the_way = has_waited(PAUSE_MAX) && is_short_of_room(shared);
-        if !is_in_the_way && !has_waited(self.reading_due) && size_of(&*file)? == partial.fingerprint.size {
+        let is_due = need > self.yielded_to || self.has_waited(self.reading_due, pace);
+        if !is_due && size_of(&*file)? == partial.fingerprint.size {
             return Ok(());
         }
         self.reading_due = age + age / READING_FRACTION;
@@ -135,23 +185,49 @@ impl Watched {
             Some(false) => {
                 folder.quarantine_again(partial).map_err(|error| io::Error::other(shared.note_failure(error)))
             }
-            Some(true) if is_in_the_way => {
-                folder.remove_set_aside(&partial.name).and_then(|()| count_room(folder, shared))
+            Some(true) if need > self.yielded_to => {
+                give_up_room(partial, &*file, folder, need)?;
+                self.yielded_to = need;
+                count_room(folder, shared)
             }
             _ => Ok(()),
         }
     }
 }
 
+/// [Hollows](crate::hollow) a file, and gives it the name that then fits. After a crash in between it is only read again.
+fn give_up_room(partial: &mut PartialName, file: &dyn File, folder: &Folder, need: Need) -> io::Result<()> {
+    let remove = || if need == Need::Pressing { folder.remove_set_aside(&partial.name) } else { Ok(()) };
+    // Its other name may be the segment's, after a crash, or that of somebody's backup.
+    if file.metadata().is_none_or(|it| it.links > 1) {
+        return remove();
+    }
+    let hollowing = Hollowing::plan(file, folder.checksum(partial.segment), partial.fingerprint)?;
+    let hollowing = hollowing.ok_or_else(|| io::Error::other("it has just changed"))?;
+    if hollowing.is_rot || need == Need::Pressing && hollowing.shows_damage() {
+        return folder.remove_set_aside(&partial.name);
+    }
+    let blanks = || if need == Need::Pressing { punch_blanks(file, partial.fingerprint.size) } else { Ok(()) };
+    match blanks().and_then(|()| hollowing.carry_out(file)) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => remove(),
+        Ok(()) if hollowing.fingerprint != partial.fingerprint => folder.rename_partial(partial, hollowing.fingerprint),
+        outcome => outcome,
+    }
+}
+
 /// Makes the partial files count towards the size of the pool.
 pub(crate) fn count_room(folder: &Folder, shared: &Shared) -> io::Result<()> {
-    let bytes = total_size(&folder.partial_files()?);
+    let room_of = |partial: &PartialName| {
+        let metadata = folder.open_set_aside(&partial.name).ok().and_then(|file| file.metadata());
+        metadata.map_or(u64::MAX, |it| it.allocated).min(partial.fingerprint.size.into())
+    };
+    let bytes = folder.partial_files()?.iter().map(room_of).sum();
     shared.catalog().set_partial_bytes(bytes);
     Ok(())
 }
 
 /// Whether clients are refused for want of it, or will be within a segment.
-fn is_short_of_room(shared: &Shared) -> bool {
+pub(crate) fn is_short_of_room(shared: &Shared) -> bool {
     let size = shared.catalog().size() + shared.config.segment_size();
     shared.tail().trouble().is_some() || shared.config.room_on_disk(size, 0) != Room::Plenty
 }

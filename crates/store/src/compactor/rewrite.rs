@@ -7,16 +7,17 @@ use tidewire_transaction::Slice;
 use super::{Compactor, may_be_copied_in};
 use crate::dropped::Dropped;
 use crate::folder::Folder;
+use crate::hollow::has_blank_sector;
 use crate::partial::{Fingerprint, count_room, size_of};
 use crate::record::{RECORD_SIZE_MAX, Scanner};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::table::Table;
-use crate::unreadable::Unreadable;
+use crate::unreadable::{Unreadable, read};
 use crate::{DiskError, File};
 
 const COPY_SIZE: usize = 256 * 1024;
-/// A copy that was given its full size first lacks a page at least. Less is rot, which is not worth keeping the file for.
+/// A smaller gap is rot, which is not worth keeping the file for, unless something is blank that a copy may yet fill.
 const HOLE_SIZE_MIN: u32 = 4096;
 
 /// What the file is that a rewrite replaces.
@@ -78,7 +79,7 @@ impl Compactor {
             let original = match fingerprint {
                 _ if !unreadable.is_empty() => Original::Unreadable,
                 _ if survivors.is_older_form => Original::Unread,
-                _ if !self.is_worth_keeping(folder, segment, skipped, fingerprint) => Original::Spent,
+                _ if !is_worth_keeping(folder, segment, skipped, fingerprint) => Original::Spent,
                 Some(fingerprint) => Original::Partial(fingerprint),
                 None => Original::Unread,
             };
@@ -102,18 +103,6 @@ impl Compactor {
             tracing::error!(segment = number, lost, "dropped bad records; what is missing will be fetched");
         }
         Ok(())
-    }
-
-    /// Whether the file that has a segment's name is not what was read, or may yet be written to and there is room for it.
-    ///
-    /// A failing disk may leave holes in every file, and those must not fill the pool.
-    fn is_worth_keeping(&self, folder: &Folder, segment: &Segment, skipped: u32, read: Option<Fingerprint>) -> bool {
-        let has_hole = skipped >= HOLE_SIZE_MIN && self.shared.config.has_room_to_spare(self.shared.catalog().size());
-        let is_copy = may_be_copied_in(folder, segment);
-        let is_unread = read.map_or(is_copy, |read| {
-            folder.open_segment(segment.number()).is_ok_and(|file| read.fits(&*file) == Some(false))
-        });
-        is_unread || ((has_hole || is_copy) && self.has_room_for_two(segment))
     }
 
     /// Gives the draft the segment's name.
@@ -172,6 +161,17 @@ impl Compactor {
         write(&rows, &buffer).map_err(DiskError::stalled)?;
         Ok(Survivors { rows, dropped, is_older_form })
     }
+}
+
+/// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.
+fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32, was: Option<Fingerprint>) -> bool {
+    let (file, end) = (&**segment.file(), segment.records_end());
+    // Only where no index follows can a copy in order lack less than a sector.
+    let ends_in_zero = || !segment.is_sealed() && read(file, end - 1, 1).is_ok_and(|last| last == [0]);
+    let has_hole = skipped >= HOLE_SIZE_MIN || skipped > 0 && (ends_in_zero() || has_blank_sector(file, 0..end));
+    let is_unread =
+        |was: Fingerprint| folder.open_segment(segment.number()).is_ok_and(|file| was.fits(&*file) != Some(true));
+    has_hole || may_be_copied_in(folder, segment) || was.is_some_and(is_unread)
 }
 
 /// `None` if the file has a record that a scan of the segment would not reach, or cannot be read.

@@ -197,25 +197,36 @@ fn no_loss_of_power_takes_what_a_partial_file_held() {
 }
 
 /// A store that has been filled until it refuses clients, while a copy pauses.
-fn filled_up() -> (Copying, Store) {
+fn filled_up(faults: Faults) -> (Copying, Store) {
     let copy = Copying::begin(true, false);
+    copy.disk.set_faults(faults);
     copy.write(0..HALF);
     let mut store = open(&copy.disk, START_MS);
     copy.pause(&mut store);
     assert!(copy.partial_files().len() == 1 && store.reader().stats().disk_bytes >= copy.disk.size() as u64);
-    for serial in 100.. {
-        if store.room() != Room::Plenty {
-            break;
-        }
-        store.insert(&transaction(START_MS, serial, 4_000), START_MS);
-    }
+    fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
     store.tidy().unwrap();
     (copy, store)
 }
 
+fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
+    let insert = |serial| {
+        let next = transaction(START_MS, serial, 4_000);
+        (store.room() != room).then(|| store.insert(&next, START_MS)).map(|_| next)
+    };
+    (100..).map_while(insert).collect()
+}
+
 #[test]
-fn a_file_that_stays_partial_counts_towards_the_pool_and_goes_when_its_room_is_needed() {
-    assert!(filled_up().0.partial_files().is_empty());
+fn a_file_that_stays_partial_counts_towards_the_pool_and_gives_up_its_room_when_that_is_needed() {
+    let (copy, store) = filled_up(Faults::default());
+    assert!(copy.file.metadata().unwrap().allocated < 4_096, "more is left than the block in which it has paused");
+    assert!(store.reader().stats().disk_bytes >= copy.disk.size() as u64 && !store.may_have_more());
+}
+
+#[test]
+fn it_goes_then_if_the_file_system_has_no_holes() {
+    assert!(filled_up(Faults { has_no_holes: true, ..Faults::default() }).0.partial_files().is_empty());
 }
 
 #[test]
@@ -242,12 +253,118 @@ fn a_flipped_bit_costs_no_room() {
 }
 
 #[test]
-#[should_panic(expected = "the second half has been destroyed")]
 fn nor_should_a_copy_be_lost_for_want_of_room() {
-    let (copy, mut store) = filled_up();
+    let (copy, mut store) = filled_up(Faults::default());
     copy.write(HALF..usize::MAX);
     copy.pause(&mut store);
     assert_eq!(store.contains(copy.held[99].id()), Ok(true), "the second half has been destroyed");
+    assert!(copy.held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+}
+
+#[test]
+fn a_small_hole_does_not_pass_for_rot() {
+    for (is_sealed, hole) in [(true, 1_024..1_536), (false, 1_024..1_536), (false, 21_790..21_800)] {
+        let (disk, name, mut held) = match is_sealed {
+            true => closed_pool(true),
+            false => (SimulatedDisk::default(), "000000001024.segment".into(), Vec::new()),
+        };
+        let mut store = open(&disk, START_MS);
+        if !is_sealed {
+            held = fill(&mut store, START_MS, 100, 200);
+            sync(&store).unwrap();
+        }
+        let copy = Copying { file: disk.open(&name).unwrap(), whole: disk.bytes(&name), disk, name, held };
+        copy.disk.tamper(&copy.name, |bytes| bytes[hole.clone()].fill(0));
+        assert!(!store.newest_records().are_intact());
+        copy.pause(&mut store);
+        copy.write(hole);
+        copy.assert_arrives(&mut store);
+    }
+}
+
+/// A pool that is full to the brim is stopped, and this is done to each of its segments. Returns what they were.
+fn full_and_injured(injure: fn(&mut Vec<u8>)) -> (SimulatedDisk, Vec<Transaction>, Vec<(usize, Vec<u8>)>) {
+    let disk = SimulatedDisk::default();
+    let held = fill_until(&mut open(&disk, START_MS), Room::Full(Shortage::PoolFull));
+    open(&disk, START_MS).tidy().unwrap();
+    let disk = SimulatedDisk::holding(disk.image());
+    let names = disk.segments().into_iter().filter(|name| disk.bytes(name).len() > 100_000);
+    let wholes = names.map(|name| (disk.inode(&name), disk.try_tamper(&name, injure).unwrap())).collect();
+    (disk, held, wholes)
+}
+
+/// Has the store find its damage, and mend it.
+fn mend(store: &mut Store) {
+    eventually("it is mended", || {
+        store.expire_before(floor_at(START_MS));
+        store.newest_records().are_intact() & store.tidy().is_ok() && !store.may_have_more()
+    });
+    store.tidy().unwrap();
+}
+
+#[test]
+fn a_full_pool_keeps_a_paused_copy_of_every_segment_and_makes_room_for_what_they_lack() {
+    let injuries: [fn(&mut Vec<u8>); 3] =
+        [|bytes| bytes.truncate(90_000), |bytes| bytes[30_000..].fill(0), |bytes| bytes[10_000..50_000].fill(0)];
+    for injure in injuries {
+        let (disk, held, wholes) = full_and_injured(injure);
+        let before: Vec<_> = wholes.iter().map(|(inode, _)| disk.bytes_of(*inode)).collect();
+        let mut store = open(&disk, START_MS);
+        mend(&mut store);
+        assert!(disk.size() as u64 <= CONFIG.max_size);
+        assert_eq!(store.room(), Room::Plenty);
+        for ((inode, whole), before) in wholes.iter().zip(before) {
+            let is_missing = |at: &usize| before.get(*at) != Some(&whole[*at]);
+            let (start, last) = ((0..whole.len()).find(is_missing), (0..whole.len()).rfind(is_missing));
+            disk.write_behind(*inode, start.unwrap(), &whole[start.unwrap()..=last.unwrap()]);
+        }
+        mend(&mut store);
+        assert_eq!(held.iter().filter(|transaction| store.contains(transaction.id()) != Ok(true)).count(), 0);
+    }
+}
+
+#[test]
+fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_full() {
+    let injuries: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes[..100_000].iter_mut().step_by(8_100).for_each(|byte| *byte ^= 1),
+        |bytes| bytes[8_192..24_576].fill(0),
+        |bytes| bytes[8_192..24_576].fill(0xff),
+    ];
+    for injure in injuries {
+        let (disk, ..) = full_and_injured(injure);
+        let mut store = open(&disk, START_MS);
+        mend(&mut store);
+        // The simulated disk counts a file twice while it has two names.
+        assert!(disk.size_peak() as u64 <= CONFIG.max_size + CONFIG.max_size / 32, "{}", disk.size_peak());
+        assert!(disk.size() as u64 <= CONFIG.max_size);
+        assert_ne!(store.room(), Room::Full(Shortage::PoolFull));
+    }
+}
+
+#[test]
+fn a_file_that_has_another_name_is_not_hollowed() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..HALF);
+    copy.disk.link(&copy.name, "lost+found").unwrap();
+    let mut store = open(&copy.disk, START_MS);
+    fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
+    copy.pause(&mut store);
+    assert!(copy.disk.bytes("lost+found") == copy.whole[..HALF]);
+}
+
+#[test]
+fn nor_is_one_that_somebody_is_still_reading_as_a_segment() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    let mut store = open(&copy.disk, START_MS);
+    let reading = store.newest_records();
+    fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
+    copy.file.truncate(HALF as u64).unwrap();
+    copy.pause(&mut store);
+    assert!(copy.disk.bytes(&copy.partial_files()[0]) == copy.whole[..HALF]);
+    drop(reading);
+    store.tidy().unwrap();
+    assert!(copy.file.metadata().unwrap().allocated < 4_096);
 }
 
 #[test]

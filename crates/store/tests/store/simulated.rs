@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use rand::Rng;
-use tidewire_store::{Disk, File};
+use tidewire_store::{Disk, File, Metadata};
 
 const SECTOR: usize = 512;
 
@@ -23,9 +23,15 @@ struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
+    /// The sectors that take no room.
+    holes: BTreeSet<usize>,
 }
 
 impl Inode {
+    fn allocated(&self) -> usize {
+        self.cached.len() - self.holes.range(..self.cached.len() / SECTOR).count() * SECTOR
+    }
+
     /// The durable bytes, once the length and some of the dirty sectors have reached the disk.
     fn written_back(&self, size: usize, mut reaches_disk: impl FnMut() -> bool) -> Vec<u8> {
         let mut bytes = self.durable.clone();
@@ -51,14 +57,14 @@ impl Image {
             let size = if survives() { inode.cached.len() } else { inode.durable.len() };
             let durable = inode.written_back(size, &mut survives);
             image.names.insert(name.clone(), image.inodes.len());
-            image.inodes.push(Arc::new(Inode { cached: durable.clone(), durable, dirty_sectors: BTreeSet::new() }));
+            image.inodes.push(Arc::new(Inode { cached: durable.clone(), durable, ..Inode::default() }));
         }
         image.durable_names = image.names.clone();
         image
     }
 
     fn size(&self) -> usize {
-        self.names.values().map(|inode| self.inodes[*inode].cached.len()).sum()
+        self.names.values().map(|inode| self.inodes[*inode].allocated()).sum()
     }
 }
 
@@ -69,6 +75,8 @@ pub struct Faults {
     pub capacity: Option<usize>,
     /// No file can be made.
     pub has_no_inodes: bool,
+    /// The file system has no sparse files.
+    pub has_no_holes: bool,
     /// It is full and copies on write, so not even overwriting works. Uncaching then shows what a failed sync has lost.
     pub takes_no_writes: bool,
     /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
@@ -355,6 +363,7 @@ impl File for SimulatedFile {
             inode.cached.resize(inode.cached.len().max(end), 0);
             inode.cached[start..end].copy_from_slice(&bytes[..end - start]);
             inode.dirty_sectors.extend(start / SECTOR..end.div_ceil(SECTOR));
+            inode.holes.retain(|sector| !(start / SECTOR..end.div_ceil(SECTOR)).contains(sector));
             if end - start == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
         })
     }
@@ -374,6 +383,26 @@ impl File for SimulatedFile {
             inode.dirty_sectors.clear();
             outcome
         })
+    }
+
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.disk.change(|image, faults| {
+            if faults.has_no_holes {
+                return Err(io::ErrorKind::Unsupported.into());
+            }
+            let inode = Arc::make_mut(&mut image.inodes[self.inode]);
+            let (start, end) = (bytes.start as usize, inode.cached.len().min(bytes.end as usize));
+            inode.cached[start.min(end)..end].fill(0);
+            inode.dirty_sectors.extend(start / SECTOR..end.div_ceil(SECTOR));
+            inode.holes.extend(start.div_ceil(SECTOR)..end / SECTOR);
+            Ok(())
+        })
+    }
+
+    fn metadata(&self) -> Option<Metadata> {
+        let image = &self.disk.state().image;
+        let links = image.names.values().filter(|&&inode| inode == self.inode).count() as u64;
+        Some(Metadata { inode: self.inode as u64, links, allocated: image.inodes[self.inode].allocated() as u64 })
     }
 
     fn uncache(&self) {
