@@ -149,7 +149,8 @@ impl Compactor {
             let size = folder.open_segment(segment.number()).and_then(|file| file.size());
             // One that is still open under its name is at least as long a moment later, and need not be read.
             let is_longer = |size| segment.has_file() && segment.file().size().is_ok_and(|own| own < size);
-            let is_another = |size| !sizes.contains(&size) || is_longer(size) && is_displaced(&folder, &segment);
+            let is_odd = |size| is_longer(size) || has_lost_its_name(&folder, &segment);
+            let is_another = |size| !sizes.contains(&size) || is_odd(size) && is_displaced(&folder, &segment);
             if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, is_another) {
                 self.shared.report_damage(&segment);
             }
@@ -204,7 +205,7 @@ impl Compactor {
             // The owner lists a segment before the writer makes its file.
             let has_returned = self.shared.catalog().segment(number).is_none();
             let set_aside = || match folder.owner_of(number) {
-                Owner::ThisPool => folder.quarantine(number).map(drop),
+                Owner::ThisPool | Owner::Unread => folder.quarantine(number).map(drop),
                 Owner::Unknown | Owner::AnotherPool => folder.disown(number),
             };
             if has_returned && let Err(error) = set_aside() {
@@ -284,7 +285,7 @@ impl Compactor {
         folder.change_roll(|roll| _ = roll.remove(&segment.number()))?;
         folder.set_count(segment.number(), None).map_err(DiskError::stalled)?;
         folder.sync().map_err(DiskError::failed)?;
-        if may_be_copied_in(folder, segment) {
+        if may_be_copied_in(folder, segment) || folder.owner_of(segment.number()).may_be_another() {
             folder.quarantine(segment.number())?;
             self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
         }
@@ -315,9 +316,18 @@ fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
     segment.was_found_lacking() || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
 }
 
-/// Whether another pool's file has taken the name of a segment that is not sealed, and so has no size to tell that by.
+/// Whether the file that has a segment's name is known not to be the one that is open.
+fn has_lost_its_name(folder: &Folder, segment: &Segment) -> bool {
+    let named = folder.open_segment(segment.number()).ok().and_then(|file| file.metadata());
+    named.is_some_and(|named| segment.has_file() && segment.file().metadata().is_some_and(|it| it.inode != named.inode))
+}
+
+/// Whether another pool's file may have taken a segment's name. There are too many sealed ones to read each for that.
 fn is_displaced(folder: &Folder, segment: &Segment) -> bool {
-    !segment.is_sealed() && folder.owner_of(segment.number()) == Owner::AnotherPool
+    match has_lost_its_name(folder, segment) {
+        true => folder.owner_of(segment.number()) != Owner::ThisPool,
+        false => !segment.is_sealed() && folder.owner_of(segment.number()).may_be_another(),
+    }
 }
 
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.

@@ -235,11 +235,9 @@ impl Folder {
     }
 
     /// Call it before a file is destroyed, or put on the way to that.
-    fn spare_if_foreign(&self, name: &str, number: u64) -> Result<(), DiskError> {
-        match self.disk.open(name).map(|file| Owner::of(&*file, self.checksum(number))) {
-            Ok(Owner::AnotherPool) => self.make_foreign(name, number),
-            _ => Ok(()),
-        }
+    fn spare_if_foreign(&self, name: &str, number: u64) -> Result<Owner, DiskError> {
+        let owner = self.disk.open(name).map_or(Owner::ThisPool, |file| Owner::of(&*file, self.checksum(number)));
+        (owner == Owner::AnotherPool).then(|| self.make_foreign(name, number)).transpose().map(|_| owner)
     }
 
     fn make_foreign(&self, old_name: &str, number: u64) -> Result<(), DiskError> {
@@ -268,7 +266,9 @@ impl Folder {
 
     /// Makes a file in quarantine a [partial](crate::partial) one.
     pub fn make_partial(&self, name: &str, number: u64, fingerprint: Fingerprint) -> Result<(), DiskError> {
-        self.spare_if_foreign(name, number)?;
+        if self.spare_if_foreign(name, number)? == Owner::Unread {
+            return Err(DiskError::stalled(io::Error::other("a file in quarantine cannot be read")));
+        }
         self.move_durably(name, &partial_name(number, fingerprint))
     }
 

@@ -1,9 +1,9 @@
 //! Files that are not the pool's, and what it may promise of its folder.
 
-use tidewire_store::{Config, Disk, Store};
+use tidewire_store::{Config, Disk, Room, Store};
 
 use crate::damage::{RECORD_SIZE, closed_pool};
-use crate::simulated::SimulatedDisk;
+use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
 
 /// The first segment of another pool.
@@ -40,7 +40,7 @@ fn a_segment_of_another_pool_is_kept_whole_wherever_and_whenever_it_is_put() {
             store.tidy().unwrap();
             assert_eq!(disk.segments(), ["000000001024.segment", "000000002048.segment"]);
             if count == 1 && !is_sealed && disk.segments().contains(&name) {
-                // Nothing tells that from damage.
+                // Nothing tells that from damage, so it is kept under another name. A test below has it.
                 continue;
             }
             let running = is_running.then_some(store);
@@ -137,12 +137,90 @@ fn so_does_reading_those_of_a_large_pool() {
     assert!(!store.newest_records().are_intact(), "the damage has not been found");
 }
 
+/// Has a store do all that it would, and expects the bytes to outlast that and to stand in the way of the all-clear.
+#[track_caller]
+fn assert_is_kept(disk: &SimulatedDisk, mut store: Store, bytes: &[u8], case: impl std::fmt::Debug) {
+    for now_ms in [START_MS, START_MS, START_MS + 3 * SPAN_MS] {
+        assert!(withholds_the_all_clear(&store), "{case:?} is overlooked");
+        store.expire_before(floor_at(now_ms));
+        store.tidy().unwrap();
+    }
+    drop(store);
+    assert!(withholds_the_all_clear(&open(disk, START_MS)), "{case:?} is overlooked");
+    assert!(disk.list().unwrap().iter().any(|name| disk.bytes(name) == bytes), "{case:?} has been destroyed");
+}
+
+/// Puts a file over each kind of segment: finished, being written and empty.
+fn assert_is_kept_in_any_place(bytes: &[u8], case: impl std::fmt::Debug) {
+    for (number, is_empty) in [(1024, false), (2048, false), (2048, true)] {
+        for is_running in [false, true] {
+            let disk = closed_pool(false).0;
+            let mut store = open(&disk, START_MS);
+            fill(&mut store, START_MS + 200, if is_empty { 0 } else { 2 }, 100);
+            store.tidy().unwrap();
+            let running = is_running.then_some(store);
+            move_in(&disk, &format!("{number:012}.segment"), bytes);
+            let store = running.unwrap_or_else(|| open(&disk, START_MS));
+            assert_is_kept(&disk, store, bytes, (&case, number, is_empty, is_running));
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "it has been destroyed")]
-fn a_single_record_of_another_pool_is_kept_in_place_of_an_empty_segment() {
-    let (disk, bytes) = (SimulatedDisk::default(), foreign_segment(1, false));
-    drop(open(&disk, START_MS));
-    move_in(&disk, &disk.segments()[0], &bytes);
-    drop(open(&disk, START_MS));
-    assert!(disk.list().unwrap().iter().any(|name| disk.bytes(name) == bytes), "it has been destroyed");
+fn a_single_record_of_another_pool_is_kept_in_place_of_any_segment() {
+    assert_is_kept_in_any_place(&foreign_segment(1, false), "one");
+}
+
+#[test]
+fn so_is_a_segment_of_another_pool_whose_first_record_is_damaged() {
+    for (count, is_sealed) in [(2, false), (2, true), (100, false), (100, true)] {
+        for damage in [0..1, 8..9, 100..101, 0..418] {
+            let mut bytes = foreign_segment(count, is_sealed);
+            bytes[damage.clone()].iter_mut().for_each(|byte| *byte ^= 0x55);
+            assert_is_kept_in_any_place(&bytes, (count, is_sealed, damage));
+        }
+    }
+}
+
+#[test]
+fn and_one_of_the_very_size_of_the_sealed_file_whose_name_it_takes() {
+    let ((disk, name, held), other) = (closed_pool(true), closed_pool(true).0);
+    let (store, bytes) = (open(&disk, START_MS), other.bytes(&name));
+    move_in(&disk, &name, &bytes);
+    assert!(withholds_the_all_clear(&store));
+    store.tidy().unwrap();
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+    assert_is_kept(&disk, store, &bytes, "it");
+}
+
+#[test]
+fn a_read_that_fails_makes_no_segment_pass_for_another_pools_nor_the_reverse() {
+    for successes in 0..16 {
+        let open_once_failing = |disk: &SimulatedDisk| {
+            disk.set_faults(Faults { read_outage: (successes, 1), ..Faults::default() });
+            drop(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS));
+            disk.set_faults(Faults::default());
+            open(disk, START_MS)
+        };
+        let (disk, name, held) = closed_pool(false);
+        disk.tamper(&name, |bytes| (1..=2).for_each(|nth| bytes[nth * RECORD_SIZE - 1] ^= 1));
+        assert_eq!(admitted(&open_once_failing(&disk), None).len(), held.len() - 2, "after {successes} reads");
+
+        let (disk, bytes) = (SimulatedDisk::default(), foreign_segment(100, false));
+        drop(open(&disk, START_MS));
+        move_in(&disk, &disk.segments()[0], &bytes);
+        assert_is_kept(&disk, open_once_failing(&disk), &bytes, successes);
+    }
+}
+
+#[test]
+fn a_segment_of_its_own_with_one_damaged_record_leaves_nothing_in_doubt_and_can_be_made_up_for() {
+    let disk = SimulatedDisk::default();
+    let held = fill(&mut open(&disk, START_MS), START_MS, 1, 400);
+    disk.tamper(&disk.segments()[0], |bytes| bytes[100] ^= 1);
+    let mut store = open(&disk, START_MS);
+    assert!(!store.has_unread_files() && !store.is_mending() && !store.has_foreign_files());
+    assert_eq!((store.room(), store.reader().stats().damage_found), (Room::Plenty, 1));
+    store.insert(&held[0], START_MS);
+    assert_holds(&store, &held);
 }
