@@ -4,13 +4,17 @@
 //! is left to the scrub. It has had the longest to spread.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use crate::error::POISONED;
 use crate::limits::SEGMENT_SIZE_MAX;
 use crate::segment::Segment;
 use crate::shared::Shared;
 
 /// Whole segments are read until they make up so much.
 const BYTES_MIN: u64 = SEGMENT_SIZE_MAX;
+/// The system's cache may hide damage on the device. But anyone may ask, and syncs must not have to queue behind that.
+const COLD_READING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The records that were the newest at some moment.
 pub struct NewestRecords {
@@ -31,10 +35,20 @@ impl NewestRecords {
     ///
     /// It reads for a while. Call it only once they are synced.
     pub fn are_intact(&self) -> bool {
-        self.segments.iter().all(|(segment, end)| segment.has_file() && self.is_intact(segment, *end))
+        let read_cold_at = || self.shared.read_cold_at.lock().expect(POISONED);
+        let is_cold = read_cold_at().is_none_or(|at| at.elapsed() >= COLD_READING_INTERVAL);
+        let are_intact = self.segments.iter().all(|(it, end)| it.has_file() && self.is_intact(it, *end, is_cold));
+        // One that ended early has not been to the device for the rest.
+        if is_cold && are_intact {
+            *read_cold_at() = Some(Instant::now());
+        }
+        are_intact
     }
 
-    fn is_intact(&self, segment: &Segment, end: u32) -> bool {
+    fn is_intact(&self, segment: &Segment, end: u32, is_cold: bool) -> bool {
+        if is_cold {
+            segment.file().uncache();
+        }
         let mut scanner = segment.scan(0..end);
         scanner.skim_to(end);
         if let Err(error) = scanner.check() {

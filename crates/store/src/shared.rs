@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::slice::from_ref;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak, mpsc};
+use std::time::Instant;
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
@@ -44,6 +45,8 @@ pub(crate) struct Shared {
     /// The writer waits on this with the tail, and the compactor on the next with the catalog.
     pub writer_bell: Condvar,
     pub compactor_bell: Condvar,
+    /// When the [newest records](crate::proofreading) were last found intact on the device itself.
+    pub read_cold_at: Mutex<Option<Instant>>,
     closing: AtomicBool,
 }
 
@@ -60,6 +63,7 @@ impl Shared {
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             compactor_bell: Condvar::new(),
+            read_cold_at: Mutex::default(),
             closing: false.into(),
         }
     }

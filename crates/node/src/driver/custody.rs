@@ -30,14 +30,13 @@ struct Reading {
 impl Custody {
     /// Begins a check unless one is under way. Returns whether it has just ended well.
     pub fn poll(&mut self, store: &Store) -> bool {
-        let standing = self.last.filter(|last| Instant::now() < last.stands_until);
-        let outcome = self.under_way.get_or_insert_with(|| begin(store, standing)).try_recv();
+        let outcome = self.under_way.get_or_insert_with(|| begin(store, self.last)).try_recv();
         self.under_way.take_if(|_| !matches!(outcome, Err(TryRecvError::Empty)));
         outcome.is_ok_and(|reading| self.last.insert(reading).is_intact)
     }
 }
 
-fn begin(store: &Store, standing: Option<Reading>) -> oneshot::Receiver<Reading> {
+fn begin(store: &Store, last: Option<Reading>) -> oneshot::Receiver<Reading> {
     let (records, runtime) = (store.newest_records(), tokio::runtime::Handle::current());
     let (done, outcome) = oneshot::channel();
     let read = move || {
@@ -46,6 +45,8 @@ fn begin(store: &Store, standing: Option<Reading>) -> oneshot::Receiver<Reading>
     };
     store.when_synced(move |synced| {
         if synced.is_ok() {
+            // Only now, since the sync may have been slow.
+            let standing = last.filter(|last| Instant::now() < last.stands_until);
             runtime.spawn_blocking(move || _ = done.send(standing.unwrap_or_else(read)));
         }
     });

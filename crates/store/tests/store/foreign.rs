@@ -125,6 +125,18 @@ fn reading_the_newest_records_finds_damage_that_nothing_has_met() {
 }
 
 #[test]
+fn it_goes_past_the_systems_cache_but_not_as_often_as_anyone_asks() {
+    for has_just_done_so in [false, true] {
+        let (disk, _, held) = closed_pool(true);
+        let store = open(&disk, START_MS);
+        assert!(!has_just_done_so || store.newest_records().are_intact());
+        disk.set_faults(Faults { device_fails_reads: true, ..Faults::default() });
+        assert_eq!(admitted(&store, None), held);
+        assert_eq!(store.newest_records().are_intact(), has_just_done_so);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the damage has not been found")]
 fn so_does_reading_those_of_a_large_pool() {
     let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
