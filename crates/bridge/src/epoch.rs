@@ -30,6 +30,12 @@ impl Reading {
         one.abs_diff(another) > (self.took + other.took + by).as_millis()
     }
 
+    /// Whether the node has aged by less than the time between the two requests, even if its seconds are a little long.
+    fn is_too_young_after(&self, earlier: &Self) -> bool {
+        let between = self.asked_at.saturating_duration_since(earlier.asked_at + earlier.took);
+        u128::from(self.uptime_ms) + SLACK.as_millis() < u128::from(earlier.uptime_ms) + between.as_millis() * 99 / 100
+    }
+
     /// Whether the node may have started since an earlier reading, even if its machine's seconds are much the shorter.
     fn may_be_new_since(&self, earlier: &Self) -> bool {
         let between = self.asked_at + self.took - earlier.asked_at;
@@ -46,7 +52,9 @@ impl Epoch {
     pub fn continues(&mut self, reading: Reading) -> bool {
         let [first, last] = self.0.unwrap_or([reading; 2]);
         self.0 = Some([first, if reading.took <= last.took + SLACK { reading } else { last }]);
-        let has_restarted = reading.may_be_new_since(&last) && reading.differs(&last, SLACK);
+        // If the first was slow, it agrees with any start that came soon after.
+        let is_another = reading.differs(&last, SLACK) || reading.is_too_young_after(&last);
+        let has_restarted = reading.may_be_new_since(&last) && is_another;
         !has_restarted && !reading.differs(&first, CORRECTION_MAX)
     }
 }
@@ -88,6 +96,14 @@ mod tests {
         for slow in [[1000, SLOW_MS, 61_000, 2000], [5000, SLOW_MS, 70_000, 6000]] {
             assert_eq!(verdicts([first, slow, [26_000, QUICK_MS, 86_000, 22_000]]), [true, true, false]);
         }
+    }
+
+    #[test]
+    fn nor_if_it_is_the_first() {
+        // The node started while it was being asked, and then did so again, or not.
+        let first = [0, SLOW_MS, 80_000, 1000];
+        assert_eq!(verdicts([first, [26_000, QUICK_MS, 86_000, 1000]]), [true, false]);
+        assert_eq!(verdicts([first, [26_000, QUICK_MS, 86_000, 7000]]), [true, true]);
     }
 
     #[test]
