@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed, unless the node has no room for the file.
+- **State:** fixed, unless the node has no room and its file system cannot punch holes.
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -9,7 +9,11 @@
 - **Test:** The case `start_during_a_copy`, which lost 50 of 100. The store's `partial.rs`, and `a_file_is_not_removed_while_it_is_still_being_copied_back` with the next two in its `quarantine.rs`.
 - **Cost:** A file that was cut short or has lost a page takes its room for two to three lifetimes, or until that is needed, and is read some forty times. A repair reads its segment once more.
 - **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
-- **Still open:** A file that has not changed for a minute gives way when the pool or the disk is full, and a pool with no room for a segment's copy keeps none. Else widespread damage could take half the room for hours.
+- **For want of room:** At first such a file gave way after a minute in a full pool, and the case `copy_pauses_in_a_full_pool` lost 500 of 1,000. Keeping it whole would let widespread damage take half the room for hours, and a copy cannot be told from a file that was cut short.
+  But the pool has all its intact records, so it is now *hollowed*: holes are punched where those lie, and the copy goes on in the same file. So a full pool keeps every such file, and so does a hole of under 4 KiB, if it is blank.
+  The tests are `nor_should_a_copy_be_lost_for_want_of_room` and the six after it. The lengths of a pool's files can now add up to more than `--max-pool-size`, though their blocks do not. A stop gives no all-clear beside over 256 MiB of them, hollow or not.
+- **Still open:** Without holes, a file can give up its room only by going, and a pool must stay within its size: `nor_if_the_file_system_has_no_holes` is expected to fail. ext4, XFS, Btrfs, ZFS and tmpfs have them.
+  A full pool also gives up a copy that is made in many places at once, or over other bytes than zeros, which `cp` and `mv` never do. Those look like damage.
   `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole in a file of the right size passes for rot if it is under 4 KiB, or the pool is four fifths full.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.

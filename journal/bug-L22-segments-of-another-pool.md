@@ -1,10 +1,12 @@
 # L22: segments of another pool were destroyed
 
-- **State:** fixed, but for the two cases below.
+- **State:** fixed.
 - **How it showed:** The `*.segment` files of a pool that had been set aside were moved into the new pool. They had the only copies of 100 accepted payments. The start cut them to nothing, and the next stop gave its all-clear.
 - **Cause:** Each pool's checksums have a secret of their own. So every record of such a file passed for a torn write, or for damage. So did a whole pool under another's `format`.
 - **Fix:** A CRC can be run backwards, so a file's first record tells which secret would make it intact. If the next record or the index agrees, the file is [another pool's](../docs/store.md#foreign-files). It is renamed to `*.foreign` and never touched again, and [stands in the way of the all-clear](bug-L23-all-clear-overlooks-other-files.md). It is not salvaged, since that pool may have had other rules. The runbook says how to put a whole folder back.
-- **Test:** The store's `foreign.rs`, whose last test shows what is left; the case `segments_of_another_pool_are_destroyed`.
+- **Test:** The store's `foreign.rs`; the case `segments_of_another_pool_are_destroyed`.
 - **Cost:** Two reads at a start, and before each rewrite. Such a file does not count towards `--max-pool-size`, and only the operator removes it.
-- **What cannot be told:** A file whose first record is damaged too, or that has one record, no index, and a number that this pool has used, looks just like the pool's own damage, and is treated so. One that replaces a sealed file of the very same size under a running node is noticed only at the next start.
+- **What was left, and is fixed too:** A damaged first record hid the other secret, so the first 64 are now tried. A file of the very size of the sealed one that it replaced went unnoticed, so the inodes are compared. A read that failed passed for an answer, and now leaves the question open.
+  A single record looks just like the pool's own damage, or a torn write. So neither is cut any more: the file stays in quarantine for its two to three lifetimes. The tests are the last five of `foreign.rs`.
+- **What that costs:** If a start finds nothing intact in a small segment of the pool's own that has a whole record, `verify` reports it and stops give no all-clear for that long. The node serves and takes payments as ever.
 - **Attacked:** With the pool's own first records damaged alike, which showed [L30](bug-L30-own-segment-taken-for-anothers.md).

@@ -6,3 +6,4 @@
 - **Fix:** Every submission does.
 - **Test:** `protocol: a_repeat_of_what_has_come_during_the_handover_is_waited_for`.
 - **Cost:** None.
+- **Attacked:** In 600 stories, with the payment and its repeat at any moment of the handover, and stamps 50 s either way. The 360 handovers that ended had all handed it on. In the rest the peer was full.

@@ -7,3 +7,4 @@
 - **Fix:** A file that the store has not read is kept, room or no room, as one is that was missing and has come back.
 - **Test:** `a_full_pool_destroys_none_of_several_whole_files_…`, in the store's `partial.rs`.
 - **Cost:** A full pool exceeds its size by the files that somebody has put into it, until they have been read, and then by what they brought back.
+- **Attacked:** A real node with a full pool got the backups of 12 segments at once: by renaming, in place, while stopped, and among seven kills. Nothing was lost. A running node took 22 s to salvage them, and the pool was then a fifth over its size.

@@ -6,4 +6,4 @@
 - **Fix:** [One place](../docs/store.md#what-an-ok-rests-on) decides each OK, after every wait. Unless the store has been sound throughout, it reads the transaction back.
 - **Test:** `node: confirming.rs`.
 - **Cost:** Repeats are read from their file, and no longer from memory. While a segment is damaged, so is everything that is accepted.
-- **Attacked:** By reading only: every wait is followed by the check, and a salvage cannot take anything out of the pool. Nothing was found.
+- **Attacked:** Four wallets repeated payments that had just been damaged on a real node, alone, beside a waiting child and as parents, while readers found the damage. Each of 319 OKs was true of the disk, and outlasted a kill.

@@ -6,3 +6,4 @@
 - **Fix:** A status that is slower than the last does not take its place.
 - **Test:** `epoch::tests::nor_does_it_hide_a_restart`.
 - **Cost:** If a line turns slow for good, a small step of the clock may have the pools read once more.
+- **Attacked:** If the very first status was the slow one, and the node started during it, a restart soon after was still missed (`nor_if_it_is_the_first`). A node whose uptime has grown by less than the time between two requests now counts as restarted.

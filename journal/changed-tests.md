@@ -622,3 +622,11 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | Change | Why it is as strict |
 |---|---|
 | Four tests in `tidewire: clocks.rs`, and those in `node: waiting.rs` that restart a day ahead, first remove the file `expiry`, as if the machine had been rebooted ([W44](bug-W44-clock-set-ahead-during-a-downtime.md)) | They are about a node that hides by a clock that is ahead, which it now does only then. Their assertions are unchanged. Without a reboot, `what_a_correction_expires_is_counted` had the same inputs as W44, and demanded its wrong answer |
+## With the fixes for what was left of L15 and L22
+
+| Change | Why it is as strict |
+|---|---|
+| `a_file_that_stays_partial_…_and_goes_when_its_room_is_needed` is now `…_and_gives_up_its_room_when_that_is_needed` | It demanded the very removal that was the bug. It now demands that less than a block is left, and that the pool counts it. `it_goes_then_if_the_file_system_has_no_holes` keeps the old assertion |
+| `nor_should_a_copy_be_lost_for_want_of_room` is no longer expected to fail | The same story, and it now asks for all 100 |
+| `a_single_record_of_another_pool_is_kept_in_place_of_an_empty_segment` is now `…_of_any_segment`, and no longer expected to fail | Its case is one of six, and the all-clear must be withheld too |
+| The simulated disk has holes | Only what the store has punched takes no room |
