@@ -1,5 +1,6 @@
 //! A file that lacks records may be a copy that is still under way. However late the rest comes, the pool gets it.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
@@ -292,8 +293,8 @@ fn a_small_hole_does_not_pass_for_rot() {
     }
 }
 
-/// A pool that is full to the brim is stopped, and this is done to each of its segments. Returns what they were.
-fn full_and_injured(injure: fn(&mut Vec<u8>)) -> (SimulatedDisk, Vec<Transaction>, Vec<(usize, Vec<u8>)>) {
+/// A pool that is full to the brim is stopped, and this is done to each of its segments. Returns what they were, by inode.
+fn full_and_injured(injure: fn(&mut Vec<u8>)) -> (SimulatedDisk, Vec<Transaction>, BTreeMap<usize, Vec<u8>>) {
     let disk = SimulatedDisk::default();
     let held = fill_until(&mut open(&disk, START_MS), Room::Full(Shortage::PoolFull));
     open(&disk, START_MS).tidy().unwrap();
@@ -320,7 +321,7 @@ fn a_full_pool_keeps_a_paused_copy_of_every_segment_and_makes_room_for_what_they
         [|bytes| bytes.truncate(90_000), |bytes| bytes[30_000..].fill(0), |bytes| bytes[10_000..50_000].fill(0)];
     for injure in injuries {
         let (disk, held, wholes) = full_and_injured(injure);
-        let before: Vec<_> = wholes.iter().map(|(inode, _)| disk.bytes_of(*inode)).collect();
+        let before: Vec<_> = wholes.keys().map(|inode| disk.bytes_of(*inode)).collect();
         let mut store = open(&disk, START_MS);
         mend(&mut store);
         assert!(disk.size() as u64 <= CONFIG.max_size);
