@@ -7,6 +7,7 @@
 - **Test:** The store's `foreign.rs`; the case `segments_of_another_pool_are_destroyed`.
 - **Cost:** Two reads at a start, and before each rewrite. Such a file does not count towards `--max-pool-size`, and only the operator removes it.
 - **What was left, and is fixed too:** A damaged first record hid the other secret, so the first 64 are now tried. A file of the very size of the sealed one that it replaced went unnoticed, so the inodes are compared. A read that failed passed for an answer, and now leaves the question open.
-  A single record looks just like the pool's own damage, or a torn write. So neither is cut any more: the file stays in quarantine for its two to three lifetimes. The tests are the last five of `foreign.rs`.
-- **What that costs:** If a start finds nothing intact in a small segment of the pool's own that has a whole record, `verify` reports it and stops give no all-clear for that long. The node serves and takes payments as ever.
+  A single record looks just like the pool's own damage, or a torn write. So neither is cut any more: the file is kept as partial for two to three lifetimes, and withholds the all-clear. The tests are the last five of `foreign.rs`.
+- **What that costs:** If a start finds nothing intact in a small segment of the pool's own that has a whole record, stops give no all-clear for that long. The node serves and takes payments as ever.
+- **Failed attempt:** Keeping such a file in quarantine. The store's seeded faults then found a loss of power that `verify` took for damage (64001728), and quarantines that did not end (64000086, 64001842).
 - **Attacked:** With the pool's own first records damaged alike, which showed [L30](bug-L30-own-segment-taken-for-anothers.md).

@@ -12,7 +12,7 @@ use crate::unreadable::read;
 /// Running a checksum backwards is slow, and a payload can be full of what looks like records.
 const TRIES_MAX: usize = 64;
 /// A longer file of another pool has two records in a row, unless it is damaged throughout.
-const UNKNOWN_SIZE_MAX: u64 = 4 * RECORD_SIZE_MAX as u64;
+pub(crate) const UNKNOWN_SIZE_MAX: u64 = 4 * RECORD_SIZE_MAX as u64;
 
 /// Whose a segment's file is.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use tidewire_transaction::Slice;
 
 use crate::folder::Folder;
+use crate::foreign::{Owner, UNKNOWN_SIZE_MAX};
 use crate::hollow::{Hollowing, punch_blanks};
 use crate::record::{Position, RECORD_SIZE_MAX};
 use crate::segment::Segment;
@@ -197,22 +198,30 @@ impl Watched {
 
 /// [Hollows](crate::hollow) a file, and gives it the name that then fits. After a crash in between it is only read again.
 fn give_up_room(partial: &mut PartialName, file: &dyn File, folder: &Folder, need: Need) -> io::Result<()> {
-    let remove = || if need == Need::Pressing { folder.remove_set_aside(&partial.name) } else { Ok(()) };
+    let remove =
+        || if is_accounted_for(partial, file, folder) { folder.remove_set_aside(&partial.name) } else { Ok(()) };
+    let remove_if_pressing = || if need == Need::Pressing { remove() } else { Ok(()) };
     // Its other name may be the segment's, after a crash, or that of somebody's backup.
     if file.metadata().is_none_or(|it| it.links > 1) {
-        return remove();
+        return remove_if_pressing();
     }
     let hollowing = Hollowing::plan(file, folder.checksum(partial.segment), partial.fingerprint)?;
     let hollowing = hollowing.ok_or_else(|| io::Error::other("it has just changed"))?;
     if hollowing.is_rot || need == Need::Pressing && hollowing.shows_damage() {
-        return folder.remove_set_aside(&partial.name);
+        return remove();
     }
     let blanks = || if need == Need::Pressing { punch_blanks(file, partial.fingerprint.size) } else { Ok(()) };
     match blanks().and_then(|()| hollowing.carry_out(file)) {
-        Err(error) if error.kind() == io::ErrorKind::Unsupported => remove(),
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => remove_if_pressing(),
         Ok(()) if hollowing.fingerprint != partial.fingerprint => folder.rename_partial(partial, hollowing.fingerprint),
         outcome => outcome,
     }
+}
+
+/// False for a small file with a whole record that [may be another pool's](Owner::Unknown). Nobody can have taken that.
+fn is_accounted_for(partial: &PartialName, file: &dyn File, folder: &Folder) -> bool {
+    u64::from(partial.fingerprint.size) > UNKNOWN_SIZE_MAX
+        || Owner::of(file, folder.checksum(partial.segment)) == Owner::ThisPool
 }
 
 /// Makes the partial files count towards the size of the pool.
@@ -232,14 +241,19 @@ pub(crate) fn is_short_of_room(shared: &Shared) -> bool {
     shared.tail().trouble().is_some() || shared.config.room_on_disk(size, 0) != Room::Plenty
 }
 
-/// Whether every file that is set aside is partial, and still what it was when it was read. False if there are too many to tell.
+/// Whether every file that is set aside is partial, accounted for, and still what it was when it was read. False if there are too many to tell.
 pub(crate) fn all_are_read(folder: &Folder) -> bool {
-    let fits = |partial: &PartialName| partial.fingerprint.fits(&*folder.open_set_aside(&partial.name).ok()?);
+    let is_read = |partial: &PartialName| {
+        let Ok(file) = folder.open_set_aside(&partial.name) else { return false };
+        partial.fingerprint.fits(&*file) == Some(true) && is_accounted_for(partial, &*file, folder)
+    };
     let Ok(partials) = folder.partial_files() else { return false };
-    // In this order, since one that has changed may be on its way into quarantine.
+    let was_listed = |partial: &PartialName| partials.iter().any(|earlier| earlier.name == partial.name);
+    // In this order, since one may be on its way into quarantine, or out of it.
     total_size(&partials) <= READ_AT_STOP_MAX
-        && partials.iter().all(|partial| fits(partial) == Some(true))
+        && partials.iter().all(is_read)
         && folder.quarantined().is_ok_and(|files| files.is_empty())
+        && folder.partial_files().is_ok_and(|now| now.iter().all(was_listed))
 }
 
 fn total_size(partials: &[PartialName]) -> u64 {

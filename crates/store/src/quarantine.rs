@@ -16,7 +16,6 @@ use tidewire_transaction::{Slice, TransactionId};
 use crate::File;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
-use crate::foreign::Owner;
 use crate::partial::{Fingerprint, Term, count_room, size_of};
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::shared::Shared;
@@ -56,8 +55,6 @@ struct Pass {
     /// Whether something that was offered has not reached the disk.
     has_failed: bool,
     unreadable: Unreadable,
-    /// Whether it has found only what [may be another pool's](Owner::Unknown). Nobody can take that, so the file stays.
-    is_unaccounted_for: bool,
     /// The slices that it passed over as hidden, which the pool may or may not hold.
     hidden: BTreeSet<Slice>,
 }
@@ -103,8 +100,7 @@ impl Quarantine {
     /// Begins to read anew each file that may now yield more.
     pub fn retry(&mut self) {
         for Quarantined { file, pass, .. } in self.files.iter_mut().filter(|file| file.pass.is_over) {
-            let has_changed = || pass.fingerprint.is_none_or(|was| was.fits(&**file) == Some(false));
-            if pass.has_failed || pass.unreadable.has_come_back(&**file) || pass.is_unaccounted_for && has_changed() {
+            if pass.has_failed || pass.unreadable.has_come_back(&**file) {
                 *pass = Pass::default();
             }
         }
@@ -184,11 +180,6 @@ impl Quarantined {
         let is_complete = self.doubt.listed_count() == Some(pass.count);
         pass.is_over = true;
         pass.has_failed |= pass.unreadable.is_empty() && !is_complete && pass.fingerprint.is_none();
-        if pass.count == 0 && pass.unreadable.is_empty() {
-            let owner = Owner::of(&*self.file, self.checksum);
-            pass.has_failed |= owner == Owner::Unread;
-            pass.is_unaccounted_for = owner == Owner::Unknown;
-        }
         if pass.has_failed || !pass.unreadable.is_empty() {
             return self.doubt.read_directory(&*self.file, self.checksum, self.size);
         }
@@ -208,7 +199,7 @@ impl Quarantined {
             self.doubt.review(shared, &*self.file, self.checksum);
         }
         // Also in the middle of a pass, which a full disk may hold up until this very file has gone.
-        self.term.is_over(shared) || self.doubt.is_settled(kept_from) && !self.pass.is_unaccounted_for
+        self.term.is_over(shared) || self.doubt.is_settled(kept_from)
     }
 
     /// Removes it, or makes it [partial](crate::partial) if more may yet be written to it.
