@@ -31,6 +31,7 @@ const GAP_SUFFIX: &str = ".gap";
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 const PARTIAL_SUFFIX: &str = ".partial";
+const HOLLOW_SUFFIX: &str = "-hollow.partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
 const FOREIGN_SUFFIX: &str = ".foreign";
@@ -272,11 +273,11 @@ impl Folder {
         self.move_durably(name, &partial_name(number, fingerprint))
     }
 
-    /// Notes that the store itself has changed a partial file. If the old name comes back, it is only read again.
+    /// Notes that the store has hollowed a partial file. If the old name comes back, it is only read again.
     pub fn rename_partial(&self, partial: &mut PartialName, fingerprint: Fingerprint) -> io::Result<()> {
-        let name = partial_name(partial.segment, fingerprint);
+        let name = partial_name(partial.segment, fingerprint).replace(PARTIAL_SUFFIX, HOLLOW_SUFFIX);
         self.disk.rename(&partial.name, &name)?;
-        (partial.name, partial.fingerprint) = (name, fingerprint);
+        (partial.name, partial.fingerprint, partial.is_hollow) = (name, fingerprint, true);
         Ok(())
     }
 
@@ -383,7 +384,7 @@ pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
         let segment = number_before("", parts.next()?)?;
         let mut numbers = parts.skip(1).map(|digits| u32::from_str_radix(digits, 16).ok());
         let fingerprint = Fingerprint { size: numbers.next()??, crc: numbers.next()?? };
-        Some(PartialName { name, segment, fingerprint })
+        Some(PartialName { is_hollow: name.ends_with(HOLLOW_SUFFIX), name, segment, fingerprint })
     };
     Ok(disk.list()?.into_iter().filter_map(parse).collect())
 }

@@ -89,6 +89,8 @@ pub(crate) struct PartialName {
     pub name: String,
     pub segment: u64,
     pub fingerprint: Fingerprint,
+    /// Whether it has had records of this pool's, which it may no longer show.
+    pub is_hollow: bool,
 }
 
 /// The compactor's watch over the partial files.
@@ -220,7 +222,8 @@ fn give_up_room(partial: &mut PartialName, file: &dyn File, folder: &Folder, nee
 
 /// False for a small file with a whole record that [may be another pool's](Owner::Unknown). Nobody can have taken that.
 fn is_accounted_for(partial: &PartialName, file: &dyn File, folder: &Folder) -> bool {
-    u64::from(partial.fingerprint.size) > UNKNOWN_SIZE_MAX
+    partial.is_hollow
+        || u64::from(partial.fingerprint.size) > UNKNOWN_SIZE_MAX
         || Owner::of(file, folder.checksum(partial.segment)) == Owner::ThisPool
 }
 
