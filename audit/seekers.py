@@ -45,10 +45,10 @@ def seekers():
 
 
 def unsettle(network, node, deadline):
-    node.takes_clients = False
+    node.takes_clients, blows = False, itertools.cycle(random.sample(["nothing", "power", "short file"], 3))
     while now() < deadline:
         dials = random.choice([{"clock_ahead_s": -30}, {"clock_ahead_s": 30}] * 2 + list(AILMENTS.values()))
-        blow = random.choice(["nothing", "power", "short file"])
+        blow = next(blows)
         log("struck", node.number, dials, blow)
         node.afflict(**dials)
         sleep(random.uniform(0, 2))
