@@ -59,13 +59,15 @@ def settle(network):
             is_kept = until(lambda: not refusals(path), began + SETTLE_S - now())
             check(f"once faults are over, every node {promise}", is_kept, refusals(path))
     settled_s = now() - began
+    for node, _ in [] if is_kept else refusals("/v1/digest"):
+        node.refuses_the_whole = True
     network.is_loaded = False
     for client in network.clients:
         client.join()
 
     def digests():
         path = f"/v1/digest?from_ms={int((now() - history.life_s + 5) * 1000)}"
-        return [node.json(path).get("sha256") for node in nodes]
+        return [node.json(path + node.partial()).get("sha256") for node in nodes]
 
     check("once faults are over, all digests agree", until(lambda: len({*digests()} - {None}) == 1 and all(digests()), HEAL_S))
     stamps = list(map(stamp, random.choices(history.unexpired(list(history.accepted), DELIVERY_S), k=100)))

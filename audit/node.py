@@ -54,6 +54,7 @@ class Node:
             self.dials = mmap.mmap(file.fileno(), 48)
         self.doubts = []  # (when asked, when answered, what) for each `not_ready` from a run that had been ready.
         self.program = Trial.binary
+        self.refuses_the_whole = False  # For good, which has been held against it. Its parts are still judged.
         self.afflict()
 
     def __repr__(self):
@@ -194,7 +195,7 @@ class Node:
 
     def partial(self):
         """Once a node has been ready, it must answer without this."""
-        return "&partial=true" * (self.ready_at == math.inf)
+        return "&partial=true" * (self.ready_at == math.inf or self.refuses_the_whole)
 
     def whole(self, path):
         """The body of an answer that a node refuses while it has to catch up. That may take as long as a heal."""

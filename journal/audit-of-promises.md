@@ -123,6 +123,23 @@ The draft of `restored` held it against a listener that it said `not_ready` whil
 On a development build of `f258e31`, with L18 and L21 fixed, `restored`, `salvaged` and `scarred` broke nothing. **`disks` failed**, beside a compiler on the same cores: a node refused a digest 3 s after it could read again.
 That node had also been cut off, and so had to catch up. Measured seven times on each, this takes 2.4 to 2.9 s on `0420ad8` and 2.1 to 2.8 s on `f258e31`. So the trial's 3 s, which no promise gives, leave almost no margin. It has not been changed.
 
+## The run on `f97a773`
+
+A development build ran the 31 trials four at a time, on four cores. Thirty broke nothing. **`chains` failed:** an emptied node whose clock was put right 4.4 s after its start still counted expired payments 5.5 s later.
+It acts on its peers' time only 10 s after it first has any, and the trial allows 5 s from the step. Nothing was lost or denied, and neither has been changed. `disks` passed, but its limit after a cut was wrong, and [has been replaced](changed-tests.md#the-audits-disks-at-a-heal).
+
+An independent check, with 28 trials of its own, kept 51 promises and broke two, on cores that it shared with other trials. Behind a thin uplink a listener's payments took 25.5 s at p99, and among clients with wrong clocks 3% of requests got `busy`.
+Those two trials broke nothing when they were run again with the same seed and less beside them, which shows only that the failures depend on timing.
+
+Ten trials were then added, from `bereft` to `bridged`. Each ran between one and five times.
+
+| Trial | Found |
+|---|---|
+| `tumult` | H32, in one run of two: no node of eight gave a digest or a 404 again, though all were linked |
+| `absentee` | [W48](bug-W48-backlog-that-comes-by-other-peers.md) |
+| `forsaken` | What is left of [T33](bug-T33-unproven-for-a-lifetime.md). Three of five survivors gave no 404 for any stamp within eight minutes, the present among them |
+| All with late stamps | A return then takes its whole timeout. A restarted node was ready after 3 s among 2 late stamps a second, 11 s among 10, and 32 s among 50 or 500. So these trials allow a minute, where their drafts allowed 30 s |
+
 ## Can it fail?
 
 These were planted once, when the recorder was written.
