@@ -4,6 +4,6 @@
 - **How it showed:** All nodes started together. A dialler that was behind gave a listener one answer, and went on to dial another. No node gave a digest or a 404 until those stamps had expired, though all were linked and held the same.
 - **Cause:** The answer left a debt of wide ranges, which only the very same transactions meet, and the listener had more there. An inbound peer's debt ends once an outbound peer is whole, but none became whole while the listener doubted.
 - **Fix:** At the timeout of 30 s, an inbound peer's debt ends unless a count or a sample shows that the node lacks something.
-- **Tests:** `protocol: nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind`. `nor_for_a_listener` is expected to fail.
+- **Tests:** `protocol: nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind`. `nor_for_a_listener` is expected to fail. The case `all_wait_for_a_peer_that_dials_elsewhere` shows it on real nodes.
 - **Cost:** That dialler may have had payments of its own among fewer in all. They may then be denied, as they are wherever an outbound peer is whole.
 - **Not tried:** The same for a listener, which would bring back [W1](bug-W1-denials-while-behind.md) for a holder that the node had chosen. If it is ever in reach again, a visit settles its debt.
