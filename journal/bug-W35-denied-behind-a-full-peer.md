@@ -19,5 +19,27 @@
   All eight nodes of a mesh full at once, and a heal of chains beside two full nodes, went as without the ferry. A node with too thin an uplink accepted up to 5% fewer. Among late stamps, each full node's surveys cost about 130 kB/s.
   Where 150 nodes had only a full hub to dial, over a quarter of their copies of 4,000 payments had not come after a minute. None was denied.
   Five real nodes ran around a full pool or disk at up to 800 tx/s, some with a node of 0.1.0 or without the feature. All had crossed 5 s after the load, unless the ferry or the giver lacked it.
-- **Still open:** Nothing is ferried through two full nodes in a row (`nor_what_lies_behind_two_full_nodes_in_a_row` is expected to fail), or if one of the three is of 0.1.0.
-  The second full node would have to answer surveys and pulls for a peer of its own. That was not tried. A node with a thin uplink takes part only in its turns, and liars among the full node's peers can delay a crossing.
+
+## Several full nodes in a row
+
+- **How it showed:** The second refused every survey, so nothing crossed, and the nodes beyond denied it for as long as both were full.
+- **Fix:** The first asks it to *extend* the crossing, and it passes each question on to a peer of its own, and the answer back (`repair/ferry/passage.rs`). Nobody is believed more than before.
+  Only the turn of a peer with room is extended, so nothing changes where all are full.
+- **Test:** `nor_what_lies_behind_two_full_nodes_in_a_row` fails without it. `protocol: passages.rs` has rows of up to 17, chains, wrong clocks, caps, restarts, rings and strangers.
+  In 1,600 random networks of 4 to 30 nodes, mostly full, some with restarts, wrong clocks or pools whose room came and went, everything crossed and no link was closed for a breach.
+  It took 5 to 8 s from the load's end at the median, and 39 s at most. Through a row of 16, each 100 ms from the next, it took 34 s.
+- **Cost:** One message, behind feature 128. Each full node on the way carries the load, and holds up to four more of 320 KiB.
+- **Failed attempts:**
+  - A word from the full node that it has a full peer, on paper. A stranger can say the same, and it would have to count from inbound peers too.
+  - Letting two crossings that meet head-on wait until one gave up. Through rows of ten and more, many had not crossed after 90 s. Now the one that has come farther goes on.
+
+## Still open
+
+`nor_if_one_on_the_way_is_of_an_older_release` is expected to fail.
+
+- **The full node is of 0.1.0.** No fix is possible. Nothing that it sends depends on what it has turned away, so its peer sees only a node that gains nothing, which any stranger can play.
+  To deny nothing beside such a peer would let one idle link stop all denials for good.
+- **An end is of 0.1.0.** It answers no survey. The ferry could split with it instead, but the answer is under that link's secret salt, so only counts could be compared.
+  And a taker of 0.1.0 would have to be offered what the ferry does not hold. That was not built. Upgrading that end cures it.
+- More than 17 full nodes in a row, and the time that a crossing takes. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
+  A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.

@@ -6,25 +6,35 @@
 //! Its peers take turns. Each is paired with another at random, for a [crossing](Crossing) there and one back. The node
 //! keeps nothing of what it carries, and vouches for none of it.
 //!
-//! A peer is asked one thing at a time. So one that is slow, or does not read, is sent no more until it has answered.
+//! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
+//! a peer with room begins such a crossing, so they cost nothing where all are full.
+//!
+//! A peer is in one crossing or passage, and is asked one thing at a time. So one that is slow, or does not read, is sent no more until it has answered.
 
 mod crossing;
+mod load;
+mod passage;
+mod passages;
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use crate::context::{Context, Violation};
 use crate::links::Links;
 use crate::uploads::Class;
-use crate::wire::{Features, Outcome, Parts, Pull, Query, Reason};
+use crate::wire::{Features, Outcome, Parts, Pull, Query};
 use crate::{Instant, LinkId, Message};
 use crossing::{Crossing, Step};
+use passage::Passage;
 
 /// The most transactions in one load.
 pub(super) const LOAD_MAX: usize = 1024;
 const CROSSINGS_MAX: usize = 8;
+/// Through how many more full nodes a crossing may go.
+const HOPS_MAX: u8 = 16;
 /// Between two turns. Among a few peers, each has about one in this time.
 const ROUND: Duration = Duration::from_secs(1);
 const INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -34,6 +44,14 @@ const BEGINS_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Ferry {
     crossings: Vec<Crossing>,
+    /// For each peer that has asked for one, until it says that its crossing is over.
+    passages: BTreeMap<LinkId, Passage>,
+    /// When each peer's last passage was last open.
+    passed_at: BTreeMap<LinkId, Instant>,
+    /// The peers that have been asked for one, and for how many hops.
+    extended: BTreeMap<LinkId, u8>,
+    /// Those that refused the last survey of a crossing, as a full node does.
+    refusing: BTreeSet<LinkId>,
     /// What each peer has yet to answer, even if its crossing has been given up since.
     awaited: BTreeMap<LinkId, Awaited>,
     last_turn: Option<LinkId>,
@@ -49,13 +67,14 @@ enum Awaited {
 }
 
 impl Ferry {
-    /// `zones` gives the stamps in which two peers are to be compared.
+    /// `zones` gives the stamps in which two peers are to be compared. `is_pulled_from` is as for [`Self::ordered`].
     pub fn tick(
         &mut self,
         context: &mut Context,
         links: &Links,
         is_full: bool,
         zones: impl Fn(&Context, [LinkId; 2]) -> Vec<Query>,
+        is_pulled_from: impl Fn(LinkId) -> bool,
     ) {
         let now = context.now;
         // Backwards, since a crossing that ends is replaced by the last.
@@ -65,28 +84,40 @@ impl Ferry {
         }
         if !is_full {
             self.due_at = now + BEGINS_AFTER;
+            self.passages.values_mut().for_each(Passage::close);
+            // It has its own pulls to send now.
+            self.crossings.retain(|crossing| !self.extended.keys().any(|&link| crossing.involves(link)));
         }
+        self.tick_passages(context, links, is_pulled_from);
         if now < self.due_at || self.crossings.len() >= CROSSINGS_MAX || !context.may_upload(Class::Repair) {
             return;
         }
         let able = || links.iter().filter(|(_, peer)| peer.features.has(Features::FERRY));
         self.due_at = now + INTERVAL_MIN.max(ROUND / able().count().max(1) as u32);
-        let free = || able().filter(|&(link, _)| !self.awaited.contains_key(&link) && self.find(link).is_none());
-        let Some((giver, peer)) = free().min_by_key(|&(link, _)| (Some(link) <= self.last_turn, link)) else { return };
-        // Two listeners may have a link each way.
-        let others = free().filter(|(_, other)| other.link.key != peer.link.key);
-        let taker = others.choose(&mut context.random).map(|(link, _)| link);
+        let free = able().map(|(link, _)| link).filter(|&link| self.is_free(link));
+        let Some(giver) = free.min_by_key(|&link| (Some(link) <= self.last_turn, link)) else { return };
         self.last_turn = Some(giver);
-        if let Some(ends) = taker.map(|taker| [giver, taker]) {
-            let zones = zones(context, ends);
-            let (crossing, step) = Crossing::begin(context, ends, zones);
-            self.crossings.push(crossing);
-            self.take_step(context, self.crossings.len() - 1, step);
+        let has_room = !self.refusing.contains(&giver);
+        let others = others(links, giver).filter(|&link| self.is_free(link)).collect();
+        let Some(taker) = self.draw(context, others, has_room) else { return };
+        let zones = zones(context, [giver, taker]);
+        if has_room && self.can_extend(links, taker) {
+            self.extend(context, taker, HOPS_MAX);
         }
+        let (crossing, step) = Crossing::begin(context, [giver, taker], zones, self.is_extended(taker));
+        self.crossings.push(crossing);
+        self.take_step(context, self.crossings.len() - 1, step);
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
-        if let Some(at) = self.answered(link, Awaited::Survey)? {
+        self.answered(link, Awaited::Survey)?;
+        if let Some(passage) = self.passage_to(link) {
+            passage.surveyed(context, parts)?;
+        } else if let Some(at) = self.find(link) {
+            if !self.is_extended(link) {
+                let is_refused = parts.iter().all(|it| *it == Parts::Refused);
+                _ = if is_refused { self.refusing.insert(link) } else { self.refusing.remove(&link) };
+            }
             let step = self.crossings[at].surveyed(context, link, parts)?;
             self.take_step(context, at, step);
         }
@@ -101,7 +132,10 @@ impl Ferry {
         order: Pull,
         is_pulled_from: impl Fn(LinkId) -> bool,
     ) -> Result<(), Violation> {
-        if let Some(at) = self.answered(link, Awaited::Order)? {
+        self.answered(link, Awaited::Order)?;
+        if let Some(passage) = self.passage_to(link) {
+            passage.ordered(context, order);
+        } else if let Some(at) = self.find(link) {
             let crossing = &mut self.crossings[at];
             let step = if is_pulled_from(crossing.giver()) { Step::End } else { crossing.ordered(context, order) };
             self.take_step(context, at, step);
@@ -115,16 +149,14 @@ impl Ferry {
     }
 
     /// Some of the answer to that has come.
-    pub fn load(&mut self, context: &mut Context, link: LinkId, mut bodies: Vec<Transaction>) -> Result<(), Violation> {
+    pub fn load(&mut self, context: &mut Context, link: LinkId, bodies: Vec<Transaction>) -> Result<(), Violation> {
         let unasked = Violation("transactions that were not pulled");
         let Some(Awaited::Load(left)) = self.awaited.get_mut(&link) else { return Err(unasked) };
         *left = left.checked_sub(bodies.len()).ok_or(unasked)?;
-        if let Some(at) = self.find(link) {
-            bodies.retain(|body| self.crossings[at].takes_aboard(body));
-            if !bodies.is_empty() {
-                let message = Message::Bodies { reason: Reason::Ferried, transactions: bodies };
-                context.send(self.crossings[at].taker(), message);
-            }
+        if let Some(passage) = self.passage_to(link) {
+            passage.load(context, bodies);
+        } else if let Some(at) = self.find(link) {
+            self.crossings[at].load(context, bodies);
         }
         Ok(())
     }
@@ -132,7 +164,9 @@ impl Ferry {
     /// That was all.
     pub fn loaded(&mut self, context: &mut Context, link: LinkId, outcomes: &[Outcome]) {
         self.awaited.remove(&link);
-        if let Some(at) = self.find(link) {
+        if let Some(passage) = self.passage_to(link) {
+            passage.loaded(context, outcomes);
+        } else if let Some(at) = self.find(link) {
             let step = self.crossings[at].loaded(context, outcomes);
             self.take_step(context, at, step);
         }
@@ -140,13 +174,39 @@ impl Ferry {
 
     pub fn link_down(&mut self, link: LinkId) {
         self.awaited.remove(&link);
-        self.crossings.retain(|crossing| !crossing.involves(link));
+        self.passages.remove(&link);
+        self.unpair(link);
+        self.passed_at.remove(&link);
+        self.extended.remove(&link);
+        self.refusing.remove(&link);
     }
 
-    /// Returns the crossing that the answer is for, unless that has been given up.
-    fn answered(&mut self, link: LinkId, kind: Awaited) -> Result<Option<usize>, Violation> {
-        self.awaited.remove(&link).filter(|awaited| *awaited == kind).ok_or(Violation("an answer to no question"))?;
-        Ok(self.find(link))
+    /// Ends the crossing or the passage in which a peer is asked.
+    fn unpair(&mut self, link: LinkId) {
+        self.crossings.retain(|crossing| !crossing.involves(link));
+        self.passage_to(link).into_iter().for_each(Passage::close);
+    }
+
+    fn answered(&mut self, link: LinkId, kind: Awaited) -> Result<(), Violation> {
+        let awaited = self.awaited.remove(&link);
+        (awaited == Some(kind)).then_some(()).ok_or(Violation("an answer to no question"))
+    }
+
+    /// One of these at random. If it `prefers_room`, those that are not full are given half of the draws first, so that
+    /// crossings through many full peers do not crowd out those that need none.
+    fn draw(&self, context: &mut Context, peers: Vec<LinkId>, prefers_room: bool) -> Option<LinkId> {
+        let with_room = peers.iter().filter(|link| !self.refusing.contains(link)).count();
+        let needs_room = prefers_room && (1..peers.len()).contains(&with_room) && context.random.random();
+        peers.into_iter().filter(|link| !(needs_room && self.refusing.contains(link))).choose(&mut context.random)
+    }
+
+    fn is_free(&self, link: LinkId) -> bool {
+        !self.awaited.contains_key(&link) && !self.is_extended(link) && !self.is_paired(link)
+    }
+
+    fn is_paired(&self, link: LinkId) -> bool {
+        let is_in = |(&asker, it): (&LinkId, &Passage)| it.far_end().is_some_and(|end| [asker, end].contains(&link));
+        self.find(link).is_some() || self.passages.iter().any(is_in)
     }
 
     fn find(&self, link: LinkId) -> Option<usize> {
@@ -170,4 +230,11 @@ impl Ferry {
             Step::End => drop(self.crossings.swap_remove(at)),
         }
     }
+}
+
+/// The peers that one can be paired with. Two listeners may have a link each way.
+fn others(links: &Links, one: LinkId) -> impl Iterator<Item = LinkId> {
+    let key = links.get(one).map(|peer| peer.link.key);
+    let able = links.iter().filter(move |(_, peer)| peer.features.has(Features::FERRY) && Some(peer.link.key) != key);
+    able.map(|(link, _)| link)
 }

@@ -10,25 +10,24 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
-use super::LOAD_MAX;
+use super::load::Load;
 use crate::context::{Context, Violation};
 use crate::uploads::Class;
-use crate::wire::{Description, Held, Outcome, Parts, Pull, Query, SliceFingerprint};
-use crate::{Instant, Key, LinkId, Salt};
+use crate::wire::{Outcome, Parts, Pull, Query, Reason, SliceFingerprint};
+use crate::{Instant, LinkId, Salt};
 
 /// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
 /// from the rest, so that no difference can hide behind others.
 const FOLLOWED: usize = 16;
-const INVITED_MAX: usize = 64;
-/// A load waits in memory, on the taker's link. It is closed once it has so many bytes, or half a second of the cap on uploads.
-const LOAD_SIZE_MAX: usize = 256 * 1024;
-/// Loads begin with so many, and grow while they come this promptly.
-const LOAD_MIN: usize = 64;
-const GROWTH_MAX: usize = 4;
+pub(super) const QUERIES_MAX: usize = 2 * FOLLOWED;
+pub(super) const INVITED_MAX: usize = 64;
+/// Loads grow while they come this promptly.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 /// Neither peer can keep the other waiting for longer than the first, and no load is begun after the second.
-const ANSWER_TIME: Duration = Duration::from_secs(5);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(5);
 const LOADING_TIME: Duration = Duration::from_secs(4);
+/// Through other full nodes, loads are given more time by the length of the way, up to this.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 
 /// What the ferry is to do next.
 pub(super) enum Step {
@@ -46,6 +45,8 @@ pub(super) struct Crossing {
     zones_back: Vec<Query>,
     salt: Salt,
     asked_at: Instant,
+    /// What the last survey took, if it goes through other full nodes.
+    round_trip: Option<Duration>,
     queries: Vec<Query>,
     answers: [Option<Vec<Parts>>; 2],
     /// Those that are still to be ordered, each with whether the giver has fewer there.
@@ -56,26 +57,16 @@ pub(super) struct Crossing {
     load: Load,
 }
 
-#[derive(Default)]
-struct Load {
-    /// What the taker holds, and what is aboard.
-    order: Option<Pull>,
-    limit: usize,
-    /// Of all that has come as ordered, whether or not it was taken aboard.
-    size: usize,
-    size_max: usize,
-    has_overflowed: bool,
-}
-
 impl Crossing {
-    pub fn begin(context: &mut Context, ends: [LinkId; 2], zones: Vec<Query>) -> (Self, Step) {
+    pub fn begin(context: &mut Context, ends: [LinkId; 2], zones: Vec<Query>, is_extended: bool) -> (Self, Step) {
         let (queries, answers, slices, loads_until, is_held_back) = Default::default();
-        let (salt, asked_at, load) = (context.new_salt(), context.now, Load { limit: LOAD_MIN, ..Load::default() });
+        let (salt, asked_at, load) = (context.new_salt(), context.now, Load::new());
         let mut crossing = Self {
             ends,
             zones_back: zones.clone(),
             salt,
             asked_at,
+            round_trip: is_extended.then_some(Duration::ZERO),
             queries,
             answers,
             slices,
@@ -88,9 +79,7 @@ impl Crossing {
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<Step, Violation> {
-        if parts.len() != self.queries.len() || !self.queries.iter().zip(&parts).all(|(query, it)| fits(query, it)) {
-            return Err(Violation("an answer that does not fit its question"));
-        }
+        check_fit(&self.queries, &parts)?;
         self.answers[usize::from(link == self.taker())] = Some(parts);
         let [Some(givers), Some(takers)] = &self.answers else { return Ok(Step::Wait) };
         if givers == takers {
@@ -118,47 +107,32 @@ impl Crossing {
         let rest = parts.split_off(parts.len().min(FOLLOWED));
         parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
         parts.sort_unstable_by_key(|query| query.range);
-        self.loads_until = context.now + LOADING_TIME;
+        self.round_trip = self.round_trip.map(|_| ROUND_TRIP_MAX.min(context.now - self.asked_at));
+        self.loads_until = context.now + LOADING_TIME + 4 * self.round_trip.unwrap_or_default();
         Ok(if parts.is_empty() { self.invite(context) } else { self.survey(context.now, parts) })
     }
 
     pub fn ordered(&mut self, context: &mut Context, order: Pull) -> Step {
-        // The giver charges this node for the work, so no order may cost much.
-        let is_plain =
-            |it: &Held| self.slices.contains_key(&it.slice) && matches!(it.description, Description::Filter(..));
-        let elements: usize = order.slices.iter().map(|held| held.description.words().len()).sum();
-        if order.slices.is_empty() || !order.slices.iter().all(is_plain) || elements > Description::ELEMENTS_MAX {
-            return self.turn_back(context);
+        let was_invited = order.slices.iter().all(|held| self.slices.contains_key(&held.slice));
+        match was_invited.then(|| self.load.begin(context, order)).flatten() {
+            Some(pull) => Step::Fetch(pull),
+            None => self.turn_back(context),
         }
-        let limit = order.limit.min(self.load.limit as u64);
-        let size_max =
-            context.config.max_upload.map_or(LOAD_SIZE_MAX, |cap| LOAD_SIZE_MAX.min((cap.get() as usize).div_ceil(2)));
-        self.load = Load { order: Some(order.clone()), size_max, limit: self.load.limit, ..Load::default() };
-        Step::Fetch(Pull { limit, insists: false, ..order })
     }
 
-    /// Whether this was ordered, and the load has room for it. Once it has none, it has none for a child either.
-    pub fn takes_aboard(&mut self, body: &Transaction) -> bool {
-        if self.load.order.as_mut().is_none_or(|order| !enter_if_lacking(order, body)) {
-            return false;
-        }
-        self.load.has_overflowed = self.load.size >= self.load.size_max;
-        self.load.size += body.size();
-        !self.load.has_overflowed
+    pub fn load(&mut self, context: &mut Context, bodies: Vec<Transaction>) {
+        self.load.carry(context, (self.taker(), Reason::Ferried), bodies);
     }
 
     pub fn loaded(&mut self, context: &mut Context, outcomes: &[Outcome]) -> Step {
-        let Load { limit, size, size_max, has_overflowed, .. } = self.load;
+        let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + self.round_trip.unwrap_or_default());
+        let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
-        let has_more = |at| size > 0 && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
-        let ordered = self.load.order.take().into_iter().flat_map(|order| order.slices).enumerate();
+        let has_more = |at| !is_empty && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
+        let ordered = order.into_iter().flat_map(|order| order.slices).enumerate();
         ordered.filter(|&(at, _)| !has_more(at)).for_each(|(_, held)| _ = self.slices.remove(&held.slice));
-        if size == 0 {
+        if is_empty {
             self.slices.retain(|_, has_fewer| !*has_fewer);
-        } else if has_overflowed || context.now - self.asked_at > PROMPT_WITHIN {
-            self.load.limit = limit.div_ceil(2);
-        } else {
-            self.load.limit = (limit * (size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX);
         }
         self.invite(context)
     }
@@ -200,7 +174,8 @@ impl Crossing {
     }
 
     fn turn_back(&mut self, context: &mut Context) -> Step {
-        let (back, step) = Self::begin(context, [self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
+        let (ends, zones) = ([self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
+        let (back, step) = Self::begin(context, ends, zones, self.round_trip.is_some());
         *self = Self { zones_back: Vec::new(), ..back };
         step
     }
@@ -212,12 +187,9 @@ fn is_worth_ordering(giver: &SliceFingerprint, taker: &SliceFingerprint) -> bool
     giver.whole.count > 0 && giver.whole != taker.whole && !giver.is_in_flight && !is_taker_ahead
 }
 
-/// Whether an order asks for this, and has not had it. Copies are free, so a liar could otherwise fill the taker's line.
-fn enter_if_lacking(order: &mut Pull, body: &Transaction) -> bool {
-    let element = order.salt.element(Key::of(&body.id().hash));
-    let held = order.slices.iter_mut().find(|held| held.slice == body.id().slice());
-    let Some(Held { description: Description::Filter(page, elements), .. }) = held else { return false };
-    page.contains(element) && elements.binary_search(&element).map_err(|at| elements.insert(at, element)).is_err()
+pub(super) fn check_fit(queries: &[Query], parts: &[Parts]) -> Result<(), Violation> {
+    let all_fit = parts.len() == queries.len() && queries.iter().zip(parts).all(|(query, it)| fits(query, it));
+    all_fit.then_some(()).ok_or(Violation("an answer that does not fit its question"))
 }
 
 fn fits(query: &Query, parts: &Parts) -> bool {

@@ -1,0 +1,136 @@
+//! Asking full peers for [passages](super::passage), and finding far ends for theirs.
+
+use super::passage::Passage;
+use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
+use crate::context::{Context, Violation};
+use crate::links::Links;
+use crate::wire::{Features, Reason};
+use crate::{LinkId, Message};
+
+const OPEN_MAX: usize = 4;
+
+impl Ferry {
+    /// A peer wants its next questions answered by a peer of this node, or with no `hops`, by this node again.
+    pub fn extension_asked(&mut self, context: &mut Context, links: &Links, asker: LinkId, hops: u8) {
+        if let Some(mut last) = self.passages.remove(&asker) {
+            last.close();
+            last.advance(context);
+        }
+        // Two that meet head-on would wait for each other. The one that has come farther goes on, and so does at the next node.
+        if let (Some(&own_hops), Some(peer)) = (self.extended.get(&asker), links.get(asker))
+            && hops > 0
+            && (hops, peer.link.key) < (own_hops, links.own_key())
+        {
+            self.unpair(asker);
+        }
+        self.release(context);
+        if hops > 0 {
+            let passage = Passage::new(context, asker, hops.min(HOPS_MAX));
+            self.passages.insert(asker, passage);
+            self.open_if_able(context, links, asker);
+        }
+    }
+
+    /// Whether a peer's message is for the far end of a passage.
+    pub fn is_for_passage(&self, link: LinkId, message: &Message) -> bool {
+        use Message::{Bodies, Invite, Pull, Survey};
+        matches!(message, Survey { .. } | Invite(_) | Pull(_) | Bodies { reason: Reason::Ferried, .. })
+            && self.passages.contains_key(&link)
+    }
+
+    /// Takes such a message. `is_pulled_from` is as for [`Self::ordered`].
+    pub fn pass_on(
+        &mut self,
+        context: &mut Context,
+        asker: LinkId,
+        message: Message,
+        is_pulled_from: impl Fn(LinkId) -> bool,
+    ) -> Result<(), Violation> {
+        let Some(passage) = self.passages.get_mut(&asker) else { return Ok(()) };
+        match message {
+            Message::Bodies { transactions, .. } => passage.ferried(context, transactions)?,
+            question => passage.asked(context, question)?,
+        }
+        self.advance_passage(context, asker, is_pulled_from);
+        Ok(())
+    }
+
+    /// Whether a peer would take the node's own pull for a part of a crossing, and answer it from another's pool.
+    pub fn is_extended(&self, link: LinkId) -> bool {
+        self.extended.contains_key(&link)
+    }
+
+    pub(super) fn tick_passages(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        is_pulled_from: impl Fn(LinkId) -> bool,
+    ) {
+        self.release(context);
+        for asker in Vec::from_iter(self.passages.keys().copied()) {
+            self.open_if_able(context, links, asker);
+            self.advance_passage(context, asker, &is_pulled_from);
+        }
+    }
+
+    pub(super) fn can_extend(&self, links: &Links, link: LinkId) -> bool {
+        self.refusing.contains(&link) && links.get(link).is_some_and(|peer| peer.features.has(Features::PASSAGE))
+    }
+
+    pub(super) fn extend(&mut self, context: &mut Context, link: LinkId, hops: u8) {
+        self.extended.insert(link, hops);
+        context.send(link, Message::Extend(hops));
+    }
+
+    pub(super) fn passage_to(&mut self, far_end: LinkId) -> Option<&mut Passage> {
+        self.passages.values_mut().find(|passage| passage.far_end() == Some(far_end))
+    }
+
+    /// Tells those that have been asked for a passage if it is no longer needed.
+    fn release(&mut self, context: &mut Context) {
+        for link in Vec::from_iter(self.extended.keys().copied().filter(|&link| !self.is_paired(link))) {
+            self.extended.remove(&link);
+            context.send(link, Message::Extend(0));
+        }
+    }
+
+    fn open_if_able(&mut self, context: &mut Context, links: &Links, asker: LinkId) {
+        let Some(hops) = self.passages.get(&asker).filter(|it| it.is_waiting()).map(|it| it.hops) else { return };
+        let leads_on = |&link: &LinkId| !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link);
+        let mut far_ends = Vec::from_iter(others(links, asker).filter(leads_on));
+        if far_ends.is_empty() {
+            self.passages.entry(asker).and_modify(Passage::close);
+        }
+        // Anyone may ask, so the node's own crossings get a round between two passages.
+        let has_rested = self.passed_at.get(&asker).is_none_or(|&at| context.now - at >= ROUND);
+        let open = || self.passages.values().filter_map(Passage::far_end);
+        if !has_rested || !self.is_free(asker) || open().count() >= OPEN_MAX {
+            return;
+        }
+        far_ends.retain(|&link| self.is_free(link));
+        let Some(far_end) = self.draw(context, far_ends, true) else { return };
+        if self.refusing.contains(&far_end) {
+            self.extend(context, far_end, hops - 1);
+        }
+        self.passages.entry(asker).and_modify(|passage| passage.open(context.now, far_end));
+        self.passed_at.insert(asker, context.now);
+    }
+
+    fn advance_passage(&mut self, context: &mut Context, asker: LinkId, is_pulled_from: impl Fn(LinkId) -> bool) {
+        let Some(passage) = self.passages.get_mut(&asker) else { return };
+        if passage.far_end().is_some() {
+            self.passed_at.insert(asker, context.now);
+        }
+        if passage.far_end().is_some_and(is_pulled_from) {
+            passage.close();
+        }
+        let Some((far_end, question)) = passage.advance(context) else { return };
+        let awaited = match &question {
+            Message::Survey { .. } => Awaited::Survey,
+            Message::Pull(pull) => Awaited::Load(pull.limit as usize),
+            _ => Awaited::Order,
+        };
+        self.awaited.insert(far_end, awaited);
+        context.send(far_end, question);
+    }
+}
