@@ -51,16 +51,19 @@ impl Links {
         context: &mut Context,
         debtors: &[&Address],
         is_settled: impl Fn(LinkId) -> bool,
+        is_debtor: impl Fn(LinkId) -> bool,
     ) -> Option<LinkId> {
         let now = context.now;
         let visit = self.all().find(|(_, link)| link.is_visit).map(|(id, link)| (id, link.seniority));
         if let Some((id, began_at)) = visit {
             let is_settled = is_settled(id);
-            self.visits.due_at = if is_settled { now } else { now + PAUSE };
+            // A load balancer may have led to another listener.
+            let is_still_owed = self.visits.last.as_ref().is_some_and(|(address, _)| debtors.contains(&address));
+            self.visits.due_at = if is_settled && !is_still_owed { now } else { now + PAUSE };
             return (is_settled || now - began_at > STAY_MAX).then_some(id);
         }
         let (last, is_under_way) = self.visits.last.as_ref().map_or((None, false), |(last, is)| (Some(last), *is));
-        let wanted = debtors.iter().copied().filter(|address| self.may_visit(context, address));
+        let wanted = debtors.iter().copied().filter(|address| self.may_visit(context, address, &is_debtor));
         match wanted.min_by_key(|&it| (Some(it) <= last, it)).filter(|_| !is_under_way) {
             Some(address) if now >= self.visits.due_at.max(self.visits.held_until) => {
                 (self.visits.last, self.visits.due_at) = (Some((address.clone(), true)), now + PAUSE);
@@ -72,13 +75,14 @@ impl Links {
         None
     }
 
-    /// Whether the operator allows that, and nothing else leads there.
-    fn may_visit(&self, context: &Context, address: &Address) -> bool {
+    /// Whether the operator allows that, and nothing else leads there. A load balancer may have led a link elsewhere.
+    fn may_visit(&self, context: &Context, address: &Address, is_debtor: impl Fn(LinkId) -> bool) -> bool {
         let is_allowed = context.config.outbound > 0 && (context.config.discovers || self.dialer.book.is_seed(address));
-        let is_seen_to = self.dialer.expects(address) || self.pins.contains(address);
-        is_allowed
-            && !self.bans.has_address(address)
-            && !is_seen_to
-            && self.all().all(|(_, link)| link.dialled.as_ref() != Some(address))
+        let there = || self.all().filter(|(_, link)| link.dialled.as_ref() == Some(address)).map(|(id, _)| id);
+        let is_seen_to = match there().next() {
+            Some(_) => there().any(|id| self.get(id).is_none() || is_debtor(id)),
+            None => self.dialer.expects(address),
+        };
+        is_allowed && !self.bans.has_address(address) && !is_seen_to && !self.pins.contains(address)
     }
 }

@@ -80,7 +80,7 @@ impl Debt {
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) =
-            (Identity { key, dialled: None, pseudonym: None }, Default::default());
+            (Identity { key, dialled: None, pseudonym: None, run: None }, Default::default());
         let unproven = vec![Unproven::all_of(range)];
         Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven }
     }
@@ -274,7 +274,7 @@ pub struct MalformedDebt;
 
 impl fmt::Display for Debt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Identity { key, dialled, pseudonym } = &self.debtor;
+        let Identity { key, dialled, pseudonym, .. } = &self.debtor;
         let pseudonym = pseudonym.map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
         let name = dialled.as_ref().map_or(pseudonym, Address::to_string);
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
@@ -312,7 +312,7 @@ impl FromStr for Debt {
             let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            let debtor = Identity { key, dialled, pseudonym };
+            let debtor = Identity { key, dialled, pseudonym, run: None };
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
         };
         read().ok_or(MalformedDebt)

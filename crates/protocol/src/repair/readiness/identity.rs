@@ -3,12 +3,16 @@
 //! A listener has its address. For a node that only dials there is the *pseudonym*: it keeps one secret with its pool, and
 //! gives each address that it dials another hash of it. So no listener can pass for it at another, nor can two tell by that
 //! that they have the same dialler.
+//!
+//! A load balancer gives several listeners one address. Two that were running at the same time are not taken for each other.
 
 use sha2::{Digest, Sha256};
 use std::net::IpAddr;
+use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use crate::wire::Pseudonym;
-use crate::{Address, NodeKey};
+use crate::{Address, Instant, NodeKey};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Identity {
@@ -18,12 +22,38 @@ pub(super) struct Identity {
     pub dialled: Option<Address>,
     /// What it calls itself when it dials this node.
     pub pseudonym: Option<Pseudonym>,
+    /// Unless the node has restarted since.
+    pub run: Option<Run>,
+}
+
+/// When a link with a peer came up, by both clocks, and for how long the peer says that it had been running by then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Run {
+    linked_at: Instant,
+    present: Slice,
+    pub uptime: Duration,
+}
+
+impl Run {
+    pub fn linked(now: Instant, present: Slice) -> Self {
+        Self { linked_at: now, present, uptime: Duration::ZERO }
+    }
+
+    /// Whether the later peer was running when the earlier linked. The steady clock stands still while a machine is
+    /// suspended, and no two go at quite the same rate.
+    fn overlaps(self, other: Self) -> bool {
+        let (earlier, later) = if self.linked_at <= other.linked_at { (self, other) } else { (other, self) };
+        let by_wall_clock = Duration::from_millis(later.present.start_ms().saturating_sub(earlier.present.start_ms()));
+        let between = (later.linked_at - earlier.linked_at).max(by_wall_clock);
+        later.uptime > between + between / 100
+    }
 }
 
 impl Identity {
     pub fn is(&self, other: &Self) -> bool {
+        let are_two = || self.run.zip(other.run).is_some_and(|(one, other)| one.overlaps(other));
         self.key == other.key
-            || self.dialled.is_some() && self.dialled == other.dialled
+            || self.dialled.is_some() && self.dialled == other.dialled && !are_two()
             || self.pseudonym.is_some() && self.pseudonym == other.pseudonym
     }
 
