@@ -26,6 +26,7 @@
 - **Fix:** The first asks it to *extend* the crossing, and it passes each question on to a peer of its own, and the answer back (`repair/ferry/passage.rs`). Nobody is believed more than before.
   Only the turn of a peer with room is extended, so nothing changes where all are full.
 - **Test:** `nor_what_lies_behind_two_full_nodes_in_a_row` fails without it. `protocol: passages.rs` has rows of up to 17, chains, wrong clocks, caps, restarts, rings and strangers.
+  On real nodes, the case `two_full_nodes_in_a_row` gave 404 after 40 s before, and 200 after 2 to 4 s since.
   In 1,600 random networks of 4 to 30 nodes, mostly full, some with restarts, wrong clocks or pools whose room came and went, everything crossed and no link was closed for a breach.
   It took 5 to 8 s from the load's end at the median, and 39 s at most. Through a row of 16, each 100 ms from the next, it took 34 s.
 - **Cost:** One message, behind feature 128. Each full node on the way carries the load, and holds up to four more of 320 KiB.
