@@ -17,6 +17,6 @@
   When a lost peer came back, the visit was closed instead of the stand-in, so a node with one slot kept two links.
 - **Cause:** `cut_off`, `welcomed` and `rotate` find a slot's link by its address, and did not leave visits out.
 - **Fix:** All three ask `Link::is_auxiliary`.
-- **Test:** `a_silent_visit_is_not_counted_as_the_link_in_a_slot_at_the_same_address` and `a_visit_does_not_make_way_instead_of_a_stand_in_at_the_same_address`. None shows the case in `rotate`.
+- **Test:** `a_silent_visit_is_not_counted_as_the_link_in_a_slot_at_the_same_address` and `a_visit_does_not_make_way_instead_of_a_stand_in_at_the_same_address`. The one after them shows the case in `rotate`.
   `a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address` shows it for a pin.
 - **Cost:** None.
