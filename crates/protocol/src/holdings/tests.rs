@@ -52,3 +52,37 @@ fn a_wide_sum_stops_at_its_budget_and_goes_on_from_there_the_next_time() {
     });
     assert_eq!(answers, [Err(Unreadable), Ok(10_000)]);
 }
+
+/// A node that has these in its pool.
+fn holding(all: &[Transaction]) -> Holdings<crate::MemoryPool> {
+    let mut holdings = Bench::new(0).holdings;
+    all.iter().for_each(|it| _ = holdings.admit(it, START_MS));
+    holdings
+}
+
+#[test]
+fn a_slice_that_is_compared_as_it_grows_has_each_key_salted_once_for_a_link() {
+    let (slice, salts) = (slice_before(1), [Salt([1, 2]), Salt([1, 3])]);
+    let all = transactions(slice, 100);
+    let mut holdings = holding(&all[..50]);
+    for count in 51..=100 {
+        holdings.admit(&all[count - 1], START_MS);
+        for salt in &salts {
+            let fresh = holding(&all[..count]).slice_fingerprint(slice, salt, false);
+            assert_eq!(holdings.slice_fingerprint(slice, salt, false), fresh);
+        }
+    }
+    assert_eq!(holdings.hashed, salts.len() * all.len());
+}
+
+#[test]
+fn no_sum_outlasts_the_damage_of_its_slice() {
+    let (slice, salt) = (slice_before(1), &NAMING.salt);
+    let all = transactions(slice, 100);
+    let (mut holdings, mut other) = (holding(&all[..50]), holding(&all[50..]));
+    holdings.slice_fingerprint(slice, salt, false).unwrap();
+    let expected = other.slice_fingerprint(slice, salt, false);
+    holdings.pool = other.pool;
+    holdings.damaged(slice);
+    assert_eq!(holdings.slice_fingerprint(slice, salt, false), expected);
+}
