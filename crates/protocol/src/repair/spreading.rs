@@ -7,7 +7,8 @@
 //!    elsewhere insists, and is served. That does not hold in an overload, when all are congested alike.
 //! 2. **While it is drained,** first copies also go before those that are insisted on. It is drained if half of its outbound
 //!    peers want the same slices, far more leaves that way than the flood brings, and their answers queue. That takes no knowledge
-//!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil.
+//!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil. But once an overload
+//!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
 //!
 //! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink.
 
@@ -46,6 +47,8 @@ pub(super) struct Spreading {
     served_lately: Rate,
     congested_until: Instant,
     drained_until: Instant,
+    /// The alarm is on, and has shut the node.
+    pub is_overloaded: bool,
 }
 
 /// A peer that has lately pulled what another had been sent.
@@ -59,7 +62,7 @@ impl Default for Spreading {
     fn default() -> Self {
         let (sent, takers, first_copies, served, congested_until, drained_until) = Default::default();
         let served_lately = Rate::new(SERVED_MEMORY);
-        Self { sent, takers, first_copies, served, served_lately, congested_until, drained_until }
+        Self { sent, takers, first_copies, served, served_lately, congested_until, drained_until, is_overloaded: false }
     }
 }
 
@@ -129,10 +132,38 @@ impl Spreading {
     }
 
     pub fn is_drained(&self, now: Instant) -> bool {
-        now < self.drained_until
+        now < self.drained_until && !self.is_overloaded
     }
 
     fn is_repeat(&self, link: LinkId, slice: Slice) -> bool {
         self.sent.get(&slice).is_some_and(|&(_, to)| to != link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    /// How many of eight outbound peers are refused a slice that all insist on, for seconds on end, while their answers queue.
+    fn refused(is_overloaded: bool) -> usize {
+        let (mut bench, mut spreading) = (Bench::new(8), Spreading { is_overloaded, ..Spreading::default() });
+        let (peers, slice) = (Vec::from_iter(bench.links.outbound().map(|(link, _)| link)), slice_before(100));
+        for _ in 0..30 {
+            for &peer in &peers {
+                if spreading.allows(bench.now(), peer, slice, true) {
+                    spreading.sent(bench.now(), peer, slice, (100, 40_000));
+                }
+            }
+            spreading.tick(bench.now(), &bench.links, (false, 0.0, 0.0), |_, _| true);
+            bench.pass(ms(100));
+        }
+        peers.into_iter().filter(|&peer| !spreading.allows(bench.now(), peer, slice, true)).count()
+    }
+
+    #[test]
+    fn a_node_whose_peers_all_want_the_same_slices_puts_them_off_but_not_in_an_overload() {
+        assert!(refused(false) > 0);
+        assert_eq!(refused(true), 0);
     }
 }
