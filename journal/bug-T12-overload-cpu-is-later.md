@@ -1,31 +1,28 @@
 # T12: `overload-cpu.toml` missed limits that it used to keep
 
-- **State.** Partly fixed, and open [with 32 links](#with-32-links). With 8, delivery is kept, but seed 13 of 16 misses the throughput, and on seed 15 `busy` outlasts the surge by 12 s, where 10 are allowed. It came with the first fixes of [H4](bug-H4-false-alarm.md) and [T4](bug-T4-overload-cycle.md).
+- **State.** Partly fixed. With 32 links, `busy` outlasts the surge by 15 s on one seed of five, where 10 are allowed. The aim for the throughput is missed there, as it always was. It came with the first fixes of [H4](bug-H4-false-alarm.md) and [T4](bug-T4-overload-cycle.md).
 - **How it showed.** At 30 nodes and 8 links, seeds 1 to 4 passed at `4d7d72a`, with p99 at 13.0 to 14.1 s. Then it was 13.6 to 19.6 s, and two broke a limit.
-- **Cause.** Those of T4. New among them were a reserve that was let in on top of the throttle's share, and a safe rate above the rate that had raised the alarm.
-- **Fix.** That of T4. Its first five rules brought delivery back in time, but seeds 1 and 2 had throughputs of 1.39, where 1.4 is asked. With the rest, and a reserve that is soon restored, seeds 1 to 16 had 1.43 to 1.55, and p99 was 5.4 to 10.4 s.
-  All sixteen passed then. After other changes to the protocol the least is 1.41, and seed 15 resumes late, which has not been traced.
-  Later still, seed 13 went from 1.41 to 1.38, so the test below fails if all its seeds are asked for. The other fourteen had 1.40 to 1.51. That has not been traced either.
-- **Test.** `a_surge_beyond_the_processors_keeps_its_limits`, on fifteen seeds [if asked](../docs/simulator.md). `busy_ends_soon_after_every_surge` has seed 15, and is expected to fail.
-- **Cost.** See T4.
-- **Failed attempts.** None of these passed both of seeds 1 and 2: a `FLOOD_GAIN` of 1.2, 1.3 or 2; shutting when a third or a quarter of the outbound peers are behind, or none is; undoing [N13](bug-N13-stuck-behind.md).
-  Without the earlier alarm, the other rules missed the throughput.
-- **Attacked:** traces of three seeds showed the throttles overshooting after each alarm, which raised the next. No single commit was shown to have cost throughput.
+  After T4's fixes, seed 15 resumed late, and seed 13 had too little throughput at some commits. With 32 links it did not resume at all.
+- **Cause.** First those of T4. Then one that a trace of each node's processor time showed: slow processors make stamps late, so every probe differs, and was answered by salting the same slices again, often twice.
+  That took 35 to 55% of the listeners' time. They stayed saturated at 700 to 1,000 tx/s, half of what they can relay, which kept stamps late and diallers behind, and raised the next alarm.
+- **Fix.** That of T4. And each link's sum of a slice is kept with the slice's keys, so only new keys are salted (`holdings/keys.rs`). No answer changes, and no peer's budget.
+- **Test.** `a_slice_that_is_compared_as_it_grows_has_each_key_salted_once_for_a_link`, and `a_surge_beyond_the_processors_keeps_its_limits`, now with seed 15.
+  `comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge` runs only [if asked](../docs/simulator.md), since a seed takes five minutes. It expects seed 2 to fail.
+- **Cost.** See T4. The sums take up to 5 MB while peers differ. Strangers can use up that room with salts of their own, and the node then adds up as it did before.
+- **Failed attempts.** None of these passed both of seeds 1 and 2 with 8 links: a `FLOOD_GAIN` of 1.2, 1.3 or 2; shutting when a third or a quarter of the outbound peers are behind, or none is; undoing [N13](bug-N13-stuck-behind.md).
+  Leaving out the speculative pulls of [N15](bug-N15-late-stamps-hide-a-withheld-payment.md) after a node was shut raised the throughput at 45 nodes from 1.34 to 1.56. At 100 it gained little, one seed resumed later, and it would have widened [T29](bug-T29-siege-while-short-of-time.md).
+- **What is left.** Assessing claims and serving pulls that bring nothing still take a fifth of the listeners' time. And listeners that have no symptom of their own stay open while diallers are shut, as H4 demands, so they take the diallers' clients too.
 
 ## With 32 links
 
-As it is shipped, with 100 nodes, the scenario does worse than it did before those fixes. CI runs only the small form.
+One seed cannot tell two commits apart. Before is `a6e6f50`, or `591560e` for seed 1. In none of those runs did it resume within 10 s.
 
-At 90 nodes, seeds 1001 and 1002 used to miss only the throughput ([results](../docs/results.md)). Seed 1001 now also has 32% of needless `busy`, and resumes after 16 s.
-The nodes that are furthest behind stay 2,000 to 5,000 behind after the surge. That this keeps the listeners wary is likely, but has not been traced, and no fix has been tried.
+| Nodes | Seed | Needless `busy` before | p99 | After | p99 | Resumed after | Throughput |
+|---|---|---|---|---|---|---|---|
+| 100 | 1 | 16.7% | 11.7 s | 0 | 9.3 s | 4 s | 1.22 |
+| 100 | 2 | 20.5% | 13.5 s | **3.3%** | 9.9 s | **15 s** | 1.20 |
+| 100 | 3 | 31.9% | **16.3 s** | 0 | 12.4 s | 7 s | 1.30 |
+| 100 | 4 | 40.6% | **15.1 s** | 0 | 13.1 s | 3 s | 1.23 |
+| 90 | 1001 | 32% | | 0 | 9.6 s | 5 s | 1.19 |
 
-One seed cannot tell two commits apart:
-
-| Seed | Needless `busy` at `0420ad8` | p99 | At `a6e6f50` | p99 |
-|---|---|---|---|---|
-| 1 | 7.6% | 11.8 s | 16.7%, at `591560e` | 11.7 s |
-| 2 | 15.6% | 13.1 s | 20.5% | 13.5 s |
-| 3 | 41.9% | **15.9 s** | 31.9% | **16.3 s** |
-| 4 | 15.9% | **15.4 s** | 40.6% | **15.1 s** |
-
-The throughput was 0.95 to 1.03 in all. The first resumed after 13 s, and the others not in the 20 s that the load goes on.
+The throughput had been 0.95 to 1.03, and 1.4 is the aim. With 8 links, seeds 13 and 15 now have 1.55 and 1.67, and resume after 4 and 6 s.

@@ -630,3 +630,10 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | `nor_should_a_copy_be_lost_for_want_of_room` is no longer expected to fail | The same story, and it now asks for all 100 |
 | `a_single_record_of_another_pool_is_kept_in_place_of_an_empty_segment` is now `…_of_any_segment`, and no longer expected to fail | Its case is one of six, and the all-clear must be withheld too |
 | The simulated disk has holes | Only what the store has punched takes no room |
+
+## With the fixes for T12 and T36
+
+| Change | Why it is as strict |
+|---|---|
+| `busy_ends_soon_after_every_surge` has gone | It was expected to fail. Its seed is now among those that `a_surge_beyond_the_processors_keeps_its_limits` always runs, and must pass |
+| `strangers_that_are_never_covered_pay_for_the_probes_that_they_cause` also counts the probes | Sums are now kept, so its count of salted IDs would pass without its fix. The limit is the same for the whole pool in each probe: 1,034 probes pass, and the 3,000 without that fix do not |

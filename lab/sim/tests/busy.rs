@@ -68,7 +68,7 @@ fn a_burst_on_cold_links_does_not_pass_for_an_overload() {
 }
 
 /// An overload is slow to simulate. So unless `ALL_SEEDS` is set, only those are run that have failed before.
-fn seeds(all: RangeInclusive<u64>, hard: [u64; 2]) -> Vec<u64> {
+fn seeds<const N: usize>(all: RangeInclusive<u64>, hard: [u64; N]) -> Vec<u64> {
     if std::env::var_os("ALL_SEEDS").is_some() { all.collect() } else { hard.into() }
 }
 
@@ -81,23 +81,38 @@ fn clients_that_keep_trying_do_not_make_an_overload_late() {
     });
 }
 
-fn surge_keeps_its_limits(seed: u64) {
-    let shrunk = ["network.nodes=30", "node.outbound=8"].map(|change| change.parse().unwrap());
-    let scenario = Scenario::parse(include_str!("../../../scenarios/overload-cpu.toml"), &shrunk).unwrap();
-    let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
-    assert_eq!(report.outcome, Outcome::Pass, "{report}");
-}
-
 #[test]
 fn a_surge_beyond_the_processors_keeps_its_limits() {
-    seeds(1..=16, [1, 2]).into_par_iter().filter(|&seed| seed != LATE_SEED).for_each(surge_keeps_its_limits);
+    seeds(1..=16, [1, 2, 15]).into_par_iter().for_each(|seed| {
+        let shrunk = ["network.nodes=30", "node.outbound=8"].map(|change| change.parse().unwrap());
+        let scenario = Scenario::parse(include_str!("../../../scenarios/overload-cpu.toml"), &shrunk).unwrap();
+        let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
+        assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    });
 }
 
-const LATE_SEED: u64 = 15;
+/// What a scenario with 32 links breaks, but for the aim for its throughput. A run takes minutes, so CI makes none.
+fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
+    let scenario = Scenario::parse(text, &[format!("network.nodes={nodes}").parse().unwrap()]).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
+    println!("{report}");
+    let broken = report.verdicts.iter().filter(|it| !it.kept && it.promise != "throughput");
+    broken.map(|it| it.promise.to_string()).collect()
+}
 
-/// A known issue: `journal/bug-T12-overload-cpu-is-later.md`.
+/// Seed 2 is expected to fail, and in just this way: `journal/bug-T12-overload-cpu-is-later.md`.
 #[test]
-#[should_panic(expected = "BROKEN")]
-fn busy_ends_soon_after_every_surge() {
-    surge_keeps_its_limits(LATE_SEED);
+fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge() {
+    seeds(1..=4, []).into_par_iter().for_each(|seed| {
+        let broken = broken_with_32_links(include_str!("../../../scenarios/overload-cpu.toml"), 100, seed);
+        assert_eq!(broken, if seed == 2 { &["busy", "resume"][..] } else { &[] }, "on seed {seed}");
+    });
+}
+
+#[test]
+fn listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind() {
+    for seed in seeds(1001..=1001, []) {
+        let broken = broken_with_32_links(include_str!("../../../scenarios/overload-fivefold-surge.toml"), 90, seed);
+        assert!(broken.is_empty(), "it broke {broken:?}");
+    }
 }
