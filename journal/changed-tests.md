@@ -278,12 +278,14 @@ No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and th
 | `96eb5ef`: `nor_if_it_has_been_linked_for_long` has other times and stamps | Yes. It was an expected failure, and expects the same message |
 | `a_wiped_node_denies_nothing…` repeats a submission while the answer is "disk is falling behind" | **Still looser than in 0.1.0**, which took the first answer. A sync that is overdue must get that answer at once, so the old form can fail on a slow disk. Any other refusal fails it, unless the node was held up for half a second |
 
-The same reader then read these two later changes:
+The same reader then read these later changes:
 
 | Change | As strict? |
 |---|---|
 | [The audit's `disks`, at a heal](#the-audits-disks-at-a-heal) | As its author says: stricter in what it asks meanwhile, and **looser in time**. In 0.1.0 a node that had also been cut off gave a digest in 3 s every time. Now one of three tries must, and the others have 10 s. No promise gives the 3 s |
 | `so_it_does_if_the_node_is_often_busy_too` refuses the first two batches of each link, where it refused every other batch | The same backlog, deadline and assertion. It is harder after a start of the bridge, but **no longer tries a `busy` later in a link** |
+| [The tests that remove `expiry` first](#with-the-fix-of-w44) | Yes. Only that step is new, and it puts the node in the state that they had tested. Two new tests take the case without it |
+| `busy_ends_soon_after_every_surge` has gone | Stricter. Its seed must now pass, with the same scenario and sizes |
 
 ## Correctness: stopping, clocks and links
 
