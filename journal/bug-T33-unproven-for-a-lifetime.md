@@ -1,6 +1,6 @@
 # T33: after a partition, healthy nodes refused some 404s for a lifetime
 
-- **State:** fixed, unless the peer is gone for good. It came with the fix of [W33](bug-W33-debts-met-by-others.md).
+- **State:** fixed, unless the peer is gone for good (`nor_does_one_that_leaves_for_good_among_late_stamps`). It came with the fix of [W33](bug-W33-debts-met-by-others.md).
 - **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.
 - **Cause:** A node that is cut off dials stand-ins, and drops them when its lost peers are back. Those that it had not yet covered left unproven stamps, and were never dialled again. Nor need a debtor be after a restart.
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
@@ -22,3 +22,19 @@ The share of the time for which a node was whole but had unproven stamps, before
 
 Before, the number of such nodes grew: a minute after the second partition there were two to five, and at the end of the churn 18 or 19. Now there were none, and three.
 Six or eight listeners that died for good during the others' catch-up left no such node with right clocks. With wrong ones they left 8 of 54 after restarts, and 2 of 52 after a heal.
+
+## Since digests and listings are refused too
+
+That is the price of [W1](bug-W1-denials-while-behind.md#unproven-stamps). The share of nodes that were whole but had unproven stamps, among 60 of 8 outbound links at 100 tx/s, on three seeds:
+
+| Faults | Right clocks | 5% of clients up to 90 s wrong |
+|---|---|---|
+| None | | 0, also with half of the clients wrong |
+| A kill every 3 s, a pause every 10 s and a partition every 15 s: the worst 15 s | 0.6 to 2.1% | 0.8 to 1.7% |
+| 15 are wiped and 15 restarted, and 6 of the 30 listeners die within 1.5 s of that: for as long as those stay away | 0, 15%, 30% | 33 to 44% |
+
+In the last, that ended when the listeners came back. No way to end it sooner was found that is sound, and none was built:
+
+- Trying subsets of a wide range. A tree's hash cannot be taken apart, and a sum of 32 bits allows a few thousand tries, which is one or two extra payments. One range that fails is enough to stop a whole digest.
+- Comparing the peer that left with one that stayed. Each link has its own salt, and while late stamps are in flight no two answers are of the same set.
+- The peer's word that others hold all that it does. Those may have been cut off together with it, and in a large network the node knows none of them.

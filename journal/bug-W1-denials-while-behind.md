@@ -1,6 +1,6 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
-- **State:** partly fixed. Three cases are [still open](#still-open).
+- **State:** fixed, [the last cases](#unproven-stamps) at a high price in availability. A few seconds are left in [W40](bug-W40-backlog-among-shared-payments.md).
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
 - **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs` and the folder beside it: a node denies, and says that it is ready, only while it has [present proof](../docs/promises.md#what-ready-means) that it is whole.
@@ -29,20 +29,19 @@
 - **Attacked:** with stories, with the simulator under churn, long paths, wrong clocks and liars, and with real nodes of 0.1.0 beside this version. `protocol: hearsay.rs` has the tests of the five holes that were closed:
   debts that were only counts, a relaying peer that restarted, a first debt that was recorded late, sources that were all full or behind, and round trips of 1.3 s.
 
-## Still open
+## Unproven stamps
 
-Each has an expected failure in `protocol: unproven.rs`.
+- **How it showed:** A payment's only holder left while a node was comparing with it, and other payments met all its counts and samples. Or `debts.txt` was damaged.
+  The node refused the 404, since the stamp was [unproven](bug-W33-debts-met-by-others.md). But its digests and listings passed for whole without the payment, and it vouched, so its peers answered 404.
+- **Fix:** `CaughtUp::holds_within` refuses any range that touches unproven stamps. And a node tells its peers of them, by the message Caveat (`readiness/caveats.rs`). They count there too, unless another outbound peer is whole and has no caveat.
+- **Test:** `protocol: caveats.rs`; `a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves`. The case `full_disks_share_a_slice` now asks both nodes, for digests too. It fails before the fix, and passes after.
+- **Cost:** One more message, which is never sent while nothing is unproven. And the needless refusals of [T33](bug-T33-unproven-for-a-lifetime.md) now take digests and listings away, for up to a lifetime. `/readyz` is as it was.
+- **Not covered:** A node that has a whole outbound peer which knows nothing of it. That has never heard from the holder, and is among [the exceptions](../docs/promises.md#what-ready-means).
+  A caveat is only of peers that have gone, so it does not tell of what a linked one is still delivering.
 
-1. **Digests and listings leave out a payment whose stamp is [unproven](bug-W33-debts-met-by-others.md)** (`nor_is_a_pool_without_it_passed_off_as_whole`). Its only holder must have left while the node was comparing with it,
-   and other payments must have met all its counts and samples. It lasts until that holder is in reach again.
-2. **Such a node vouches,** so a peer that never heard from the holder answers 404 (`nor_is_it_denied_by_a_node_for_which_that_one_vouches`).
-3. **A peer that has long been linked slowly delivers old payments that no count or sample shows,** and the node denies the rest meanwhile (`nor_if_it_has_been_linked_for_long`). See [W40](bug-W40-backlog-among-shared-payments.md).
-
-**No fix of the first two keeps both promises,** that nothing is denied which a peer has shown, and that all nodes agree once the faults are over.
+**No fix keeps both promises,** that nothing is denied which a peer has shown, and that all nodes answer once the faults are over.
 A peer describes a range and leaves for good. The node comes to hold more there. If the peer's were among those it must answer, and if one was not it must not. To tell for every choice of the node's payments takes about
 as many bits as a list of the peer's, and the peer may leave after any shorter message. With a hash of 32 bits, some subset fits by chance once the node has a few dozen more.
 
-So the choice is between a rare wrong digest and a needless 503 that lasts a lifetime. Demanding the same hash before a node is whole was tried, and `a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` fails.
-Among 60 simulated nodes, with 5% of the clients' clocks wrong, eight and six listeners that died during the others' catch-up, in two runs, left two and eight nodes with unproven stamps, though nothing was missing. With right clocks they left none.
-If those nodes did not vouch, their peers would wait too. If they only refused digests and listings, which is one more condition in `CaughtUp::holds_within`, they would do so for two hours, as would any node whose `debts.txt` was damaged.
-That has not been tried on real nodes.
+So the choice was between a rare wrong digest and a needless 503, and a wrong answer is worse. Demanding the same hash before a node is *whole* would take `/readyz` away too. That was tried, and
+`a_peer_that_held_the_same_as_the_others_or_was_in_their_flood_may_leave_at_any_moment` fails.

@@ -1,6 +1,6 @@
 # W33: a node denied what a peer had shown, once other payments had met the debt
 
-- **State:** fixed for single transactions. Digests and listings are [left in W1](bug-W1-denials-while-behind.md).
+- **State:** fixed. Digests, listings and the node's peers followed [later](bug-W1-denials-while-behind.md#unproven-stamps).
 - **How it showed:** As 404 for a payment whose only holder had described it and left, in four ways.
   1. `debts.txt` was damaged, cut short, unreadable or gone at a start. That was logged at most.
   2. A whole node was being sent a backlog. Other payments met the counts, or it had more than the peer in every slice from the start. Or the peer was full, and sent its own by the flood, which did not count as delivering.
@@ -11,8 +11,8 @@
   the peer is back and has been covered, or the range has expired. A lost list counts as a peer that may have held anything, and never comes back.
   `debts.txt` begins with a checksum, and the empty file `debts.mark` is there while it has any text. A sample that has not come within 2.5 s now shows that a peer which delivers has more.
 - **Test:** `protocol: unproven.rs`, `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment`, `no_change_to_a_sealed_list_goes_unnoticed`, `a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves`.
-  The case `full_disks_share_a_slice` shows the third way on real nodes: in six runs of six before the fix, and in none after. The node's peer still denies in all, which is W1.
-- **Cost:** `not_ready` in place of 404, and `busy` in place of `clock`, for some stamps, for up to a lifetime. `/readyz`, digests, listings and the node's doubt are as they were.
+  The case `full_disks_share_a_slice` shows the third way on real nodes: in six runs of six before the fix, and in none after.
+- **Cost:** `not_ready` in place of 404, and `busy` in place of `clock`, for some stamps, for up to a lifetime. `/readyz` and the node's doubt are as they were.
   - That is needless if a peer that was behind, or had late stamps in flight, or whose clock differs by seconds, leaves during the node's catch-up and is never in reach again. [T33](bug-T33-unproven-for-a-lifetime.md) has measurements. A peer that held the same as the others costs nothing once the node has been filled,
     but for the oldest range if that has begun to expire. A range is up to 262 s wide at the usual `ttl`, and all stamps between two that are unproven count too.
   - After damage to `debts.txt` it is all stamps up to twice `max-clock-error` after the return. The same holds if a full disk had no room for the whole list.

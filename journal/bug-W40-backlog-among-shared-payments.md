@@ -1,10 +1,14 @@
 # W40: a node denied a backlog that it was being sent, if that lay among shared payments
 
-- **State:** fixed for a new link, which is what a heal or a restart brings. The rest is [left in W1](bug-W1-denials-while-behind.md#still-open).
+- **State:** fixed but for the first seconds.
 - **How it showed:** A whole node linked with a slow peer that had fewer in every slice, of which one in 200 was its own. It answered 404 for those during all the 30 s in which they were coming.
 - **Cause:** Only a count or a sample showed a backlog, and neither did here.
 - **Fix:** If pulls from a new outbound peer bring old stamps 2.5 s apart or more, that peer is put *on trial*: the node covers it as after an absence, and what it has described is unproven until then.
-- **Test:** `nor_while_a_new_peer_delivers_whose_own_are_hidden_among_shared_ones`.
+  A peer that has been covered before is tried again only if a delivery is *tardy* (`pulls/tardiness.rs`): it was claimed over 5 s ago, or such pulls have queued without a break for 2.5 s.
+  Late stamps that the flood has missed come promptly, and so do old ones that a stranger feeds to the peer.
+- **Test:** `nor_while_a_new_peer_delivers_whose_own_are_hidden_among_shared_ones`, `nor_if_it_has_been_linked_for_long`, `nor_if_only_the_queueing_of_its_answers_shows_that`, `a_peer_that_promptly_delivers_what_the_flood_has_missed_is_not_tried_again`.
 - **Cost:** Late stamps that the flood has missed look the same. So among wrong clocks a new link may cost one comparison of everything, and `not_ready` in place of 404 while that lasts. In the test, whose peer sends 500 B/s, that is 100 s.
   Among 30 simulated nodes, with a kill every 3 s and half of the clients' clocks wrong, nodes had unproven stamps for 1.8% of the time in place of 1.1%.
-- **Not covered:** The time until the second delivery. And a peer that has been covered before: to try it anew at every such delivery would stop 404s again and again wherever clients' clocks are wrong. That was not measured.
+- **Failed attempt:** Going by the claim's age alone. A sweep describes only a few slices ahead, so with 600 slices at 5 kB/s no claim grew old, and the node denied for 20 s.
+- **Still open:** The time until that shows, and until the peer has described its pool (`nor_in_the_first_seconds_of_that`). With backlogs of 40 to 600 and lines of 0.5 kB/s to 1 MB/s, the node denied for at most 7 s from the first delivery.
+  The first few look just like late stamps. To stop denying at each would let one old transaction a second from a stranger take every node's digests away.

@@ -639,3 +639,12 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 |---|---|
 | `busy_ends_soon_after_every_surge` has gone | It was expected to fail. Its seed is now among those that `a_surge_beyond_the_processors_keeps_its_limits` always runs, and must pass |
 | `strangers_that_are_never_covered_pay_for_the_probes_that_they_cause` also counts the probes | Sums are now kept, so its count of salted IDs would pass without its fix. The limit is the same for the whole pool in each probe: 1,034 probes pass, and the 3,000 without that fix do not |
+## With the fixes for the last cases of W1
+
+| Change | Why it is as strict |
+|---|---|
+| `a_node_whose_debts_are_damaged_…` demands 503 for a whole digest, where it demanded 200 | That 200 was the bug. It demands 200 for a partial digest and for one of later stamps, 503 for a listing, and all the same of a peer |
+| The expected failure `nor_is_a_pool_without_it_passed_off_as_whole` is gone | It took any whole node for one that gives digests, which the API no longer does over unproven stamps. The story still runs for those stamps in `a_payment_is_not_denied_because_…`, and the digest is asked of real nodes by the test above and by `full_disks_share_a_slice` |
+| `nor_is_it_denied_by_a_node_for_which_that_one_vouches` is now `what_is_unproven_is_not_denied_by_the_nodes_…`, and no longer expected to fail | The same story for as long, with a further node, restarts and the holder's return |
+| `nor_if_it_has_been_linked_for_long` is no longer expected to fail | The same story. It runs for longer, and demands that all arrives and is proven |
+| `full_disks_share_a_slice` asks more | The node's peer too, and digests of both |

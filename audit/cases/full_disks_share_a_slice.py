@@ -1,7 +1,8 @@
 """W33: Two disks are full. A third node shows one of them a payment, and dies. The other has one of its own in that slice.
 
 The first node is restarted with room and gets that one, which meets the count. The sample is one of many that all share, so
-it denies the payment. It mounts small tmpfs, by way of `unshare -Urnm`.
+it denies the payment. So does its peer, for which it vouches, and both leave it out of their digests (W1).
+It mounts small tmpfs, by way of `unshare -Urnm`.
 """
 
 import atexit
@@ -28,6 +29,10 @@ def fill(node):
         need(until(lambda: node.submit(make(size=20_000)) == "busy"))
 
 
+def denies(node):
+    return node.get(payment) == 404 or node.ask("/v1/digest")[0] == 200
+
+
 holder = Node("holder", "--no-discovery", listens=True).start()
 other = on_a_small_disk(Node("other", "--no-discovery", listens=True)).start()
 node = on_a_small_disk(Node("node", "--no-discovery", holder, other)).start()
@@ -50,8 +55,9 @@ for it in (node, other):
     (it.folder / "other").unlink()
 node.start()
 need(until(lambda: node.holds(own)))
-is_denied = until(lambda: node.get(payment) == 404, 15)
+is_denied = until(lambda: denies(node) or denies(other), 15)
 print(f"denied after the restart: {is_denied}. Its peer gives {other.get(payment)}")
 holder.start()
 need(until(lambda: node.holds(payment) and node.get(make()) == 404, 60), "the debt was not met")
+need(until(lambda: all(it.ask("/v1/digest")[0] == 200 for it in (node, other)), 60), "a digest is still refused")
 sys.exit(1 if is_denied else 0)

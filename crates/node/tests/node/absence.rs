@@ -186,15 +186,23 @@ fn a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves() 
         std::fs::write(config.data_dir.join("debts.txt"), "0707 192.0.2.1:7400 deliv").unwrap();
     });
     let much_later = Transaction::new(SystemClock.unix_ms() + 3_600_000, &[], b"").unwrap();
-    // The second run has only what the first has saved to go by.
-    for _ in 0..2 {
-        for path in ["/readyz", "/v1/digest"] {
+    let later_digest = format!("/v1/digest?from_ms={}", much_later.id().created_ms);
+    let assert_denies_only_what_is_later = |node: &TestNode| {
+        for path in ["/readyz", "/v1/digest?partial=true", &later_digest] {
             eventually("it serves", || node.request("GET", path, b"").0 == 200);
         }
         eventually("it denies what is later", || node.request("GET", &path_of(&much_later), b"").0 == 404);
-        assert_eq!(node.request("GET", &path_of(&lacking), b"").0, 503);
+        for path in [&path_of(&lacking), "/v1/digest", "/v1/admissions?follow=false"] {
+            assert_eq!(node.request("GET", path, b"").0, 503, "{path}");
+        }
+    };
+    // The second run has only what the first has saved to go by.
+    for _ in 0..2 {
+        assert_denies_only_what_is_later(&node);
         node = node.restart(|_| {});
     }
+    let follower = TestNode::start(|config| config.seeds = vec![node.node.listen_address().unwrap().into()]);
+    assert_denies_only_what_is_later(&follower);
 }
 
 #[test]

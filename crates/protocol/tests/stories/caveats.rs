@@ -1,0 +1,117 @@
+//! A node does not vouch for stamps that are unproven, and that spreads no further than it must.
+
+use tidewire_protocol::wire::{Caveat, Features};
+use tidewire_protocol::{Config, Debt, Message, Pool, SliceRange};
+use tidewire_transaction::Slice;
+
+use crate::interceptors::behave;
+use crate::network::Network;
+use crate::unproven::{answers_404, described_by_a_holder_that_leaves, run_without_404};
+use crate::*;
+
+fn listener() -> Config {
+    Config { listens: true, discovers: false, ..Config::default() }
+}
+
+fn has_all_proven(network: &Network, node: usize) -> bool {
+    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+}
+
+fn of_everything() -> Message {
+    Message::Caveat(Box::new(Caveat([Some(SliceRange { start: Slice(0), end: SliceRange::END_MAX }); 5])))
+}
+
+#[test]
+fn what_is_unproven_is_not_denied_by_the_nodes_for_which_that_one_vouches() {
+    let (mut network, hers) = described_by_a_holder_that_leaves();
+    let dave = network.join(listener(), &[CAROL]);
+    let erin = network.join(listener(), &[dave]);
+    for _ in 0..300 {
+        network.run_for(milliseconds(200));
+        assert!([dave, erin].iter().all(|&node| !answers_404(&network, node, &hers)), "it denies");
+    }
+    let fresh = [network.transaction()];
+    assert!([dave, erin].iter().all(|&node| network.is_whole(node) && answers_404(&network, node, &fresh)));
+    for node in [CAROL, dave] {
+        network.restart(node);
+        run_without_404(&mut network, erin, &hers, 20);
+    }
+    network.intercept(ALICE, behave);
+    network.heal();
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(60));
+    assert!([dave, erin].iter().all(|&node| network.holds_all(node, &hers) && has_all_proven(&network, node)));
+}
+
+/// Alice's list of debts was damaged, and then all of these start together.
+fn started_after_damage(seeds: &[&[usize]]) -> Network {
+    let mut network = Network::new(seeds, |_, _| {});
+    network.pool(ALICE).record_debts(vec![Debt::forgotten()]);
+    (0..seeds.len()).for_each(|node| network.restart(node));
+    network.run_for(seconds(40));
+    assert!((0..seeds.len()).all(|node| network.is_whole(node)));
+    network
+}
+
+#[test]
+fn nor_by_a_listener_that_has_caught_up_with_no_other() {
+    let network = started_after_damage(&[&[BOB], &[]]);
+    assert!(!has_all_proven(&network, BOB));
+}
+
+#[test]
+fn a_ring_keeps_no_caveat_alive() {
+    let mut network = started_after_damage(&[&[], &[ALICE, 3], &[BOB], &[CAROL]]);
+    assert!((0..4).all(|node| !has_all_proven(&network, node)));
+    network.pool(ALICE).record_debts(Vec::new());
+    network.restart(ALICE);
+    network.run_for(seconds(20));
+    assert!((0..4).all(|node| has_all_proven(&network, node)));
+}
+
+#[test]
+fn a_caveat_ends_at_a_node_that_has_another_source() {
+    let network = started_after_damage(&[&[], &[ALICE], &[BOB, 3], &[], &[ALICE, CAROL]]);
+    assert!(!has_all_proven(&network, BOB) && (2..5).all(|node| has_all_proven(&network, node)));
+}
+
+#[test]
+fn neither_a_stranger_nor_one_of_two_outbound_peers_can_make_stamps_unproven() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |_, _| {});
+    network.join(listener(), &[BOB, CAROL]);
+    network.run_for(seconds(10));
+    for (liar, victim) in [(MALLORY, BOB), (MALLORY, CAROL), (ALICE, CAROL)] {
+        network.forge(liar, victim, of_everything());
+        network.run_for(seconds(2));
+        network.pause(victim);
+        network.run_for(milliseconds(500));
+        network.resume(victim);
+        network.run_for(seconds(5));
+        assert!(has_all_proven(&network, victim), "{liar} against {victim}");
+    }
+}
+
+#[test]
+fn a_peer_without_the_feature_is_told_no_caveat() {
+    let mut network = started_after_damage(&[&[BOB], &[]]);
+    let old = network.join(Config { features: Features::ALL.without(Features::CAVEAT), ..listener() }, &[ALICE]);
+    let told = network.overhear(ALICE, move |to, it| to == old && matches!(it, Message::Caveat(_)));
+    network.run_for(seconds(10));
+    assert!(network.is_whole(old) && told.borrow().is_empty());
+}
+
+#[test]
+fn a_stranger_is_heeded_no_longer_once_an_outbound_peer_has_vouched() {
+    let mut network = Network::new(&[&[BOB], &[CAROL], &[ALICE]], |_, _| {});
+    network.join(listener(), &[ALICE]);
+    network.run_for(seconds(10));
+    network.forge(MALLORY, ALICE, of_everything());
+    network.pause(ALICE);
+    network.run_for(seconds(3));
+    network.resume(ALICE);
+    network.run_for(seconds(20));
+    assert!(has_all_proven(&network, ALICE));
+    network.forge(BOB, ALICE, Message::Doubt(1));
+    network.run_for(seconds(1));
+    assert!(has_all_proven(&network, ALICE));
+}
