@@ -140,6 +140,9 @@ Ten trials were then added, from `bereft` to `bridged`. Each ran between one and
 | `forsaken` | What is left of [T33](bug-T33-unproven-for-a-lifetime.md). Three of five survivors gave no 404 for any stamp within eight minutes, the present among them |
 | All with late stamps | A return then takes its whole timeout. A restarted node was ready after 3 s among 2 late stamps a second, 11 s among 10, and 32 s among 50 or 500. So these trials allow a minute, where their drafts allowed 30 s |
 
+Since digests and listings are refused over unproven stamps, T33 takes those away too, until expiry: from a survivor or more in both runs of `forsaken`, and from one in one of two runs of `bereft`, where all clocks are right.
+On `f97a773` every survivor had given them. `absentee` denied nothing in its one run with that change.
+
 ## Can it fail?
 
 These were planted once, when the recorder was written.
