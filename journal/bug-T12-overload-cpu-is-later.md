@@ -25,4 +25,4 @@ One seed cannot tell two commits apart. Before is `a6e6f50`, or `591560e` for se
 | 100 | 4 | 40.6% | **15.1 s** | 0 | 13.1 s | 3 s | 1.23 |
 | 90 | 1001 | 32% | | 0 | 9.6 s | 5 s | 1.19 |
 
-The throughput had been 0.95 to 1.03, and 1.4 is the aim. With 8 links, seeds 13 and 15 now have 1.55 and 1.67, and resume after 4 and 6 s.
+The throughput had been 0.95 to 1.03, and 1.4 is the aim. With 8 links all sixteen seeds pass. Seeds 13 and 15 now have 1.55 and 1.67, and resume after 4 and 6 s.
