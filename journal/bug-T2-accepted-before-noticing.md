@@ -1,6 +1,6 @@
 # T2: what was accepted before a thin uplink was noticed came late
 
-- **State.** Partly fixed. Real nodes in five kinds of network took 3.5 to 8.8 s at p99 in 14 runs of 15, on crowded cores. A listener that is linked both ways has the least margin, and once took 10.9 s. Behind the kernel's own shaper, four kinds took 3.5 to 6.2 s. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
+- **State.** Partly fixed. Real nodes in five kinds of network took 3.5 to 8.8 s at p99 in 14 runs of 15, on crowded cores. A listener that is linked both ways has the least margin, and once took 10.9 s, and once 25.5 s on cores that were far more crowded. Behind the kernel's own shaper, four kinds took 3.5 to 6.2 s. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](thin-uplinks.md#what-tcp-has-already-sent).
 - **How it showed.** 11 to 22 s, since all that is accepted until then has to leave too.
 - **Cause.** A receipt counted as prompt by a timeout that the node's own queue lengthened. Meanwhile it pushed three copies of everything, and a listener offered it to all its neighbours too.
 - **Fix.** Promptness goes by the least round trip. Once a receipt is overdue, batches are only announced, and to one peer. If the line has just carried such a load, clients get their window 0.7 s into a stall with late receipts, and 1.1 to 1.6 s into one with none.
@@ -10,3 +10,6 @@
 - **Failed attempts.** Forgetting a batch after 5 s let new ones starve it: 43 s on real nodes. Taking a full send buffer for evidence made a node `busy` in a one-way cut. Not closing links was slower on most seeds.
   At first, the queue that the window keeps passed for a longer path after 10 s, and so widened the window. In one run the others' payments then took 25 s to reach the node (`the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path`).
 - **Attacked:** the others' payments came late too ([T23](bug-T23-late-behind-its-own-queue.md)). The story that is expected to fail takes 13 to 16 s in eight timings: three copies of the first half second are in the queue before any receipt is overdue, and they and what is accepted are 9 s of the line.
+- **The run of 25.5 s** was of `f97a773`: a listener with six peers, linked both ways, whose line fell to 1 Mbit/s under a load of 3.2. The machine was so crowded that the clients stalled, and then sent 2,200 payments in the first second of the thin line.
+  The node accepted 3,800 in the 3 s before it said `busy`, which are 12 s of that line for a single copy. Those were the late ones, and nearly all of their time went before the first hop.
+  Eight of its twelve links were closed and made again within 6 s. What it accepted once the backlog had left took under 5 s. The same seed took 8.4 s with four cores to itself.

@@ -57,4 +57,7 @@ Real nodes were run on two cores, side by side with the same build without the r
   Comparing and serving take processor time at nodes that pull too little to count as catching up. In the traces those had nearly all lacked over 500 transactions just before, and nodes in the first seconds of an overload had not.
 - **Failed attempt.** The rule rested for 10 s after a node had lacked so many by the word of its outbound peers, unless it had lately been shut. Four more pairs of heals showed no gain: one run refused 29% with that, and one 0.5% without.
   At 0.025 of a core, p99 was 22.6, 16.5, 9.9 and 9.2 s with it, and 17.0, 13.1, 12.4 and 10.7 s without. So **a heal on crowded processors can make nodes `busy`**, with the rule or without. No test shows that yet.
+- **A catch-up, at a sixth of the peak.** Five real nodes of `f97a773` took 1,250 tx/s, half of it with wrong stamps, on a machine so crowded that their clients stalled for a third of the time. They refused 3% of requests as an overload.
+  That came in bursts during the 35 s after two had restarted, one of them wiped, and in the 5 s after a heal. Those two also said that they were short of processor time, and the same seed passed with four cores to itself.
+  So it is counted here, and not as [T25](bug-T25-a-burst-on-cold-links.md), where processors have room. The record does not show which rule raised the alarms.
 - **Strangers,** by reading only: no claim of theirs enters the rule. They can bring it about only with [work](bug-T26-strangers-splits-take-a-core.md) that really starves a node, and one node raises no alarm.

@@ -266,7 +266,7 @@ No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and th
 
 | Change | As strict? |
 |---|---|
-| `arbitrary_messages` sends and answers the new messages | The 1,500 steps, the 100 cases and the assertions are the same. **The older messages are thinner:** most come a tenth less often, and `Backpressure` half as often. With the peers of 0.1.0 put back, both tests passed on `f97a773`, in one run |
+| `arbitrary_messages` sends and answers the new messages | The 1,500 steps, the 100 cases and the assertions are the same. **The older messages are thinner:** most come a tenth less often, and `Backpressure` half as often. With the peers of 0.1.0 put back, both tests passed on `f97a773`, in one run. [Since made up for](#three-tests-made-as-strict-as-they-were) |
 | The liars of `hostile_network` send and answer them too | Yes. No seed, step or assertion has changed, and no kind of message has gone. Each seed draws another run |
 | A stop in `hostile_network` ends after 4 s in a restart, where it never ended | Yes. A real stop does. No assertion has changed, and it adds restarts |
 | H30 and T34: `Source` has `is_ferried: false` in two unit tests, and the readiness tests' `gain` also calls `pulled` | Yes. The first is what every source was. The second is the half of `delivered` that the fix moved out, with the same arguments |
@@ -274,7 +274,7 @@ No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and th
 | The search allows `busy` if a pool is limited | Yes. Only seeds from 1,000,000 on draw that, and the earlier ones draw what they did |
 | The store's `ancestry.rs` has a second search | Yes. The first draws the same steps from the same seeds |
 | `f1fa42b`: `a_clock_that_is_behind_does_not_hold_up_a_heal` has 500 payments of 4 kB a second, where it had 3,000 of 400 B, and 18 s, where it had 15 | **No.** It gained a case, and lost the one that first showed [N18](bug-N18-slow-clock-holds-up-a-heal.md). That is back, unchanged, as `nor_a_heal_of_many_small_payments`, and passed at the first try |
-| `aaaa688`: `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat` has become a test of the node, as the rule moved to the driver | **Narrower:** it tries only a clock that is behind, where the story also tried one that is ahead. One line of the driver serves both |
+| `aaaa688`: `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat` has become a test of the node, as the rule moved to the driver | **Narrower:** it tries only a clock that is behind, where the story also tried one that is ahead. One line of the driver serves both. [Since restored](#three-tests-made-as-strict-as-they-were) |
 | `96eb5ef`: `nor_if_it_has_been_linked_for_long` has other times and stamps | Yes. It was an expected failure, and expects the same message |
 | `a_wiped_node_denies_nothing…` repeats a submission while the answer is "disk is falling behind" | **Still looser than in 0.1.0**, which took the first answer. A sync that is overdue must get that answer at once, so the old form can fail on a slow disk. Any other refusal fails it, unless the node was held up for half a second |
 
@@ -283,7 +283,7 @@ The same reader then read these later changes:
 | Change | As strict? |
 |---|---|
 | [The audit's `disks`, at a heal](#the-audits-disks-at-a-heal) | As its author says: stricter in what it asks meanwhile, and **looser in time**. In 0.1.0 a node that had also been cut off gave a digest in 3 s every time. Now one of three tries must, and the others have 10 s. No promise gives the 3 s |
-| `so_it_does_if_the_node_is_often_busy_too` refuses the first two batches of each link, where it refused every other batch | The same backlog, deadline and assertion. It is harder after a start of the bridge, but **no longer tries a `busy` later in a link** |
+| `so_it_does_if_the_node_is_often_busy_too` refuses the first two batches of each link, where it refused every other batch | The same backlog, deadline and assertion. It is harder after a start of the bridge, but **no longer tries a `busy` later in a link**. [Since restored](#three-tests-made-as-strict-as-they-were) |
 | [The tests that remove `expiry` first](#with-the-fix-of-w44) | Yes. Only that step is new, and it puts the node in the state that they had tested. Two new tests take the case without it |
 | `busy_ends_soon_after_every_surge` has gone | Stricter. Its seed must now pass, with the same scenario and sizes |
 
@@ -648,3 +648,12 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | `nor_is_it_denied_by_a_node_for_which_that_one_vouches` is now `what_is_unproven_is_not_denied_by_the_nodes_…`, and no longer expected to fail | The same story for as long, with a further node, restarts and the holder's return |
 | `nor_if_it_has_been_linked_for_long` is no longer expected to fail | The same story. It runs for longer, and demands that all arrives and is proven |
 | `full_disks_share_a_slice` asks more | The node's peer too, and digests of both |
+
+## Three tests made as strict as they were
+
+| Change | Why it is as strict |
+|---|---|
+| `so_it_does_if_the_node_is_often_busy_too` refuses every other batch again | It is as before `d3abebc`. That commit's case stays, as `or_is_busy_after_each_start_of_the_bridge` |
+| `nor_does_one_whose_clock_is_ahead` is the half that `aaaa688` dropped | A real node, three hours ahead from its first start, must say `busy` and blame its clock. The payment is given to no peer, since a repeat that had reached the node would rightly be accepted |
+| `arbitrary_messages` takes 1,800 steps, and not 1,500 | A remark is drawn from up to 117 where it was 100, so each older kind of message comes at least as often as in 0.1.0. `Backpressure`, which gave up half of its share, does not |
+| `a_node_whose_disk_hangs_stops_all_the_same` shares its start with a new test | The same steps and assertion |

@@ -121,6 +121,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the backlog is not waited for")]
+    fn nor_should_a_stall_of_over_a_minute() {
+        assert_backlog_crosses(|age| if age % 100 > 30 { Nothing } else { Old });
+    }
+
+    #[test]
+    #[should_panic(expected = "the backlog is not waited for")]
+    fn nor_should_a_backlog_be_cut_short_that_takes_over_a_quarter_of_the_ttl() {
+        let ages: Vec<_> = links(|age| if age % 3 == 1 { OldAndBusy } else { Old }).take(20).collect();
+        assert!(ages.iter().any(|&age| age > TTL_MS / 3000), "the backlog is not waited for: {ages:?}");
+    }
+
+    #[test]
     fn once_the_pool_has_been_read_what_is_lost_is_fetched_again_within_a_minute() {
         for after in [New, Nothing] {
             let ages: Vec<_> = links(|age| if age <= 2 { Old } else { after }).take(20).collect();

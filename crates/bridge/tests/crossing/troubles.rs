@@ -319,22 +319,28 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
 
 #[tokio::test]
 async fn a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again() {
-    carry_through_recurring_damage(0).await;
+    carry_through_recurring_damage(|_, _| false, || {}).await;
 }
 
 #[tokio::test]
 async fn so_it_does_if_the_node_is_often_busy_too() {
-    carry_through_recurring_damage(2).await;
+    let batches = AtomicU64::new(0);
+    let every_other = move |request: &str, _| request.contains("/v1/batches") && batches.fetch_add(1, SeqCst) % 2 == 1;
+    carry_through_recurring_damage(every_other, || {}).await;
 }
 
-/// The node is `busy` for so many batches after each start of the bridge.
-async fn carry_through_recurring_damage(busy_for: u64) {
+#[tokio::test]
+async fn or_is_busy_after_each_start_of_the_bridge() {
     let batches = Arc::new(AtomicU64::new(0));
     let counter = batches.clone();
-    let is_busy = move |request: &str, _| request.contains("/v1/batches") && counter.fetch_add(1, SeqCst) < busy_for;
+    let first_two = move |request: &str, _| request.contains("/v1/batches") && counter.fetch_add(1, SeqCst) < 2;
+    carry_through_recurring_damage(first_two, move || batches.store(0, SeqCst)).await;
+}
+
+async fn carry_through_recurring_damage(is_busy: impl Refuses, on_link: impl Fn() + Send + 'static) {
     let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
     let backlog: Vec<_> = (0..30).map(|serial| Payment::new(now_ms() - 60_000, &[], &[serial]).unwrap()).collect();
-    tokio::spawn(trickle(listener, backlog.clone(), move || batches.store(0, SeqCst)));
+    tokio::spawn(trickle(listener, backlog.clone(), on_link));
     let crossing = Crossing::start_between(&node, is_busy, legacy).await;
     crossing.proxy.says_busy.store(true, SeqCst);
     *crossing.proxy.edit_status.lock() =

@@ -135,6 +135,20 @@ fn a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat() {
     assert_eq!(node.submit(&payment), "busy");
 }
 
+/// It cannot tell a repeat that has yet to reach it from a new payment, and only a new one is sure not to have come.
+#[test]
+fn nor_does_one_whose_clock_is_ahead() {
+    let peer = TestNode::start(|_| {});
+    let seed = peer.node.listen_address().unwrap().into();
+    let node = TestNode::start_ahead(3 * 3_600_000, |config| (config.seeds, config.listen) = (vec![seed], None));
+    eventually("it is refuted", || node.json("GET", "/v1/status", b"")["busy"].to_string().contains("clock"));
+    eventually("it blames its own clock", || {
+        let answer = node.json("POST", "/v1/transactions", payment(100).bytes());
+        assert_eq!(answer["code"], "busy");
+        answer["detail"].to_string().contains("clock")
+    });
+}
+
 #[test]
 fn the_first_node_of_a_network_is_that_no_longer_once_it_has_had_a_peer() {
     let first = TestNode::start(shorten_clock_error);

@@ -28,6 +28,14 @@ impl TestNode {
         Self::start_behind(None, adjust)
     }
 
+    /// Its clock is ahead from before it has a folder.
+    pub fn start_ahead(ahead_ms: u64, adjust: impl FnOnce(&mut Config)) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = Config::local(folder.path());
+        adjust(&mut config);
+        Self::start_in(folder, None, config, Arc::new(Faults { clock_ahead_ms: ahead_ms.into(), ..Faults::default() }))
+    }
+
     pub fn start_tapped(tap: &Tap, adjust: impl FnOnce(&mut Config)) -> Self {
         Self::start_behind(Some(Box::new(Tapped { tap: tap.clone(), outputs: VecDeque::new() })), adjust)
     }

@@ -7,7 +7,8 @@ use tidewire_protocol::Event;
 
 use trial::Trial;
 
-const STEPS: usize = 1500;
+/// Raise this with each new kind of message, or the older ones are tried less often.
+const STEPS: usize = 1800;
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]

@@ -76,13 +76,48 @@ async fn a_folder_that_recorded_no_settings_opens_and_keeps_those_that_it_is_giv
     assert_eq!(run(&node, "node").0, 1);
 }
 
-/// Opening a pipe that nobody reads takes for ever, and a stop saves the address book by way of this draft.
-#[test]
-fn a_node_whose_disk_hangs_stops_all_the_same() {
+/// Runs a node whose folder holds a payment, once one bit of a file beside the pool has flipped.
+async fn assert_starts_with_a_flipped_bit(name: &str, offset: usize) {
     let mut node = Node::start("");
+    network(&[&node]).submit(&[], b"payment").await.unwrap();
+    node.kill();
+    fs::write(node.folder().join("bans.txt"), "192.0.2.1 1\n").unwrap();
+    let mut bytes = fs::read(node.folder().join(name)).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(node.folder().join(name), bytes).unwrap();
+    let (status, said) = run(&node, "node");
+    assert_ne!(status, 1, "it does not start: {said}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "cannot read the bans")]
+async fn damage_to_its_bans_should_not_keep_a_node_from_starting() {
+    assert_starts_with_a_flipped_bit("bans.txt", "192".len()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "was filled under other settings")]
+async fn nor_should_damage_to_the_record_of_its_network() {
+    assert_starts_with_a_flipped_bit("network", "network ".len()).await;
+}
+
+/// Opening a pipe that nobody reads takes for ever, and a stop saves the address book by way of this draft.
+fn start_on_a_disk_that_hangs() -> Node {
+    let node = Node::start("");
     let draft = node.folder().join("addresses.new");
     assert_eq!(shell(&node.api(), &format!("until mkfifo {}; do sleep 0.1; done", draft.display())).0, 0);
-    assert_eq!(node.stop(), Some(0));
+    node
+}
+
+#[test]
+fn a_node_whose_disk_hangs_stops_all_the_same() {
+    assert_eq!(start_on_a_disk_that_hangs().stop(), Some(0));
+}
+
+#[test]
+#[should_panic(expected = "the stop is late")]
+fn and_should_do_so_in_time() {
+    assert!(start_on_a_disk_that_hangs().stops_within(std::time::Duration::from_secs(6)), "the stop is late");
 }
 
 /// The log may be on that disk too. Here it is a pipe that is full.

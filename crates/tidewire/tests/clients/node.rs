@@ -132,6 +132,15 @@ impl Node {
         self.process.take().unwrap().wait().unwrap().code()
     }
 
+    /// Tells it to stop, and says whether it was seen to have ended in time.
+    pub fn stops_within(&mut self, limit: Duration) -> bool {
+        let told_at = Instant::now();
+        kill_process(self.pid(), Signal::TERM).unwrap();
+        let process = self.process.as_mut().unwrap();
+        until("it has stopped, or is late", || process.try_wait().unwrap().is_some() || told_at.elapsed() > limit);
+        told_at.elapsed() <= limit
+    }
+
     fn pid(&self) -> Pid {
         Pid::from_child(self.process.as_ref().unwrap())
     }
