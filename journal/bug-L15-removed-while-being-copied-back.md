@@ -11,9 +11,12 @@
 - **Failed attempts:** Keeping the file until its size and CRC had not changed for a minute. That missed starts, longer pauses, a copy whose end comes first, and a read that failed, which counted as zeros.
 - **For want of room:** At first such a file gave way after a minute in a full pool, and the case `copy_pauses_in_a_full_pool` lost 500 of 1,000. Keeping it whole would let widespread damage take half the room for hours, and a copy cannot be told from a file that was cut short.
   But the pool has all its intact records, so it is now *hollowed*: holes are punched where those lie, and the copy goes on in the same file. So a full pool keeps every such file, and so does a hole of under 4 KiB, if it is blank.
-  The tests are `nor_should_a_copy_be_lost_for_want_of_room` and the six after it. The lengths of a pool's files can now add up to more than `--max-pool-size`, though their blocks do not. A stop gives no all-clear beside over 256 MiB of them, hollow or not.
+  The tests are `nor_should_a_copy_be_lost_for_want_of_room` and those after it. The lengths of a pool's files can now add up to more than `--max-pool-size`, though their blocks do not. A stop gives no all-clear beside over 256 MiB of them, hollow or not.
 - **Still open:** Without holes, a file can give up its room only by going, and a pool must stay within its size: `nor_if_the_file_system_has_no_holes` is expected to fail. ext4, XFS, Btrfs, ZFS and tmpfs have them.
   A full pool also gives up a copy that is made in many places at once, or over other bytes than zeros, which `cp` and `mv` never do. Those look like damage.
-  `nor_should_a_copy_be_lost_for_want_of_room` is expected to fail. A hole in a file of the right size passes for rot if it is under 4 KiB, or the pool is four fifths full.
+  And a copy that was given its size first loses what it writes between the reading of its zeros and their punching, if it goes on at that very moment.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
+- **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.
+  Their lengths came to 31.7 MB at most. A pool at its very brim keeps about 12 kB of each, and so fetched 62 payments too few where it had fetched 8 too few. Its blocks went 1% over its size for a moment, as they had before.
+  That a record is synced elsewhere before it is punched out was only read.

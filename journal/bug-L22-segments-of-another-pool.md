@@ -11,3 +11,4 @@
 - **What that costs:** If a start finds nothing intact in a small segment of the pool's own that has a whole record, stops give no all-clear for that long. The node serves and takes payments as ever.
 - **Failed attempt:** Keeping such a file in quarantine. The store's seeded faults then found a loss of power that `verify` took for damage (64001728), and quarantines that did not end (64000086, 64001842).
 - **Attacked:** With the pool's own first records damaged alike, which showed [L30](bug-L30-own-segment-taken-for-anothers.md).
+- **Attacked again:** Real nodes with one payment or a hundred were killed, and given a torn write, a flipped bit, a zeroed page or half a file. All mended themselves. Only damage within the single payment withheld the all-clear, also once that had been fetched again.

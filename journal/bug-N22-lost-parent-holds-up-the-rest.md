@@ -20,3 +20,5 @@
   `a_cursor_that_has_passed_over_descendants_resumes_and_brings_them_even_after_a_restart`. A search with expiry, partial returns, streams that stay open, partial listings and forged cursors found only [W30](bug-W30-more-damage-before-the-repair.md).
   Checkpoints, keys, `from=MS` and the confirmation of children were read, without a find.
 - **Attacked again:** The cursor with an `x` was read against `_`, `~` and `-`, forged debts, restarts and other nodes, and is what followers resume from in the search of [W34](bug-W34-stream-steps-over-what-comes-back.md). Nothing was found in it.
+- **The marks, attacked:** With the limit lowered to 3, a real node lost 20 parents, which came back one by one among more damage, new children and, in two of three runs, a kill. Four followers got everything in order, and no child was confirmed without its ancestors.
+  They were given each line about six times. By reading, each new check also stops for 5 s again if its first missing parent is another.

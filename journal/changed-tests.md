@@ -609,6 +609,8 @@ The only older test that uses it was expected to fail.
 | `a_stall_does_not_pass_for_the_end_of_the_legacy_pool` and `nor_does_a_payment_that_was_dated_ahead_…` are no longer expected to fail | They looked at a flag that is gone, and that no rule could get right on a first link. Now they demand that a link outlasts a backlog of ten minutes, with stalls of 49 s or many such payments |
 | Two of the bridge's tests that edit a status also demand that an edit took effect | Nothing else has changed in them |
 
+A second reader finds the first and the last as strict. The second is **narrower**: it asks that some link of the first ten outlasts the backlog, where it asked that of the first. Both old forms had only ever failed.
+
 ## The audit's `disks`, at a heal
 
 The trial asked for a digest 3 s after reads had recovered, and died of a `KeyError` if it was refused. That happened now and then, always at the node that had also just been cut off.
@@ -632,6 +634,8 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | `nor_should_a_copy_be_lost_for_want_of_room` is no longer expected to fail | The same story, and it now asks for all 100 |
 | `a_single_record_of_another_pool_is_kept_in_place_of_an_empty_segment` is now `…_of_any_segment`, and no longer expected to fail | Its case is one of six, and the all-clear must be withheld too |
 | The simulated disk has holes | Only what the store has punched takes no room |
+
+A second reader finds each as strict. But the simulated disk's size now counts what is allocated, so no test of the store bounds the lengths of a pool's files.
 
 ## With the fixes for T12 and T36
 

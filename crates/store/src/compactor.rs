@@ -250,8 +250,11 @@ impl Compactor {
                     self.rewrite(&folder, &segment, may_give_up)
                 }
             };
-            outcome.map_err(|error| Stall { segment: number, error: self.shared.note_failure(error) })?;
             drop(segment);
+            if let Err(DiskError::Stalled(_)) = outcome {
+                let _ = self.partials.lock().expect(POISONED).make_way(&folder, &self.shared);
+            }
+            outcome.map_err(|error| Stall { segment: number, error: self.shared.note_failure(error) })?;
             if may_set_aside && is_short_of_room(&self.shared) {
                 // The next job may need the room. If this fails, the next check of the files will do it.
                 let _ = self.partials.lock().expect(POISONED).review(&folder, &self.shared, Pace::Usual);

@@ -21,7 +21,8 @@ const SECTOR: u32 = 512;
 
 /// Which parts of a file can go.
 pub(crate) struct Hollowing {
-    /// Whole blocks of intact records or of their index, in order.
+    /// The runs of intact records, with their index, that cover a block. Each goes to its last byte: else every pause would
+    /// leave the end of a record behind, and many of those would pass for damage.
     spent: Vec<Range<u32>>,
     /// What the file is without those.
     pub fingerprint: Fingerprint,
@@ -39,8 +40,8 @@ impl Hollowing {
         let gaps = || intact.windows(2).map(|pair| pair[0].end..pair[1].start);
         let longest_gap = gaps().map(|gap| gap.len() as u32).max().unwrap_or(0);
         let is_rot = longest_gap > 0 && !gaps().any(|gap| gap.end == was.size || has_blank_sector(file, gap));
-        let blocks = intact.iter().map(|part| part.start.next_multiple_of(BLOCK)..part.end / BLOCK * BLOCK);
-        let spent: Vec<_> = blocks.filter(|blocks| !blocks.is_empty()).collect();
+        let covers_a_block = |part: &Range<u32>| part.start.next_multiple_of(BLOCK) + BLOCK <= part.end;
+        let spent: Vec<_> = intact.into_iter().filter(covers_a_block).collect();
 
         // Only now, so that it also shows that the scan has met no record that is new.
         let (mut before, mut after, mut remnant) = (crc32fast::Hasher::new(), crc32fast::Hasher::new(), 0);
@@ -48,8 +49,10 @@ impl Hollowing {
             let mut bytes = read_from(file, start, was.size)?;
             before.update(&bytes);
             for (offset, block) in (start..).step_by(BLOCK as usize).zip(bytes.chunks_mut(BLOCK as usize)) {
-                let next = spent.get(spent.partition_point(|blocks| blocks.end <= offset));
-                next.filter(|blocks| blocks.contains(&offset)).inspect(|_| block.fill(0));
+                let (first, end) = (spent.partition_point(|run| run.end <= offset), offset + block.len() as u32);
+                for run in spent[first..].iter().take_while(|run| run.start < end) {
+                    block[(run.start.max(offset) - offset) as usize..(run.end.min(end) - offset) as usize].fill(0);
+                }
                 remnant += if is_blank(block) { 0 } else { block.len() as u32 };
             }
             after.update(&bytes);
@@ -65,7 +68,7 @@ impl Hollowing {
     }
 
     pub fn carry_out(&self, file: &dyn File) -> io::Result<()> {
-        self.spent.iter().try_for_each(|blocks| file.punch_hole(blocks.start.into()..blocks.end.into()))
+        self.spent.iter().try_for_each(|run| file.punch_hole(run.start.into()..run.end.into()))
     }
 }
 

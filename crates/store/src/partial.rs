@@ -138,13 +138,22 @@ impl Partials {
 
     /// Moves those that have changed into quarantine, hollows those that are in the way, and removes those that are too old.
     pub fn review(&mut self, folder: &Folder, shared: &Shared, pace: Pace) -> io::Result<()> {
+        self.review_with(Need::None, folder, shared, pace)
+    }
+
+    /// The same for a job that has stalled, which may be the only sign that the disk is full.
+    pub fn make_way(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
+        self.review_with(Need::Some, folder, shared, Pace::Usual)
+    }
+
+    fn review_with(&mut self, least: Need, folder: &Folder, shared: &Shared, pace: Pace) -> io::Result<()> {
         let listed = folder.partial_files()?;
         self.watched.retain(|name, _| listed.iter().any(|partial| partial.name == *name));
         for mut partial in listed.into_iter().take_while(|_| !shared.is_closing()) {
             let new = || Watched { term: Term::begin(), reading_due: Duration::ZERO, yielded_to: Need::None };
             let mut watched = self.watched.remove(&partial.name).unwrap_or_else(new);
             let is_in_use = self.retired.iter().any(|(it, file)| *it == partial.segment && file.strong_count() > 0);
-            let need = if is_in_use { Need::None } else { watched.need(shared, pace) };
+            let need = if is_in_use { Need::None } else { watched.need(shared, pace).max(least) };
             // The next review tries again, and one file's trouble must not keep the others.
             let _ = watched.review(&mut partial, folder, shared, pace, need);
             self.watched.insert(partial.name, watched);

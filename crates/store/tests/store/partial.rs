@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewire_store::{Disk, File, Flaw, Progress, Room, Shortage, Store};
+use tidewire_store::{Config, Disk, File, Flaw, Progress, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
@@ -272,6 +272,35 @@ fn nor_if_the_file_system_has_no_holes() {
     assert!(left == 100, "only {left} are left");
 }
 
+/// It is hollowed at each pause, and what those leave behind must not add up.
+#[test]
+fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
+    const PAUSES: usize = 60;
+    let disk = SimulatedDisk::default();
+    let config = Config { max_size: 32 << 20, ..CONFIG };
+    let open = || Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    let held = fill(&mut open(), START_MS, 200, 4_000);
+    open().tidy().unwrap();
+    let name = disk.segments().remove(0);
+    let whole = disk.try_remove(&name).unwrap();
+    let copy = Copying { file: disk.create(&name).unwrap(), disk: disk.clone(), name, whole, held };
+    let (mut store, step) = (open(), copy.whole.len() / PAUSES + 1);
+    copy.pause(&mut store);
+    for serial in 1_000.. {
+        if store.room() != Room::Plenty {
+            break;
+        }
+        store.insert(&transaction(START_MS, serial, 60_000), START_MS);
+        sync(&store).unwrap();
+    }
+    for start in (0..copy.whole.len()).step_by(step) {
+        copy.write(start..start + step);
+        copy.pause(&mut store);
+        store.tidy().unwrap();
+    }
+    assert_eq!(copy.held.iter().filter(|transaction| store.contains(transaction.id()) != Ok(true)).count(), 0);
+}
+
 #[test]
 fn a_small_hole_does_not_pass_for_rot() {
     for (is_sealed, hole) in [(true, 1_024..1_536), (false, 1_024..1_536), (false, 21_790..21_800)] {
@@ -352,6 +381,23 @@ fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_
         assert!(disk.size() as u64 <= CONFIG.max_size);
         assert_ne!(store.room(), Room::Full(Shortage::PoolFull));
     }
+}
+
+/// The pool is far from its size, and nothing is being written that could show the disk to be full.
+#[test]
+fn what_is_set_aside_gives_way_to_a_repair_that_finds_the_disk_full() {
+    let disk = SimulatedDisk::default();
+    fill(&mut open(&disk, START_MS), START_MS, 300, 4_000);
+    open(&disk, START_MS).tidy().unwrap();
+    let disk = SimulatedDisk::holding(disk.image());
+    disk.segments()[..8].iter().for_each(|name| disk.tamper(name, |bytes| bytes[8_192..24_576].fill(0)));
+    disk.set_faults(Faults { capacity: Some(disk.size() + 400_000), ..Faults::default() });
+    let store = open(&disk, START_MS);
+    eventually("it is mended", || {
+        let was_intact = store.reader().read(&all_entries(&store)).len() as u64 == store.reader().stats().transactions;
+        store.tidy().is_ok() && was_intact
+    });
+    assert_eq!(disk.list().unwrap().iter().filter(|name| name.ends_with(".partial")).count(), 8);
 }
 
 #[test]
