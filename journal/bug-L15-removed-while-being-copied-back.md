@@ -13,7 +13,7 @@
   But the pool has all its intact records, so it is now *hollowed*: holes are punched where those lie, and the copy goes on in the same file. So a full pool keeps every such file, and so does a hole of under 4 KiB, if it is blank.
   The tests are `nor_should_a_copy_be_lost_for_want_of_room` and those after it. The lengths of a pool's files can now add up to more than `--max-pool-size`, though their blocks do not. A stop gives no all-clear beside over 256 MiB of them, hollow or not.
 - **Still open:** Without holes, a file can give up its room only by going, and a pool must stay within its size: `nor_if_the_file_system_has_no_holes` is expected to fail. ext4, XFS, Btrfs, ZFS and tmpfs have them.
-  A full pool also gives up a copy that is made in many places at once, or over other bytes than zeros, which `cp` and `mv` never do. Those look like damage.
+  A full pool also gives up a copy that is made in many places at once, or over other bytes than zeros, which `cp` and `mv` never do. Those look like damage. `nor_if_it_is_written_over_other_bytes_than_zeros` is expected to fail: it loses 198 of 200, and none over zeros.
   And a copy that was given its size first loses what it writes between the reading of its zeros and their punching, if it goes on at that very moment.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.

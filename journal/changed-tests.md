@@ -660,4 +660,4 @@ A second reader finds each as strict. But the simulated disk's size now counts w
 | `so_it_does_if_the_node_is_often_busy_too` refuses every other batch again | It is as before `d3abebc`. That commit's case stays, as `or_is_busy_after_each_start_of_the_bridge` |
 | `nor_does_one_whose_clock_is_ahead` is the half that `aaaa688` dropped | A real node, three hours ahead from its first start, must say `busy` and blame its clock. The payment is given to no peer, since a repeat that had reached the node would rightly be accepted |
 | `arbitrary_messages` takes 1,800 steps, and not 1,500 | A remark is drawn from up to 117 where it was 100, so each older kind of message comes at least as often as in 0.1.0. `Backpressure`, which gave up half of its share, does not |
-| `a_node_whose_disk_hangs_stops_all_the_same` shares its start with a new test | The same steps and assertion |
+| `a_node_whose_disk_hangs_stops_all_the_same` and `nor_is_a_copy_taken_for_damage_because_it_has_paused_often` each share their start with a new test | The same steps and assertions |

@@ -272,10 +272,8 @@ fn nor_if_the_file_system_has_no_holes() {
     assert!(left == 100, "only {left} are left");
 }
 
-/// It is hollowed at each pause, and what those leave behind must not add up.
-#[test]
-fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
-    const PAUSES: usize = 60;
+/// Like [`filled_up`], with a segment that is far larger than what a copy can leave unfinished.
+fn filled_up_beside_a_large_one(begin: impl FnOnce(&Copying)) -> (Copying, Store) {
     let disk = SimulatedDisk::default();
     let config = Config { max_size: 32 << 20, ..CONFIG };
     let open = || Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
@@ -284,7 +282,8 @@ fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
     let name = disk.segments().remove(0);
     let whole = disk.try_remove(&name).unwrap();
     let copy = Copying { file: disk.create(&name).unwrap(), disk: disk.clone(), name, whole, held };
-    let (mut store, step) = (open(), copy.whole.len() / PAUSES + 1);
+    begin(&copy);
+    let mut store = open();
     copy.pause(&mut store);
     for serial in 1_000.. {
         if store.room() != Room::Plenty {
@@ -293,6 +292,28 @@ fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
         store.insert(&transaction(START_MS, serial, 60_000), START_MS);
         sync(&store).unwrap();
     }
+    (copy, store)
+}
+
+#[test]
+#[should_panic(expected = "the rest has been destroyed")]
+fn nor_if_it_is_written_over_other_bytes_than_zeros() {
+    let (copy, mut store) = filled_up_beside_a_large_one(|copy| {
+        copy.file.write(0, &vec![0xff; copy.whole.len()]).unwrap();
+        copy.write(0..HALF);
+    });
+    store.tidy().unwrap();
+    copy.write(HALF..usize::MAX);
+    copy.pause(&mut store);
+    assert!(copy.held.iter().all(|it| store.contains(it.id()) == Ok(true)), "the rest has been destroyed");
+}
+
+/// It is hollowed at each pause, and what those leave behind must not add up.
+#[test]
+fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
+    const PAUSES: usize = 60;
+    let (copy, mut store) = filled_up_beside_a_large_one(|_| {});
+    let step = copy.whole.len() / PAUSES + 1;
     for start in (0..copy.whole.len()).step_by(step) {
         copy.write(start..start + step);
         copy.pause(&mut store);
