@@ -126,8 +126,9 @@ def disks():
     together(*[(network.restart, node, "SIGTERM") for node in (c, d)])
     seconds = fail_reads(network, a, old, 5)
     check("a node that can read again gives a digest in 3 s", seconds <= RECOVERY_S, seconds)
-    # The contract has a node catch up after a cut, and sets no time for that. T11 made every such return slow.
     times = [fail_reads_at_a_heal(network, b, old) for _ in range(3)]
+    check("so does one that was also cut off", max(times) <= RECOVERY_S, times)
+    # That is a known issue, T11. These keep it from growing unseen.
     check("one that was also cut off always does in 10 s", max(times) <= DELIVERY_S, times)
     check("and nothing keeps it from doing so in 3 s", min(times) <= RECOVERY_S, times)
     log("summary", "digests after " + ", ".join(f"{it:.1f}" for it in [seconds, *times]) + " s")

@@ -287,6 +287,15 @@ The same reader then read these later changes:
 | [The tests that remove `expiry` first](#with-the-fix-of-w44) | Yes. Only that step is new, and it puts the node in the state that they had tested. Two new tests take the case without it |
 | `busy_ends_soon_after_every_surge` has gone | Stricter. Its seed must now pass, with the same scenario and sizes |
 
+Another reader, who wrote none of them, read these:
+
+| Change | As strict? |
+|---|---|
+| The tests that remove `expiry` first | Yes. A file from another boot is ignored just as a missing one is |
+| N22's `others_do_not_wait_for_so_many_…` | Stricter. The same store and first assertion, which must now pass |
+| N32's two former expected failures | They ask less of the first link, which may still be given up early, and more of the whole: the backlog must cross. They try only `LegacyPool`, as before |
+| `the_operators_cap_holds_though_strangers_probe_without_a_pause` is no longer expected to fail | Stricter. Nothing else has changed in it |
+
 ## Correctness: stopping, clocks and links
 
 By a reviewer who wrote none of it.
@@ -621,6 +630,10 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 | After failing reads alone, the digest must come in 3 s. After either outage, the node must accept, and list what it held, at 3 s | As before |
 | The digest is asked for every 20 ms from the recovery on. It must be whole or refused, and `busy` only in the first 3 s | Stricter: nothing was asked during those 3 s |
 | The outage at a heal comes three times. Each digest must come in 10 s, and one of them in 3 s | **Looser for a single slow return.** A cause that slows every return, as [T11](bug-T11-slow-after-failed-reads.md) did to 3.7 s, still fails it. T11's stories keep their limits |
+
+A third reader found the old limit not wrong: it is the one that showed T11, and a node meets it in most runs. So **each of the three returns must again give a digest in 3 s**.
+A miss is a known issue, T11, and is printed as `open`. The two looser limits still count, so that the issue cannot grow unseen.
+
 ## With the fix of W44
 
 | Change | Why it is as strict |
