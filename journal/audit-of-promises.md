@@ -126,7 +126,7 @@ That node had also been cut off, and so had to catch up. Measured seven times on
 ## The run on `f97a773`
 
 A development build ran the 31 trials four at a time, on four cores. Thirty broke nothing. **`chains` failed:** an emptied node whose clock was put right 4.4 s after its start still counted expired payments 5.5 s later.
-It acts on its peers' time only 10 s after it first has any, and the trial allows 5 s from the step. Nothing was lost or denied, and neither has been changed. `disks` passed, but its limit after a cut was wrong, and [has been replaced](changed-tests.md#the-audits-disks-at-a-heal).
+It acts on its peers' time only 10 s after it first has any, and the trial allows 5 s from the step. That was [W49](bug-W49-late-after-a-small-step.md). `disks` passed, but misses its limit after a cut now and then, which is [T11](bug-T11-slow-after-failed-reads.md).
 
 An independent check, with 28 trials of its own, kept 51 promises and broke two, on cores that it shared with other trials. Behind a thin uplink a listener's payments took 25.5 s at p99, and among clients with wrong clocks 3% of requests got `busy`.
 Those two trials broke nothing when they were run again with the same seed and less beside them, which shows only that the failures depend on timing.

@@ -7,3 +7,4 @@
 - **Fix:** Keys are read again if they are not as many as the slice's count. The cut is bounded too, since the compactor may drop records between the two questions.
 - **Test:** `protocol: a_slice_that_gains_by_salvage_before_the_node_is_told_still_meets_a_debt`.
 - **Cost:** One look-up each time that a slice's keys are used.
+- **Attacked:** Only by reading, which found nothing.

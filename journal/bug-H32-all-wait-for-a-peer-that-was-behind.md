@@ -7,3 +7,4 @@
 - **Tests:** `protocol: nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind`. `nor_for_a_listener` is expected to fail. The case `all_wait_for_a_peer_that_dials_elsewhere` shows it on real nodes.
 - **Cost:** That dialler may have had payments of its own among fewer in all. They may then be denied, as they are wherever an outbound peer is whole.
 - **Not tried:** The same for a listener, which would bring back [W1](bug-W1-denials-while-behind.md) for a holder that the node had chosen. If it is ever in reach again, a visit settles its debt.
+- **Attacked:** Its case on real nodes was run again once unproven stamps held up digests. All three gave one.

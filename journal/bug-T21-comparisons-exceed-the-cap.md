@@ -12,3 +12,4 @@
 - **Failed attempts:** Waiting alone left 223 kB/s, and 144 with a wait of 0.8 s. A longer one would end leases.
 - **What is left:** Each new link may run into debt once, so 120 strangers had it send 158 kB/s in their first 10 s: `even_in_their_first_seconds` is expected to fail. And each refusal takes about as many bytes as its question.
 - **Attacked:** Strangers could use the fix to hold up honest peers: [N30](bug-N30-strangers-use-up-the-room-for-answers.md). A real node at 100 kB/s, with 32 empty peers and 20,000 small payments, sent 152 kB/s before the fix and 108 after it, by TCP's count.
+- **Attacked again:** For the refusals: 16 empty real nodes behind one at 100 kB/s were whole in 60 s with them and 63 s without, and then stayed ready.

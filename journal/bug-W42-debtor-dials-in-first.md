@@ -6,3 +6,4 @@
 - **Fix:** A link that turns out in this way to be a debtor's has all stamps opened, as when its pseudonym shows that.
 - **Test:** `protocol: a_debtor_that_dials_in_with_a_new_key_before_it_is_dialled_has_yet_to_be_covered`.
 - **Cost:** One more comparison with such a peer.
+- **Attacked:** Only by reading, which found nothing.

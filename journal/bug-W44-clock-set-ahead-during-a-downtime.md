@@ -9,3 +9,4 @@
 - **Tests:** `node: a_lone_node_whose_uptime_shows_that_its_clock_was_set_ahead_hides_nothing` and `nor_does_it_revive_what_it_hid_after_a_reboot`; the case `clock_set_ahead_during_a_downtime`.
 - **Cost:** The step may have been a correction, or a virtual machine may have been frozen. What has expired by the new time is then served until peers confirm that, or at a lone node for the rest of its life by the old one, as after a step while it runs.
   Nothing tells the two apart, and to deny a payment is the worse mistake.
+- **Attacked:** Lone real nodes with a `ttl` of 6 s expired on time after a step, a correction, and with the file missing, empty, garbled, of extreme numbers, or not writable. Frequent restarts and a simulated suspension showed [W50](bug-W50-restarts-keep-a-step-in-doubt.md). No disk was really filled.

@@ -6,3 +6,4 @@
 - **Fix:** While the clock is refuted, no debt ends, and the open stamps reach as much further as the folder or the peers show it to be behind, up to a `ttl`.
 - **Tests:** `protocol: a_debtor_is_not_covered_by_a_clock_that_is_behind` and `what_is_shown_to_a_node_whose_clock_is_behind_is_owed_too`.
 - **Cost:** None that was seen. Such a node is not ready anyway.
+- **Attacked:** Only by reading, for liars who refute the clock, and for a refutation that ends without a step. That found nothing.

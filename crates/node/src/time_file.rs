@@ -45,17 +45,9 @@ impl TimeFile {
             downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
         let expiry = saved_ms.and_then(|_| Uptime::now()?.read(&data_dir.join(EXPIRY_FILE)));
-        let expiry_ms = expiry.and_then(|(then_ms, downtime_ms)| if_set_ahead(then_ms, downtime_ms, wall_ms, lifetime));
+        let expiry_ms = expiry.and_then(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime));
         let wrong_clock = RefutationFile::load(data_dir);
-        Self {
-            path,
-            wrong_clock,
-            lag_max_ms: (lifetime.max_clock_error_ms / 4).max(1000),
-            time_ms,
-            expiry_ms,
-            saved_ms,
-            saving: None,
-        }
+        Self { path, wrong_clock, lag_max_ms: lag_max_ms(lifetime), time_ms, expiry_ms, saved_ms, saving: None }
     }
 
     /// Saves in the background, if the file is stale.
@@ -99,11 +91,19 @@ fn after_downtime(saved_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Life
     if is_set_back { surely_ms } else { saved_ms + downtime_ms.min(wall_ms.saturating_sub(saved_ms)) }
 }
 
-/// The time after a downtime, if the wall clock leads that by more than clocks differ and drift.
-fn if_set_ahead(then_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Lifetime) -> Option<u64> {
-    let now_ms = then_ms.checked_add(downtime_ms)?;
-    let lead_max_ms = lifetime.max_clock_error_ms.max(1000) + downtime_ms / DRIFT_DIVISOR;
-    (wall_ms.saturating_sub(now_ms) > lead_max_ms).then_some(now_ms)
+/// What a time that was saved so long ago has come to, if the wall clock leads that by more than clocks differ and drift.
+///
+/// That matters only until all that was accepted before the step has had its time.
+fn if_set_ahead(then_ms: u64, age_ms: u64, wall_ms: u64, lifetime: &Lifetime) -> Option<u64> {
+    let now_ms = then_ms.checked_add(age_ms)?;
+    let lead_max_ms = lifetime.max_clock_error_ms.max(1000) + age_ms / DRIFT_DIVISOR;
+    let age_max_ms =
+        lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms).saturating_add(lag_max_ms(lifetime));
+    (wall_ms.saturating_sub(now_ms) > lead_max_ms && age_ms <= age_max_ms).then_some(now_ms)
+}
+
+fn lag_max_ms(lifetime: &Lifetime) -> u64 {
+    (lifetime.max_clock_error_ms / 4).max(1000)
 }
 
 fn save(path: &Path, time_ms: u64) {

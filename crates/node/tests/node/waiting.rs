@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidewire_node::{Refusal, SystemClock, Validator, WallClock};
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::feeds::{Lines, accept_all, ids, ids_of};
 use crate::harness::{Health, TestNode, answer, eventually, payment, room_for_a_crowd};
@@ -190,6 +190,29 @@ fn nor_does_it_revive_what_it_hid_after_a_reboot() {
     node.accept(&expired);
     let node = restart_a_day_ahead(node).restart(|_| {});
     assert_eq!(node.request("GET", &path(&expired, "0s"), b"").0, 404);
+}
+
+#[test]
+fn nor_do_restarts_keep_it_from_believing_that_clock_after_a_lifetime() {
+    let lifetime = Lifetime { ttl_ms: 1000, max_clock_error_ms: 1000 };
+    let mut node = TestNode::start(|config| (config.listen, config.relay.lifetime) = (None, lifetime));
+    eventually("one is accepted", || node.submit(&payment(100)) == "accepted");
+    let (faults, mut held) = (node.faults.clone(), payment(100));
+    node = node.restart(|_| faults.clock_ahead_ms.store(DAY_MS, SeqCst));
+    eventually("one is accepted by the new clock", || {
+        held = Transaction::new(SystemClock.unix_ms() + DAY_MS, &[], b"").unwrap();
+        node.submit(&held) == "accepted"
+    });
+    let accepted_at = Instant::now();
+    loop {
+        let is_overdue = accepted_at.elapsed() > Duration::from_secs(5);
+        node = node.restart(|_| {});
+        if node.request("GET", &path(&held, "0s"), b"").0 != 200 {
+            break;
+        }
+        assert!(!is_overdue, "it is still served");
+        std::thread::sleep(Duration::from_millis(500));
+    }
 }
 
 /// The wait is longer than the test's client has patience for.

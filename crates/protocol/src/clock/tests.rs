@@ -96,6 +96,20 @@ fn small_steps_that_keep_coming_do_not_add_up() {
 }
 
 #[test]
+fn the_first_peers_can_bear_out_a_small_step_at_once_but_only_for_hiding() {
+    // The errors before and after the step, the peer's, and that of hiding.
+    let cases = [(-8000, 0, 0, 0), (0, 8000, 0, 0), (0, 0, 8000, 0), (0, HOUR_MS, HOUR_MS, 0)];
+    for (before_ms, after_ms, peer_ms, hiding_ms) in cases {
+        let mut bench = Bench::start(before_ms, Some(before_ms));
+        bench.set_peers(&[peer_ms], &[]);
+        bench.run(2);
+        bench.error_ms = after_ms;
+        bench.run(1);
+        assert_eq!(bench.errors(), (hiding_ms, before_ms), "from {before_ms} to {after_ms}");
+    }
+}
+
+#[test]
 fn a_clock_that_wanders_back_brings_back_nothing() {
     let mut bench = Bench::start(10_000, None);
     bench.error_ms = -9000;
