@@ -11,3 +11,4 @@
 - **Still open:** A minute without an old payment passes for the end. And a backlog that takes over a quarter of the `ttl` can still be cut short.
   Both need damage to be found during every link. Waiting longer would put off what the damage has taken, which must cross again within half the `ttl`.
   `nor_should_a_stall_of_over_a_minute` and the test after it are expected to fail.
+- **Attacked:** Only by reading, which found nothing beyond those two cases.
