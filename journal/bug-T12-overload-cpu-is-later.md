@@ -11,6 +11,8 @@
 - **Cost.** See T4. The sums take up to 5 MB while peers differ. Strangers can use up that room with salts of their own, and the node then adds up as it did before.
 - **Failed attempts.** None of these passed both of seeds 1 and 2 with 8 links: a `FLOOD_GAIN` of 1.2, 1.3 or 2; shutting when a third or a quarter of the outbound peers are behind, or none is; undoing [N13](bug-N13-stuck-behind.md).
   Leaving out the speculative pulls of [N15](bug-N15-late-stamps-hide-a-withheld-payment.md) after a node was shut raised the throughput at 45 nodes from 1.34 to 1.56. At 100 it gained little, one seed resumed later, and it would have widened [T29](bug-T29-siege-while-short-of-time.md).
+- **Attacked.** A kept sum is of a slice's first so many keys, and is dropped with them, so it is stale only if they are. A temporary check compared sums with the pool's entries, and found no difference: in all the stories,
+  the node's tests of disks and damage, 15 audit cases, and three real networks whose crowded slices grew amid flipped bits, removed and restored files, pauses and kills.
 - **What is left.** Assessing claims and serving pulls that bring nothing still take a fifth of the listeners' time. And listeners that have no symptom of their own stay open while diallers are shut, as H4 demands, so they take the diallers' clients too.
 
 ## With 32 links

@@ -9,3 +9,5 @@
 - **Test.** `a_node_whose_peers_all_want_the_same_slices_puts_them_off_but_not_in_an_overload`, and `listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind`, which runs only [if asked](../docs/simulator.md).
 - **Cost.** If few nodes hold a backlog during an overload that shuts them, they send repeats until the alarm ends, as they did before T5's fix.
   Strangers' alarm shuts no node, but can have that effect for 30 s after a real one.
+- **Attacked.** With 8 links and one seed each, a sole holder on a thin uplink healed no later for the fix: beside false alarms (15 s), in a surge (15 s), and beside false alarms just after a surge (14 s, against 21).
+  In a surge of 30 s through it and one other node it took 52 s, with the fix and without.

@@ -295,6 +295,7 @@ Another reader, who wrote none of them, read these:
 | N22's `others_do_not_wait_for_so_many_…` | Stricter. The same store and first assertion, which must now pass |
 | N32's two former expected failures | They ask less of the first link, which may still be given up early, and more of the whole: the backlog must cross. They try only `LegacyPool`, as before |
 | `the_operators_cap_holds_though_strangers_probe_without_a_pause` is no longer expected to fail | Stricter. Nothing else has changed in it |
+Another reader agrees on the last, and finds `strangers_that_are_never_covered_pay_…` as strict: its workload and its old assertion stay, and the new one holds each probe to the whole pool under the same limit.
 
 ## Correctness: stopping, clocks and links
 
