@@ -33,6 +33,8 @@
 - **Failed attempts:**
   - A word from the full node that it has a full peer, on paper. A stranger can say the same, and it would have to count from inbound peers too.
   - Letting two crossings that meet head-on wait until one gave up. Through rows of ten and more, many had not crossed after 90 s. Now the one that has come farther goes on.
+- **Attacked:** With strangers who ask for passages, which found [N34](bug-N34-strangers-take-all-passages.md), and with both fuzzers, which now send Extend.
+  In a mesh of 12 of which 9 to 12 were full, offered 2,000 tx/s, as many were accepted as without the feature, and overhead was within 1%.
 
 ## Still open
 

@@ -15,6 +15,7 @@ mod crossing;
 mod load;
 mod passage;
 mod passages;
+mod share;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -29,6 +30,7 @@ use crate::wire::{Features, Outcome, Parts, Pull, Query};
 use crate::{Instant, LinkId, Message};
 use crossing::{Crossing, Step};
 use passage::Passage;
+use share::Share;
 
 /// The most transactions in one load.
 pub(super) const LOAD_MAX: usize = 1024;
@@ -48,6 +50,7 @@ pub(super) struct Ferry {
     passages: BTreeMap<LinkId, Passage>,
     /// When each peer's last passage was last open.
     passed_at: BTreeMap<LinkId, Instant>,
+    share: Share,
     /// The peers that have been asked for one, and for how many hops.
     extended: BTreeMap<LinkId, u8>,
     /// Those that refused the last survey of a crossing, as a full node does.

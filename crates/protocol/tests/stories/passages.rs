@@ -143,6 +143,26 @@ fn a_stranger_that_keeps_asking_does_not_keep_the_others_apart() {
 }
 
 #[test]
+fn nor_do_many_that_take_turns() {
+    for (count, every_tenths) in [(3, 23), (4, 10), (8, 45), (16, 23)] {
+        let strangers = MALLORY..MALLORY + count;
+        let seeds = Vec::from_iter((0..strangers.end).map(|node| if node == ALICE { &[][..] } else { &[ALICE] }));
+        let mut network = around_a_full_node(&seeds, |_, config| config.discovers = false);
+        strangers.clone().for_each(|node| network.pool(node).room = Room::Full);
+        let mut his = Vec::new();
+        for tenths in 0..450 {
+            let askers = strangers.clone().filter(|node| (tenths + 7 * node) % every_tenths == 0);
+            askers.for_each(|node| network.forge(node, ALICE, Message::Extend(1)));
+            if tenths == 100 {
+                his = network.load(&[BOB], 10, seconds(1));
+            }
+            network.run_for(milliseconds(100));
+        }
+        assert!(network.holds_all(CAROL, &his), "among {count}");
+    }
+}
+
+#[test]
 fn nor_can_it_have_a_far_end_asked_what_no_crossing_asks_or_asked_without_end() {
     let (mut network, sent) = with_an_asker();
     let slice = Slice::containing(network.now_ms());

@@ -66,6 +66,10 @@ impl Ferry {
         links: &Links,
         is_pulled_from: impl Fn(LinkId) -> bool,
     ) {
+        self.share.tick(context.now, self.do_passages_hinder_crossings(links));
+        if self.share.is_used_up(context.now) {
+            self.passages.values_mut().for_each(Passage::close);
+        }
         self.release(context);
         for asker in Vec::from_iter(self.passages.keys().copied()) {
             self.open_if_able(context, links, asker);
@@ -86,6 +90,13 @@ impl Ferry {
         self.passages.values_mut().find(|passage| passage.far_end() == Some(far_end))
     }
 
+    /// Whether one holds a peer with room, for which the node has another such peer of its own.
+    fn do_passages_hinder_crossings(&self, links: &Links) -> bool {
+        let has_room = |link: &LinkId| !self.refusing.contains(link);
+        let mut held = self.passages.values().filter_map(Passage::far_end).filter(has_room);
+        held.any(|far_end| others(links, far_end).any(|other| has_room(&other)))
+    }
+
     /// Tells those that have been asked for a passage if it is no longer needed.
     fn release(&mut self, context: &mut Context) {
         for link in Vec::from_iter(self.extended.keys().copied().filter(|&link| !self.is_paired(link))) {
@@ -98,8 +109,9 @@ impl Ferry {
         let Some(hops) = self.passages.get(&asker).filter(|it| it.is_waiting()).map(|it| it.hops) else { return };
         let leads_on = |&link: &LinkId| !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link);
         let mut far_ends = Vec::from_iter(others(links, asker).filter(leads_on));
-        if far_ends.is_empty() {
+        if far_ends.is_empty() || self.share.is_used_up(context.now) {
             self.passages.entry(asker).and_modify(Passage::close);
+            return;
         }
         // Anyone may ask, so the node's own crossings get a round between two passages.
         let has_rested = self.passed_at.get(&asker).is_none_or(|&at| context.now - at >= ROUND);
