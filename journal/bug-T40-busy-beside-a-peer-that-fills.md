@@ -1,0 +1,10 @@
+# T40: busy for as long as the only peer is full
+
+- **State:** open.
+- **How it showed:** In a story. A node's only peer fills while clients offer it 1,000 tx/s. It says `busy` for its uplink, which is idle.
+  At 100 tx/s from then on, it accepted for a second or so in every 20, for all of the 130 s that were run. At 1 tx/s it accepted again after 20 s, and so it did within 5 s of the peer's getting room.
+  If the peer was full before any load, all was accepted.
+- **Cause:** A full peer answers probes, but sends no receipts. If it has only just stopped taking bodies, that looks like a line that has turned thin, and clients get a window.
+  What has no receipt fills that for 20 s, and each client that is turned away prolongs it (`Uplink::refused`).
+- **Test:** `a_node_whose_only_peer_fills_during_a_burst_soon_accepts_again` is expected to fail.
+- **Attempts:** None. Nothing is lost, and clients can go to another node. The window could be lifted once probes find the links empty, but the same rule guards thin lines.
