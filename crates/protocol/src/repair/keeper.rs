@@ -4,13 +4,16 @@
 //! given it will cover the same transactions in its own handover, with a peer that promises later still. However many
 //! nodes stop together, their promises cannot go round in a circle: the last finds nobody, and warns.
 //!
+//! The peer may still be waiting for others, so the promise is retracted if damage is found.
+//!
 //! Anyone may ask, so all who ask share one sync, and at most one begins in each tick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::wire::HandoverStep;
+use crate::links::Links;
+use crate::wire::{Features, HandoverStep};
 use crate::{Instant, LinkId, Message, Pool};
 
 /// Longer than a handover lasts. A peer that asks sooner after damage may have compared what has been lost since.
@@ -24,6 +27,7 @@ pub(super) struct Keeper {
     /// They asked before the sync that is under way began.
     syncing: Option<Askers>,
     waiting: Askers,
+    promised: BTreeSet<LinkId>,
     doubts_until: Instant,
 }
 
@@ -34,13 +38,19 @@ impl Keeper {
         }
     }
 
-    pub fn damaged(&mut self, now: Instant) {
-        self.doubts_until = now + DOUBT_AFTER_DAMAGE;
+    pub fn damaged(&mut self, context: &mut Context, links: &Links) {
+        self.doubts_until = context.now + DOUBT_AFTER_DAMAGE;
         self.askers().for_each(Askers::clear);
+        for link in std::mem::take(&mut self.promised) {
+            if links.get(link).is_some_and(|peer| peer.features.has(Features::RETRACT)) {
+                context.send(link, Message::Handover(HandoverStep::Retracted));
+            }
+        }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
         self.askers().for_each(|askers| _ = askers.remove(&link));
+        self.promised.remove(&link);
     }
 
     /// Gives the answers that are due.
@@ -55,6 +65,7 @@ impl Keeper {
         }
         for (link, round) in self.syncing.take_if(|_| pool.poll_sync()).unwrap_or_default() {
             context.send(link, Message::Handover(HandoverStep::Kept(round)));
+            self.promised.insert(link);
         }
     }
 

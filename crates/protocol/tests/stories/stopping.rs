@@ -192,6 +192,38 @@ fn nor_does_one_that_is_late_for_a_tick_when_it_hears_of_the_loss() {
     }
 }
 
+/// Bob promises, and then finds damage. Carol, for whom Alice is still waiting, says that she is stopping too.
+#[test]
+fn a_promise_does_not_count_once_its_giver_has_found_damage() {
+    let mut network = Network::new(&[&[BOB, CAROL], &[], &[]], |_, config| config.discovers = false);
+    network.run_for(seconds(5));
+    network.pool(CAROL).room = Room::Full;
+    let payment = network.transaction();
+    network.accept(ALICE, &payment);
+    network.hand_over(ALICE);
+    network.run_for(seconds(2));
+    assert_eq!(network.hand_over(ALICE), HandoverProgress { confirmed: 1, unconfirmed: 1 });
+    network.pool(BOB).room = Room::Full;
+    network.damage(BOB, &payment);
+    network.forge(CAROL, ALICE, Message::Handover(HandoverStep::Leaving));
+    let progress = stop(&mut network, ALICE, Network::run_for);
+    assert!(!network.holds(BOB, &payment) && !network.holds(CAROL, &payment));
+    assert_eq!(progress, HandoverProgress { confirmed: 0, unconfirmed: 1 });
+}
+
+#[test]
+fn a_peer_without_the_feature_is_sent_no_retraction() {
+    for (lacking, expected) in [(Features(0), 1), (Features::RETRACT, 0)] {
+        let mut network = pair(|node, it| it.features = it.features.without([lacking, Features(0)][node]));
+        let sent = network.overhear(BOB, |_, it| *it == Message::Handover(HandoverStep::Retracted));
+        assert!(stop(&mut network, ALICE, Network::run_for).is_complete());
+        let payment = network.pool(BOB).admitted()[0].clone();
+        network.damage(BOB, &payment);
+        network.run_for(seconds(1));
+        assert_eq!(sent.borrow().len(), expected);
+    }
+}
+
 #[test]
 fn a_promise_from_before_the_last_submission_does_not_count() {
     let mut network = pair(|_, _| {});
