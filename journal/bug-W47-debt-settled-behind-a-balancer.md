@@ -8,6 +8,7 @@
 - **Cost:** One message on each link, Uptime, behind feature 256. A peer learns when a listener started. A dial every 3 s while such a debt lasts.
   If the balancer never leads to the debtor again, that is one that is [gone for good](bug-T33-unproven-for-a-lifetime.md).
 - **Failed attempts:** A pseudonym for listeners, on paper. A debtor that is back with an empty folder has a new one, so it could never settle what it has lost, and the node would not be whole until that expired.
+- **Attacked:** Both fuzzers now send Uptime, up to the greatest number. In 30 stories a listener restarted four times with a new key, among wrong clocks and starved nodes. There were as many dials as without the feature, and no debt was left.
 - **Still open:** `nor_does_one_that_has_restarted_since` is expected to fail. A listener that has started since then says just what the debtor would after a restart. Nor is one of 0.1.0 told apart.
   And the node forgets when the link came up if it restarts itself. The wall clock could keep that, but if it had been ahead, a debtor that is back would never be known again.
   Seeds that each lead to one listener avoid all of it.

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
-use tidewire_protocol::wire::{Description, Fingerprint, Method, Page, Parts, Query, SliceFingerprint};
+use tidewire_protocol::wire::{Caveat, Description, Fingerprint, Method, Page, Parts, Query, SliceFingerprint};
 use tidewire_protocol::{Pool, SliceRange};
 use tidewire_transaction::{Slice, Transaction};
 
@@ -99,6 +99,15 @@ impl World {
         borders.as_chunks().0.iter().map(query).collect()
     }
 
+    pub fn caveat(&mut self) -> Caveat {
+        let (first, last) = (Slice(0), SliceRange::END_MAX);
+        let [all, at_the_end] = [first, Slice(last.0 - 1)].map(|start| Some(SliceRange { start, end: last }));
+        Caveat(std::array::from_fn(|_| {
+            let near = self.queries(1).first().map(|it| it.range);
+            self.pick([None, None, None, near, near, all, at_the_end])
+        }))
+    }
+
     pub fn claim(&mut self, victim: usize, slice: Slice) -> SliceFingerprint {
         let count = self.count_near(victim, slice);
         let (hash, sample) = if count > 0 { self.random.random() } else { (0, 0) };
@@ -138,7 +147,7 @@ impl World {
         Description::Sketch(words)
     }
 
-    fn filter(&mut self) -> Description {
+    pub fn filter(&mut self) -> Description {
         let bits = self.pick([0, 0, 1, 7, 16]);
         let page = Page { bits, number: (u64::from(self.random.random::<u32>()) >> (32 - bits)) as u16 };
         let top = (u64::from(page.number) << (32 - bits)) as u32;
