@@ -8,7 +8,7 @@ use tidewire_protocol::Event;
 use trial::Trial;
 
 /// Raise this with each new kind of message, or the older ones are tried less often.
-const STEPS: usize = 1800;
+const STEPS: usize = 1950;
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
