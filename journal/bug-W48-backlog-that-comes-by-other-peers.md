@@ -1,9 +1,15 @@
-# W48: a node denies a backlog that one peer has shown, if that comes by way of others
+# W48: a node denied a backlog that one peer had shown, if that came by way of others
 
-- **State:** open. No fix has been tried.
-- **How it showed:** In the audit's `absentee`, in five runs of five on `f97a773`. A listener with an upload of 100 kB/s was cut off, accepted 30 or 60 large payments, and was killed 10 s after the heal, when a third or less had crossed.
-  A dialler that had been linked with it for those 10 s answered 404 for the rest, and gave digests without them, from at most 65 s after the death. Its other two outbound peers said `not_ready`.
-- **Cause:** As far as links' byte counts and `debts.txt` show, the dialler had got its part from those two, or within the first 2 s. A node that has caught up [believes a minority's claim](../docs/promises.md#what-ready-means) only while that very peer delivers, so no debt was recorded.
-  The contract has no such exception: what a peer has shown is owed.
-- **Test:** `audit/run BINARY --trial absentee` prints it as `open`.
-- **To try:** Let old stamps bear out a claim that covers them, whichever peer brings them. Among late stamps, that would let one outbound liar stop 404s for free.
+- **State:** fixed, but for the time in which nothing tells the holder from a liar.
+- **How it showed:** In the audit's `absentee`, in five runs of five on `f97a773`, and in one of two on `cb7f1b1`. A listener with an upload of 100 kB/s was cut off, accepted 30 or 60 large payments, and was killed 10 s after the heal, when a third or less had crossed.
+  A dialler that had been linked with it for those 10 s answered 404 for the rest, and gave digests without them. Its other two outbound peers said `not_ready`.
+- **Cause:** A node that has caught up believed a minority's claim only while that very peer delivered. In the dialler's trace the holder's claims were overdue for 6 s, but no pull brought an old stamp from it. So no debt was recorded.
+- **Fix:** An outbound peer's overdue claim also counts as borne out, for 30 s, once others *confirm* it. There are two ways:
+  1. A slice that it had shown, and that was overdue, comes to hold just what its fingerprint said, from whichever peer (`readiness/awaited.rs`). That takes a real transaction which the node has lacked for 2.5 s, so it is no cheaper to fake than a delivery.
+  2. All other outbound peers doubt, and there is one at least. Then no peer that could vouch says otherwise.
+- **Test:** `a_backlog_that_comes_by_way_of_others_is_owed` fails without the first, and `so_is_one_of_which_nothing_comes_if_all_other_outbound_peers_wait_for_it_too` without the second. `absentee` denied nothing in five runs of five.
+- **Cost:** While all its other outbound peers are catching up, one outbound liar can suspend a node's denials by its word, and leave a debt. If those wait for this very node, it lasts as long as the lie. `/readyz` stays 200. Before, that took one old transaction in 30 s.
+  Eight nodes in a story at 7,000 tx/s, with up to half of the stamps late, with and without a death, stayed whole throughout. In three runs of `forsaken` no debt came of either rule. [T33](bug-T33-unproven-for-a-lifetime.md) showed there as before.
+- **Failed attempt:** Going by the count alone, without the fingerprint. Late stamps then bore out a liar within 6 s (`late_stamps_that_meet_a_liars_counts_do_not_bear_it_out_while_one_other_peer_is_whole`).
+- **Still open:** The first 2.5 s of a claim, and for as long as nothing of it has come while another outbound peer is whole (`and_if_those_are_whole`). The holder then does just what a liar does.
+  Nor is anything confirmed by a slice that late stamps have filled first. So `absentee` can still print it as `open`.

@@ -5,6 +5,8 @@
 //! - If most outbound peers have shown something that is *overdue*, or one is *pouring* in a backlog, the node's proof lapses.
 //! - If one has, and *bears that out* by delivering, the node denies nothing meanwhile, and stays fit for use. An inbound
 //!   peer has to deliver a large backlog for that, unless there is no outbound one, or it has doubled the node's history.
+//! - The same holds if others *confirm* the word of an outbound peer: by bringing [just what it had shown](super::awaited), or
+//!   because all other outbound peers doubt, so that none can say otherwise.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,13 +46,25 @@ pub(super) struct Lag {
     /// The same as delivering, by the flood. Late stamps come that way too, so it only leaves stamps [unproven](super::unproven).
     flooding_until: Instant,
     is_flooding: bool,
+    confirmed_until: Instant,
 }
 
 impl Default for Lag {
     fn default() -> Self {
         let (shown, samples, lacks_sample, overdue_until, delivering_until) = Default::default();
         let (delivered, (flooding_until, is_flooding)) = (Rate::new(POURING_MEMORY), Default::default());
-        Self { shown, samples, lacks_sample, overdue_until, delivering_until, delivered, flooding_until, is_flooding }
+        let confirmed_until = Instant::default();
+        Self {
+            shown,
+            samples,
+            lacks_sample,
+            overdue_until,
+            delivering_until,
+            delivered,
+            flooding_until,
+            is_flooding,
+            confirmed_until,
+        }
     }
 }
 
@@ -85,6 +99,10 @@ impl Lag {
         if is_old(slice, present) {
             self.flooding_until = now + LIFE;
         }
+    }
+
+    pub fn confirm(&mut self, now: Instant) {
+        self.confirmed_until = now + LIFE;
     }
 
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
@@ -137,6 +155,7 @@ impl Lag {
 
     pub fn is_borne_out(&self, now: Instant) -> bool {
         self.is_delivering(now) && (self.is_overdue(now) || self.lacks_sample)
+            || now < self.confirmed_until && self.is_overdue(now)
     }
 
     pub fn has_outstanding(&self) -> bool {

@@ -50,7 +50,7 @@ impl Description {
         let range = SliceRange::of_slice(slice);
         let before = self.0.range(..=slice).next_back();
         if theirs.count > 0 && before.is_none_or(|(_, it)| it.range == range || !it.range.contains(slice)) {
-            self.insert(Unproven { range, theirs: Some((Method::Sum, salt, theirs)) });
+            self.insert(Unproven::of_slice(salt, slice, theirs));
         }
     }
 
@@ -82,6 +82,11 @@ impl Unproven {
     /// A range in which the peer may have held anything.
     pub(super) fn all_of(range: SliceRange) -> Self {
         Self { range, theirs: None }
+    }
+
+    /// A slice of which the peer has given its fingerprint.
+    pub(super) fn of_slice(salt: Salt, slice: Slice, theirs: Fingerprint) -> Self {
+        Self { range: SliceRange::of_slice(slice), theirs: Some((Method::Sum, salt, theirs)) }
     }
 
     /// Whether it has expired, or the node is seen to hold all that the peer did. It is hashed only once, when the node

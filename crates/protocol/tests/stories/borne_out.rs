@@ -1,0 +1,105 @@
+//! When a whole node believes one outbound peer, which itself delivers nothing to it.
+
+use tidewire_protocol::Pool;
+use tidewire_transaction::Transaction;
+
+use crate::interceptors::{behave, false_offer, is_delivery, never_announce};
+use crate::network::Network;
+use crate::unproven::{answers_404, run_without_404};
+use crate::*;
+
+const DAVE: usize = 4;
+
+/// Payments from clients whose clocks are up to 100 s slow.
+fn late(network: &mut Network) -> Transaction {
+    network.stamped(network.now_ms() - network.now_ms() * 7919 % 100_000, &[])
+}
+
+/// Carol is whole, and dials Bob and Dave. She has just linked with Alice, who alone holds 30 payments, and shows them.
+/// Those that are `waiting` have met Alice in a catch-up.
+fn shown_by_one_of_three(waiting: &[usize]) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[], &[BOB, DAVE], &[], &[BOB]], |_, _| {});
+    let hers = network.load(&[ALICE], 3, seconds(10));
+    network.run_for(seconds(40));
+    network.intercept(ALICE, |to, it| never_announce(to, it).filter(|it| !is_delivery(it)));
+    for &node in waiting {
+        network.restart(node);
+        network.introduce(node, ALICE);
+        network.run_for(seconds(5));
+    }
+    assert!(network.is_whole(CAROL) && waiting.iter().all(|&node| !network.is_whole(node)));
+    network.introduce(CAROL, ALICE);
+    (network, hers)
+}
+
+#[track_caller]
+fn assert_owed_until_she_is_back(network: &mut Network, hers: &[Transaction]) {
+    run_without_404(network, CAROL, hers, 2);
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_without_404(network, CAROL, hers, 70);
+    network.restart(CAROL);
+    run_without_404(network, CAROL, hers, 40);
+    network.intercept(ALICE, behave);
+    network.heal();
+    network.introduce(CAROL, ALICE);
+    run_without_404(network, CAROL, hers, 90);
+    assert!(network.holds_all(CAROL, hers) && network.is_whole(CAROL));
+    assert!(network.status(CAROL).unproven_ms.is_empty() && network.pool(CAROL).recorded_debts().is_empty());
+}
+
+#[test]
+fn a_backlog_that_comes_by_way_of_others_is_owed() {
+    let (mut network, hers) = shown_by_one_of_three(&[]);
+    for it in &hers[..6] {
+        network.accept(BOB, it);
+        network.run_for(seconds(1));
+    }
+    assert_owed_until_she_is_back(&mut network, &hers);
+}
+
+#[test]
+fn so_is_one_of_which_nothing_comes_if_all_other_outbound_peers_wait_for_it_too() {
+    let (mut network, hers) = shown_by_one_of_three(&[BOB, DAVE]);
+    network.run_for(seconds(6));
+    assert_owed_until_she_is_back(&mut network, &hers);
+}
+
+/// W48 is still open here. Nothing tells her from a liar.
+#[test]
+#[should_panic(expected = "it denies")]
+fn and_if_those_are_whole() {
+    let (mut network, hers) = shown_by_one_of_three(&[]);
+    network.run_for(seconds(6));
+    assert_owed_until_she_is_back(&mut network, &hers);
+}
+
+#[test]
+fn late_stamps_that_meet_a_liars_counts_do_not_bear_it_out_while_one_other_peer_is_whole() {
+    let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[ALICE, BOB, MALLORY], &[]], |_, _| {});
+    network.run_for(seconds(100));
+    network.lie(MALLORY, 1);
+    network.restart(BOB);
+    for second in 0..90 {
+        network.cut_off((second >= 60).then_some(MALLORY));
+        network.load_with(&[ALICE], 200, seconds(1), late);
+        let fresh = [network.transaction()];
+        assert!(network.is_whole(CAROL) && answers_404(&network, CAROL, &fresh), "after {second} s");
+    }
+    assert!(!network.is_whole(BOB), "he was to wait for her");
+    assert!(network.status(CAROL).unproven_ms.is_empty() && network.pool(CAROL).recorded_debts().is_empty());
+}
+
+#[test]
+fn a_stranger_is_not_believed_though_all_outbound_peers_doubt() {
+    let mut network = Network::new(&[&[], &[ALICE], &[BOB, DAVE], &[CAROL], &[ALICE]], |_, _| {});
+    network.load(&[ALICE], 100, seconds(10));
+    [ALICE, MALLORY].into_iter().for_each(|node| network.lie(node, 1));
+    [BOB, DAVE].into_iter().for_each(|node| network.restart(node));
+    network.run_for(seconds(15));
+    for _ in 0..20 {
+        network.forge(MALLORY, CAROL, false_offer(network.now_ms()));
+        network.run_for(seconds(1));
+        assert!(network.is_whole(CAROL) && !network.is_whole(BOB) && !network.is_whole(DAVE));
+    }
+}
