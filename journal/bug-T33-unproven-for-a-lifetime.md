@@ -33,7 +33,16 @@ That is the price of [W1](bug-W1-denials-while-behind.md#unproven-stamps). The s
 | A kill every 3 s, a pause every 10 s and a partition every 15 s: the worst 15 s | 0.6 to 2.1% | 0.8 to 1.7% |
 | 15 are wiped and 15 restarted, and 6 of the 30 listeners die within 1.5 s of that: for as long as those stay away | 0, 15%, 30% | 33 to 44% |
 
-In the last, that ended when the listeners came back. No way to end it sooner was found that is sound, and none was built:
+In stories of four or five nodes at 200 tx/s, with a tenth of the stamps late, one run each:
+
+| What was done | Left unproven |
+|---|---|
+| Six restarts 1.5 s apart, with new keys, and the same with wipes | Nothing, also in the 30 s that were watched after |
+| A listener hands over and leaves for good, 0.2 to 15 s after a peer's restart | Nothing, in six runs |
+| A stranger gives false hashes while all start together, and leaves | Nothing |
+| The seed of a new network dies for good 0.5, 1, 2, 4 or 10 s after the others have joined | **At all four others**, in the run with 2 s |
+
+With the six listeners, that ended when the listeners came back. No way to end it sooner was found that is sound, and none was built:
 
 - Trying subsets of a wide range. A tree's hash cannot be taken apart, and a sum of 32 bits allows a few thousand tries, which is one or two extra payments. One range that fails is enough to stop a whole digest.
 - Comparing the peer that left with one that stayed. Each link has its own salt, and while late stamps are in flight no two answers are of the same set.

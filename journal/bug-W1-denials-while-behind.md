@@ -38,6 +38,7 @@
 - **Cost:** One more message, which is never sent while nothing is unproven. And the needless refusals of [T33](bug-T33-unproven-for-a-lifetime.md) now take digests and listings away, for up to a lifetime. `/readyz` is as it was.
 - **Not covered:** A node that has a whole outbound peer which knows nothing of it. That has never heard from the holder, and is among [the exceptions](../docs/promises.md#what-ready-means).
   A caveat is only of peers that have gone, so it does not tell of what a linked one is still delivering.
+- **Attacked:** With strangers, rings, restarts and retirements, which found [T39](bug-T39-caveats-that-stay.md). With caveats ignored, four of its stories fail. With digests given over unproven stamps, the node's test does.
 
 **No fix keeps both promises,** that nothing is denied which a peer has shown, and that all nodes answer once the faults are over.
 A peer describes a range and leaves for good. The node comes to hold more there. If the peer's were among those it must answer, and if one was not it must not. To tell for every choice of the node's payments takes about

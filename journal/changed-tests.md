@@ -675,3 +675,5 @@ A second reader finds each as strict. But the simulated disk's size now counts w
 | `nor_does_one_whose_clock_is_ahead` is the half that `aaaa688` dropped | A real node, three hours ahead from its first start, must say `busy` and blame its clock. The payment is given to no peer, since a repeat that had reached the node would rightly be accepted |
 | `arbitrary_messages` takes 1,800 steps, and not 1,500 | A remark is drawn from up to 117 where it was 100, so each older kind of message comes at least as often as in 0.1.0. `Backpressure`, which gave up half of its share, does not |
 | `a_node_whose_disk_hangs_stops_all_the_same` and `nor_is_a_copy_taken_for_damage_because_it_has_paused_often` each share their start with a new test | The same steps and assertions |
+Read a second time: each is as strict. The node's test and the two stories were seen to fail without their fixes. The story that had gone is back as a plain test,
+`a_pool_that_lacks_what_a_peer_has_described_is_not_passed_off_as_whole`, which asks for what the API now needs to give a whole digest.

@@ -2,7 +2,7 @@
 
 use tidewire_protocol::wire::{Caveat, Features};
 use tidewire_protocol::{Config, Debt, Message, Pool, SliceRange};
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Lifetime, Slice};
 
 use crate::interceptors::behave;
 use crate::network::Network;
@@ -19,6 +19,13 @@ fn has_all_proven(network: &Network, node: usize) -> bool {
 
 fn of_everything() -> Message {
     Message::Caveat(Box::new(Caveat([Some(SliceRange { start: Slice(0), end: SliceRange::END_MAX }); 5])))
+}
+
+#[test]
+fn a_pool_that_lacks_what_a_peer_has_described_is_not_passed_off_as_whole() {
+    let (mut network, hers) = described_by_a_holder_that_leaves();
+    network.run_for(seconds(40));
+    assert!(network.holds_all(CAROL, &hers) || !has_all_proven(&network, CAROL));
 }
 
 #[test]
@@ -114,4 +121,71 @@ fn a_stranger_is_heeded_no_longer_once_an_outbound_peer_has_vouched() {
     network.forge(BOB, ALICE, Message::Doubt(1));
     network.run_for(seconds(1));
     assert!(has_all_proven(&network, ALICE));
+}
+
+/// Alice is a seed that dials nobody, and Bob and Carol dial only her. Mallory gives her a caveat just as she has restarted.
+fn seed_with_a_strangers_caveat() -> Network {
+    let lifetime = Lifetime { ttl_ms: 80_000, max_clock_error_ms: 1000 };
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, config| config.lifetime = lifetime);
+    network.intercept(MALLORY, |_, it| Some(if matches!(it, Message::Doubt(_)) { of_everything() } else { it }));
+    network.restart(ALICE);
+    network.run_for(seconds(20));
+    assert!([ALICE, BOB].iter().all(|&node| network.is_whole(node) && !has_all_proven(&network, node)), "unheeded");
+    network
+}
+
+#[test]
+fn nor_is_one_heeded_for_stamps_from_after_the_catch_up() {
+    let mut network = seed_with_a_strangers_caveat();
+    let fresh = [network.transaction()];
+    assert!([ALICE, BOB].iter().all(|&node| answers_404(&network, node, &fresh)));
+}
+
+#[test]
+fn nor_for_stamps_that_have_expired() {
+    let mut network = seed_with_a_strangers_caveat();
+    network.run_for(seconds(80));
+    assert!(network.peers(ALICE, |_| true).contains(&MALLORY));
+    assert!([ALICE, BOB].iter().all(|&node| has_all_proven(&network, node)));
+}
+
+/// All dial each other. Alice's list of debts was damaged so many seconds ago, and she is whole again.
+fn mesh_with_a_caveat_for(duration: u64) -> Network {
+    let mut network = Network::mesh(3, |_, _| {});
+    network.pool(ALICE).record_debts(vec![Debt::forgotten()]);
+    network.restart(ALICE);
+    network.run_for(seconds(duration));
+    assert!(network.is_whole(ALICE) && !has_all_proven(&network, ALICE));
+    assert!(has_all_proven(&network, BOB) && has_all_proven(&network, CAROL));
+    network
+}
+
+#[test]
+fn a_rolling_restart_does_not_spread_a_caveat_that_has_long_been_overruled() {
+    let mut network = mesh_with_a_caveat_for(20);
+    for node in [BOB, CAROL, BOB] {
+        network.restart(node);
+        network.run_for(seconds(20));
+        assert!(has_all_proven(&network, BOB) && has_all_proven(&network, CAROL), "it spreads from {node}");
+    }
+}
+
+#[test]
+fn but_it_counts_if_it_is_recent_or_changes_or_the_node_has_been_away() {
+    let nothing: fn(&mut Network) = |_| {};
+    let change: fn(&mut Network) = |network| network.forge(ALICE, CAROL, of_everything());
+    let absence: fn(&mut Network) = |network| {
+        network.pause(CAROL);
+        network.run_for(seconds(3));
+        network.resume(CAROL);
+    };
+    for (case, (age, event)) in [(7, nothing), (20, change), (20, absence)].into_iter().enumerate() {
+        let mut network = mesh_with_a_caveat_for(age);
+        network.restart(BOB);
+        network.cut_off([BOB]);
+        network.run_for(seconds(1));
+        event(&mut network);
+        network.run_for(seconds(45));
+        assert!(network.is_whole(CAROL) && !has_all_proven(&network, CAROL), "case {case}");
+    }
 }

@@ -2,12 +2,15 @@
 //!
 //! Most such stamps lack nothing, and stay unproven for long. So a caveat must spread no further than the word that it limits:
 //!
-//! 1. None counts while some outbound peer is whole and has none.
+//! 1. None counts while some outbound peer is whole and has none. One that has long been overruled so stays overruled until
+//!    it changes or the node has to catch up. Or that peer would take it from this node after a restart, and both would keep it.
 //! 2. Otherwise what is unproven at an outbound peer itself is so here too. What that has only been told counts if every
 //!    outbound peer has a caveat, or after a blackout one node would take the whole network with it.
-//! 3. Anyone may dial in. So an inbound peer is heeded only for itself, and only if it had a caveat while the node caught up.
+//! 3. Anyone may dial in. So an inbound peer is heeded only for itself, and only if it had a caveat while the node caught up,
+//!    and only for the stamps that the node was catching up on.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Readiness;
@@ -19,12 +22,17 @@ use crate::wire::{Caveat, Features};
 use crate::{Instant, LinkId, NodeKey, SliceRange};
 
 const LEFT_MAX: usize = 64;
+/// Far longer than a caveat takes to reach the peer that overrules it, if that is to heed it too.
+const OVERRULED_AFTER: Duration = Duration::from_secs(10);
 
 /// What has been said on one link.
 pub(super) struct Exchange {
     heard: Caveat,
-    /// That dates from a catch-up of the node.
-    is_heeded: bool,
+    /// If that dates from a catch-up of the node, where the stamps of that catch-up end.
+    caught_up_to: Option<Slice>,
+    /// Since when the first rule has applied to it without a break, and whether that has been long enough.
+    overruled_at: Option<Instant>,
+    is_overruled: bool,
     /// Unless the peer lacks the feature.
     told: Option<Caveat>,
 }
@@ -35,19 +43,35 @@ pub(super) struct Caveats {
     own: Option<SliceRange>,
     /// Those of peers that may only be restarting, oldest first, each with until when it counts.
     left: VecDeque<(Instant, Caveat)>,
+    /// Earlier stamps have expired, whatever a peer says of them.
+    alive_from: Slice,
 }
 
 impl Exchange {
     pub fn new(peer: &Peer) -> Self {
         let told = peer.features.has(Features::CAVEAT).then(Caveat::default);
-        Self { heard: Caveat::default(), is_heeded: false, told }
+        Self { heard: Caveat::default(), caught_up_to: None, overruled_at: None, is_overruled: false, told }
+    }
+
+    fn hear(&mut self, caveat: Caveat) {
+        if std::mem::replace(&mut self.heard, caveat) != caveat {
+            (self.overruled_at, self.is_overruled) = (None, false);
+        }
+    }
+
+    /// `catching_up_to` is where the stamps end that the node is catching up on, if it is.
+    fn tick(&mut self, now: Instant, is_needed: bool, catching_up_to: Option<Slice>) {
+        self.caught_up_to = catching_up_to.or(self.caught_up_to).filter(|_| is_needed && self.heard.0[0].is_some());
+        self.overruled_at = self.overruled_at.or(Some(now)).filter(|_| !is_needed && catching_up_to.is_none());
+        let is_long = self.overruled_at.is_some_and(|at| now - at >= OVERRULED_AFTER);
+        self.is_overruled = catching_up_to.is_none() && (self.is_overruled || is_long);
     }
 }
 
 impl Readiness {
     /// A peer has said for which stamps it does not vouch.
     pub fn peer_caveat(&mut self, link: LinkId, caveat: Caveat) {
-        self.witnesses.entry(link).and_modify(|witness| witness.caveats.heard = caveat);
+        self.witnesses.entry(link).and_modify(|witness| witness.caveats.hear(caveat));
     }
 
     /// The same of the node, if this peer has yet to be told of it. What it has said itself is left out.
@@ -67,12 +91,11 @@ impl Readiness {
     }
 
     /// Must come before a lapse can end.
-    pub(super) fn tick_caveats(&mut self, now: Instant) {
-        let is_catching_up = self.absence.is_some() || self.has_lagged;
+    pub(super) fn tick_caveats(&mut self, now: Instant, alive_from: Slice) {
+        let catching_up_to = (self.absence.is_some() || self.has_lagged).then_some(self.end);
         let is_needed = !self.is_vouched_without_caveat();
-        for Exchange { heard, is_heeded, .. } in self.witnesses.values_mut().map(|witness| &mut witness.caveats) {
-            *is_heeded = is_needed && heard.0[0].is_some() && (*is_heeded || is_catching_up);
-        }
+        self.witnesses.values_mut().for_each(|witness| witness.caveats.tick(now, is_needed, catching_up_to));
+        self.caveats.alive_from = alive_from;
         self.caveats.left.retain(|&(until, _)| now < until);
     }
 
@@ -100,8 +123,9 @@ impl Readiness {
         let linked =
             self.witnesses.values().filter(|it| !it.caveats.heard.is_empty() && Some(it.identity.key) != except);
         let all = linked.map(|it| heeded(it, is_unanimous)).chain(self.caveats.left.iter().map(|&(_, it)| it));
+        let is_alive = |range: &SliceRange| range.end > self.caveats.alive_from;
         all.fold(Caveat::default(), |one, other| {
-            Caveat(std::array::from_fn(|at| hull(one.0[at].into_iter().chain(other.0[at]))))
+            Caveat(std::array::from_fn(|at| hull(one.0[at].into_iter().chain(other.0[at].filter(is_alive)))))
         })
     }
 
@@ -114,9 +138,11 @@ impl Readiness {
     }
 }
 
-/// What counts of a peer's caveat, by the second rule and the third.
+/// What counts of a peer's caveat while no outbound peer is whole and has none.
 fn heeded(witness: &Witness, is_unanimous: bool) -> Caveat {
-    let Exchange { heard, is_heeded, .. } = witness.caveats;
-    let counts = |at: usize| if witness.is_outbound() { at == 0 || is_unanimous } else { at == 0 && is_heeded };
-    Caveat(std::array::from_fn(|at| heard.0[at].filter(|_| counts(at))))
+    let Exchange { heard, caught_up_to, is_overruled, .. } = witness.caveats;
+    let counts = |at: usize| !is_overruled && (at == 0 || witness.is_outbound() && is_unanimous);
+    let end = if witness.is_outbound() { SliceRange::END_MAX } else { caught_up_to.unwrap_or(Slice(0)) };
+    let stamps = SliceRange { start: Slice(0), end };
+    Caveat(std::array::from_fn(|at| hull(heard.0[at].filter(|_| counts(at)).map(|range| range.within(stamps)))))
 }
