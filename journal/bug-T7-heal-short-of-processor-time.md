@@ -9,10 +9,11 @@
   Those 40 nodes take 29 s, with no `busy`. The test's 32 take 23 s in place of 37, with a quarter of the pulls.
 - **Test.** `nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other`. What is left is shown by `nodes_that_are_short_of_processor_time_heal_in_thirty_seconds`, which is expected to fail:
   `fleet-partition.toml` on 16 simulated nodes with 0.08 of a core each, at a cost that stands for the peak. They carry the load itself in time, and lose nothing.
-- **Cost.** A quarter of a node's outbound peers can put off its readiness and some of its sweeps for 20 s: see [the threat model](../docs/threat-model.md#what-is-not-defended).
+- **Cost.** A quarter of a node's outbound peers can put off its readiness and some of its sweeps for 20 s, and most of them for 90 s: see [the threat model](../docs/threat-model.md#what-is-not-defended).
 - **Failed attempts.** Counting only what outbound peers deliver left out the listeners, which get much from inbound ones: 44 s. Waiting only for the node's own catch-up still collapsed on one seed of two: 43 s.
   Sparing peers for 30 s whatever the queues, and going by a single slow peer, took seed 5455 of the search from 21 s to 36.
   Keeping sweeps off the youngest stamps changed nothing.
 - **Attacked.** The wait was first allowed a minute, and needed no hostile outbound peer. With two honest listeners of eight on jittery lines, one stranger that sent 150 old stamps a second made a dialler's
   heal take 53 s, where it took 3 s without the jitter. It now ends after 20 s (`old_stamps_and_two_jittery_peers_do_not_make_a_heal_late`). That cost the 40 nodes above nothing on two seeds, and with 15 s they took 31 and 34 s.
+  That limit then let longer heals collapse: see [T37](bug-T37-long-heal-collapses.md).
   The same attack can still hold a lone payment with an old stamp beyond 10 s, if the flood has missed it and only an inbound peer has it. By reading, the wait closes no range, so it gives no proof that was not earned.

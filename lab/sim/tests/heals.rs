@@ -1,7 +1,7 @@
 //! Heals that once took too long, as they are written.
 
 use rayon::prelude::*;
-use tidewire_scenario::{Outcome, Override, Plan, Scenario};
+use tidewire_scenario::{Outcome, Override, Plan, Report, Scenario};
 use tidewire_sim::Machines;
 use tidewire_sim::search::Case;
 
@@ -41,13 +41,25 @@ fn slices_that_bring_less_than_expected_do_not_come_one_in_each_round_trip() {
 }
 
 /// A 14th of the peak, at 14 times the cost for each transaction.
-#[test]
-fn nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other() {
-    let shrunk =
-        ["network.nodes=32", "node.outbound=8", "network.cores=0.185", "load.rate=500", "network.transaction_cost=14"];
+fn heal_with_a_share_of_a_core(cores: f64) -> Report {
+    let cores = format!("network.cores={cores}");
+    let shrunk = ["network.nodes=32", "node.outbound=8", &cores, "load.rate=500", "network.transaction_cost=14"];
     let changes: Vec<Override> = shrunk.iter().map(|it| it.parse().unwrap()).collect();
     let scenario = Scenario::parse(include_str!("../../../scenarios/fleet-partition.toml"), &changes).unwrap();
-    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ())
+}
+
+#[test]
+fn nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other() {
+    let report = heal_with_a_share_of_a_core(0.185);
     // Its bytes are a matter of their own.
     assert!(report.verdicts.iter().all(|it| it.kept || it.promise == "storm"), "{report}");
+}
+
+/// With so little the heal is late, which is a known issue. It takes about 15,000 sketches, and 50,000 if searches begin after 20 s.
+#[test]
+fn nor_do_they_begin_to_in_the_middle_of_a_long_heal() {
+    let report = heal_with_a_share_of_a_core(0.115);
+    assert!(report.verdicts.iter().all(|it| it.kept || it.promise == "storm" || it.promise == "heal"), "{report}");
+    assert!(report.counters["sketches"] < 30_000, "{report}");
 }

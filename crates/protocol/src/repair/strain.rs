@@ -11,6 +11,10 @@
 //!
 //! The signs can be faked: any stranger can feed a node a backlog, and honest lines may queue. So both rules end
 //! [`YIELD_MAX`] after the first sign, and do not apply again until there has been none for [`CALM_MIN`].
+//!
+//! But a heal that really takes longer would collapse under the searches that then begin. So the rules last for as long as the
+//! signs do, up to [`SEVERE_YIELD_MAX`], once the strain has been *severe* for [`SEVERE_FROM`]: twice the backlog, and most
+//! answers queueing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +32,9 @@ const QUEUEING_MIN: usize = 2;
 const STRAINED_FOR: Duration = Duration::from_secs(3);
 /// A heal may take 30 s, and what only a sweep can find needs the rest.
 const YIELD_MAX: Duration = Duration::from_secs(20);
+/// A jittery line delivers in bursts, which pass for a large backlog now and then.
+const SEVERE_FROM: Duration = Duration::from_secs(10);
+const SEVERE_YIELD_MAX: Duration = Duration::from_secs(90);
 const CALM_MIN: Duration = Duration::from_secs(30);
 /// Nodes that are catching up wait for each other to be covered, so a peer that is spared is still compared with this often.
 const SPARED_INTERVAL: Duration = Duration::from_secs(3);
@@ -38,6 +45,9 @@ pub(super) struct Strain {
     history: Rate,
     /// The first sign and the last, unless that was long ago.
     signs: Option<(Instant, Instant)>,
+    /// For how long in all those were severe.
+    severe_for: Duration,
+    ticked_at: Instant,
     /// When enough answers last queued.
     queued_at: Instant,
     /// When readiness has last had each peer compared with since the first.
@@ -51,16 +61,22 @@ impl Strain {
 
     /// `flooded` is the transactions a second that come in other ways than by pulls.
     pub fn tick(&mut self, now: Instant, links: &Links, flooded: f64) {
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         if self.signs.take_if(|(_, last)| now - *last >= CALM_MIN).is_some() {
             self.compared_at.clear();
+            self.severe_for = Duration::ZERO;
         }
         let queueing = links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
         if queueing < links.outbound_count().div_ceil(4).max(QUEUEING_MIN) {
             return;
         }
         self.queued_at = now;
-        if self.history.per_second(now) > BACKLOG_FROM.max(BACKLOG_FROM_SHARE * flooded) {
+        let (history, backlog) = (self.history.per_second(now), BACKLOG_FROM.max(BACKLOG_FROM_SHARE * flooded));
+        if history > backlog {
             self.signs.get_or_insert((now, now)).1 = now;
+            if history > 2.0 * backlog && 2 * queueing > links.outbound_count() {
+                self.severe_for += elapsed.min(STRAINED_FOR);
+            }
         }
     }
 
@@ -69,7 +85,11 @@ impl Strain {
     }
 
     pub fn is_sparing(&self, now: Instant) -> bool {
-        self.signs.is_some_and(|(first, _)| now - first < YIELD_MAX) && now - self.queued_at < STRAINED_FOR
+        let lasts = |(first, last)| match self.severe_for >= SEVERE_FROM {
+            true => now - first < SEVERE_YIELD_MAX && now - last < YIELD_MAX,
+            false => now - first < YIELD_MAX,
+        };
+        self.signs.is_some_and(lasts) && now - self.queued_at < STRAINED_FOR
     }
 
     /// Whether readiness may have a peer compared with in everything.
@@ -120,5 +140,11 @@ mod tests {
     #[test]
     fn a_strain_that_never_ends_is_yielded_to_for_twenty_seconds() {
         assert_eq!(strained_seconds(2), 20);
+        assert_eq!(strained_seconds(4), 20);
+    }
+
+    #[test]
+    fn or_for_ninety_if_most_answers_queue() {
+        assert_eq!(strained_seconds(5), 90);
     }
 }
