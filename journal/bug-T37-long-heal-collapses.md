@@ -3,7 +3,7 @@
 - **State:** fixed. It came with the fix of [T7](bug-T7-heal-short-of-processor-time.md), whose late heal remains.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **Cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
-- **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
+- **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
 
   | Simulated, at a 14th of the peak | `4d7d72a` | Before | After |
   |---|---|---|---|
@@ -11,6 +11,7 @@
   | 32 nodes, 8 links, 0.13 | 29.2 s | 36.9 s | 34.6 s |
   | The same with 0.115 | 36.9 s | Not in 48 s | 47.7 s |
 
-- **Test:** `nor_do_they_begin_to_in_the_middle_of_a_long_heal`, and `or_for_ninety_if_most_answers_queue`.
-- **Cost:** A node whose own line, or most of whose outbound peers, are slow can have its readiness and some sweeps put off for 90 s, by anyone who feeds it that many old stamps.
+- **Test:** `nor_do_they_begin_to_in_the_middle_of_a_long_heal`, and `or_for_ninety_if_most_answers_queue_and_the_node_is_short_of_time`.
+- **Cost:** A node that has been short of processor time, and whose own line, or most of whose outbound peers, are slow can have its readiness and some sweeps put off for 90 s, by anyone who feeds it that many old stamps.
 - **Failed attempt:** Going by a single moment. The bursts of a jittery line passed for that, and a heal in `old_stamps_and_two_jittery_peers_do_not_make_a_heal_late` took 46 s.
+- **Attacked:** With 2 to 5 jittery listeners of 8, and 150 to 400 old stamps a second. That showed [T42](bug-T42-jittery-lines-pass-for-a-long-heal.md), whose fix added the condition on processor time after the table was measured.

@@ -9,7 +9,7 @@
   Those 40 nodes take 29 s, with no `busy`. The test's 32 take 23 s in place of 37, with a quarter of the pulls.
 - **Test.** `nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other`. What is left is shown by `nodes_that_are_short_of_processor_time_heal_in_thirty_seconds`, which is expected to fail:
   `fleet-partition.toml` on 16 simulated nodes with 0.08 of a core each, at a cost that stands for the peak. They carry the load itself in time, and lose nothing.
-- **Cost.** A quarter of a node's outbound peers can put off its readiness and some of its sweeps for 20 s, and most of them for 90 s: see [the threat model](../docs/threat-model.md#what-is-not-defended).
+- **Cost.** A quarter of a node's outbound peers can put off its readiness and some of its sweeps for 20 s, and most of them for 90 s if it is short of processor time: see [the threat model](../docs/threat-model.md#what-is-not-defended).
 - **Failed attempts.** Counting only what outbound peers deliver left out the listeners, which get much from inbound ones: 44 s. Waiting only for the node's own catch-up still collapsed on one seed of two: 43 s.
   Sparing peers for 30 s whatever the queues, and going by a single slow peer, took seed 5455 of the search from 21 s to 36.
   Keeping sweeps off the youngest stamps changed nothing.

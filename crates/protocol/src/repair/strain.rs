@@ -14,7 +14,7 @@
 //!
 //! But a heal that really takes longer would collapse under the searches that then begin. So the rules last for as long as the
 //! signs do, up to [`SEVERE_YIELD_MAX`], once the strain has been *severe* for [`SEVERE_FROM`]: twice the backlog, and most
-//! answers queueing.
+//! answers queueing. Jittery lines and a stranger can give all that, so the node must also have had to wait for a processor.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub(super) struct Strain {
     signs: Option<(Instant, Instant)>,
     /// For how long in all those were severe.
     severe_for: Duration,
+    /// The node has had to wait for a processor since the first.
+    was_short_of_time: bool,
     ticked_at: Instant,
     /// When enough answers last queued.
     queued_at: Instant,
@@ -64,7 +66,7 @@ impl Strain {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         if self.signs.take_if(|(_, last)| now - *last >= CALM_MIN).is_some() {
             self.compared_at.clear();
-            self.severe_for = Duration::ZERO;
+            (self.severe_for, self.was_short_of_time) = Default::default();
         }
         let queueing = links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
         if queueing < links.outbound_count().div_ceil(4).max(QUEUEING_MIN) {
@@ -80,12 +82,17 @@ impl Strain {
         }
     }
 
+    /// The node has to wait for a processor.
+    pub fn note_shortage_of_time(&mut self) {
+        self.was_short_of_time = self.signs.is_some();
+    }
+
     pub fn is_strained(&self, now: Instant) -> bool {
         self.is_sparing(now) && self.signs.is_some_and(|(_, last)| now - last < STRAINED_FOR)
     }
 
     pub fn is_sparing(&self, now: Instant) -> bool {
-        let lasts = |(first, last)| match self.severe_for >= SEVERE_FROM {
+        let lasts = |(first, last)| match self.severe_for >= SEVERE_FROM && self.was_short_of_time {
             true => now - first < SEVERE_YIELD_MAX && now - last < YIELD_MAX,
             false => now - first < YIELD_MAX,
         };
@@ -117,7 +124,7 @@ mod tests {
 
     /// In how many seconds of five minutes a node is strained that is fed a backlog throughout, while the answers of so many of
     /// its eight outbound peers queue.
-    fn strained_seconds(queueing: usize) -> usize {
+    fn strained_seconds(queueing: usize, is_short_of_time: bool) -> usize {
         let (mut bench, mut strain) = (Bench::new(8), Strain::default());
         let start = bench.now();
         for link in Vec::from_iter(bench.links.outbound().map(|(link, _)| link).take(queueing)) {
@@ -127,6 +134,9 @@ mod tests {
             let now = start + Duration::from_secs(second);
             (0..1000).for_each(|_| strain.history_admitted(now));
             strain.tick(now, &bench.links, 0.0);
+            if is_short_of_time {
+                strain.note_shortage_of_time();
+            }
             strain.is_strained(now)
         };
         (0..300).filter(is_strained).count()
@@ -134,17 +144,18 @@ mod tests {
 
     #[test]
     fn a_backlog_and_one_slow_peer_put_off_nothing() {
-        assert_eq!(strained_seconds(1), 0);
+        assert_eq!(strained_seconds(1, true), 0);
     }
 
     #[test]
     fn a_strain_that_never_ends_is_yielded_to_for_twenty_seconds() {
-        assert_eq!(strained_seconds(2), 20);
-        assert_eq!(strained_seconds(4), 20);
+        assert_eq!(strained_seconds(2, true), 20);
+        assert_eq!(strained_seconds(4, true), 20);
+        assert_eq!(strained_seconds(8, false), 20);
     }
 
     #[test]
-    fn or_for_ninety_if_most_answers_queue() {
-        assert_eq!(strained_seconds(5), 90);
+    fn or_for_ninety_if_most_answers_queue_and_the_node_is_short_of_time() {
+        assert_eq!(strained_seconds(5, true), 90);
     }
 }
