@@ -11,6 +11,8 @@
   | 32 nodes, 8 links, 0.13 | 29.2 s | 36.9 s | 34.6 s |
   | The same with 0.115 | 36.9 s | Not in 48 s | 47.7 s |
 
+  That was its first form. With [T12's fix](bug-T12-overload-cpu-is-later.md) too, those heals took 28.9, 40.2 and 40.4 s without it, and 26.5, 37.2 and 38.3 s with it.
+
 - **Test:** `nor_do_they_begin_to_in_the_middle_of_a_long_heal`, and `or_for_ninety_if_most_answers_queue_and_the_node_is_short_of_time`.
 - **Cost:** A node that has been short of processor time, and whose own line, or most of whose outbound peers, are slow can have its readiness and some sweeps put off for 90 s, by anyone who feeds it that many old stamps.
 - **Failed attempt:** Going by a single moment. The bursts of a jittery line passed for that, and a heal in `old_stamps_and_two_jittery_peers_do_not_make_a_heal_late` took 46 s.
