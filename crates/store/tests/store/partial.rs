@@ -405,20 +405,34 @@ fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_
 }
 
 /// The pool is far from its size, and nothing is being written that could show the disk to be full.
-#[test]
-fn what_is_set_aside_gives_way_to_a_repair_that_finds_the_disk_full() {
+fn injured_on_a_nearly_full_disk(faults: Faults) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     fill(&mut open(&disk, START_MS), START_MS, 300, 4_000);
     open(&disk, START_MS).tidy().unwrap();
     let disk = SimulatedDisk::holding(disk.image());
     disk.segments()[..8].iter().for_each(|name| disk.tamper(name, |bytes| bytes[8_192..24_576].fill(0)));
-    disk.set_faults(Faults { capacity: Some(disk.size() + 400_000), ..Faults::default() });
+    disk.set_faults(Faults { capacity: Some(disk.size() + 400_000), ..faults });
+    disk
+}
+
+#[test]
+fn what_is_set_aside_gives_way_to_a_repair_that_finds_the_disk_full() {
+    let disk = injured_on_a_nearly_full_disk(Faults::default());
     let store = open(&disk, START_MS);
     eventually("it is mended", || {
         let was_intact = store.reader().read(&all_entries(&store)).len() as u64 == store.reader().stats().transactions;
         store.tidy().is_ok() && was_intact
     });
     assert_eq!(disk.list().unwrap().iter().filter(|name| name.ends_with(".partial")).count(), 8);
+}
+
+#[test]
+#[should_panic(expected = "the repair still waits")]
+fn so_it_should_if_the_file_system_has_no_holes() {
+    let disk = injured_on_a_nearly_full_disk(Faults { has_no_holes: true, ..Faults::default() });
+    let store = open(&disk, START_MS);
+    store.reader().read(&all_entries(&store));
+    assert!((0..20).any(|_| store.tidy().is_ok()), "the repair still waits");
 }
 
 #[test]
