@@ -6,3 +6,4 @@
 - **Fix:** A run of intact records is punched out to its last byte.
 - **Test:** `nor_is_a_copy_taken_for_damage_because_it_has_paused_often`.
 - **Cost:** The file system writes up to two more blocks for each run.
+- **Attacked:** Only by reading, for a record that begins with zeros just after a hole, a hollow file that passes for rot, and a crash between the punching and the new name. That found nothing.

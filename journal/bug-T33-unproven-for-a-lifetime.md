@@ -1,6 +1,6 @@
 # T33: after a partition, healthy nodes refused some 404s for a lifetime
 
-- **State:** fixed, unless the peer is gone for good (`nor_does_one_that_leaves_for_good_among_late_stamps`). It came with the fix of [W33](bug-W33-debts-met-by-others.md).
+- **State:** fixed, unless the peer is gone for good (`nor_does_one_that_leaves_for_good_among_late_stamps`), or `debts.txt` is damaged. It came with the fix of [W33](bug-W33-debts-met-by-others.md).
 - **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.
 - **Cause:** A node that is cut off dials stand-ins, and drops them when its lost peers are back. Those that it had not yet covered left unproven stamps, and were never dialled again. Nor need a debtor be after a restart.
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.

@@ -6,3 +6,4 @@
 - **Fix:** Hiding follows a step of up to `max-clock-error` as soon as peers bear it out. That leaves every payment a whole `ttl`. Deleting still waits.
 - **Test:** `protocol: the_first_peers_can_bear_out_a_small_step_at_once_but_only_for_hiding`.
 - **Left as it is:** A larger step still waits for those 10 s. The first peers may share the error, and to deny a payment is the worse mistake.
+- **Attacked:** Only by reading, for a liar that bears out a wrong step, a large step taken in parts, and a step back. That found nothing.

@@ -635,11 +635,15 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 A third reader found the old limit not wrong: it is the one that showed T11, and a node meets it in most runs. So **each of the three returns must again give a digest in 3 s**.
 A miss is a known issue, T11, and is printed as `open`. The two looser limits still count, so that the issue cannot grow unseen.
 
+A fourth reader finds that honest, as an expected failure: the check is as in 0.1.0, is made three times, prints each miss, and has its row among the known issues. Only that one check is excused.
+But **the trial now passes where that of 0.1.0 failed**, so its passing does not show that T11 is fixed.
+
 ## With the fix of W44
 
 | Change | Why it is as strict |
 |---|---|
 | Four tests in `tidewire: clocks.rs`, and those in `node: waiting.rs` that restart a day ahead, first remove the file `expiry`, as if the machine had been rebooted ([W44](bug-W44-clock-set-ahead-during-a-downtime.md)) | They are about a node that hides by a clock that is ahead, which it now does only then. Their assertions are unchanged. Without a reboot, `what_a_correction_expires_is_counted` had the same inputs as W44, and demanded its wrong answer |
+
 ## With the fixes for what was left of L15 and L22
 
 | Change | Why it is as strict |
@@ -657,6 +661,7 @@ A second reader finds each as strict. But the simulated disk's size now counts w
 |---|---|
 | `busy_ends_soon_after_every_surge` has gone | It was expected to fail. Its seed is now among those that `a_surge_beyond_the_processors_keeps_its_limits` always runs, and must pass |
 | `strangers_that_are_never_covered_pay_for_the_probes_that_they_cause` also counts the probes | Sums are now kept, so its count of salted IDs would pass without its fix. The limit is the same for the whole pool in each probe: 1,034 probes pass, and the 3,000 without that fix do not |
+
 ## With the fixes for the last cases of W1
 
 | Change | Why it is as strict |
@@ -667,6 +672,9 @@ A second reader finds each as strict. But the simulated disk's size now counts w
 | `nor_if_it_has_been_linked_for_long` is no longer expected to fail | The same story. It runs for longer, and demands that all arrives and is proven |
 | `full_disks_share_a_slice` asks more | The node's peer too, and digests of both |
 
+Read a second time: each is as strict. The node's test and the two stories were seen to fail without their fixes. The story that had gone is back as a plain test,
+`a_pool_that_lacks_what_a_peer_has_described_is_not_passed_off_as_whole`, which asks for what the API now needs to give a whole digest.
+
 ## Three tests made as strict as they were
 
 | Change | Why it is as strict |
@@ -675,5 +683,12 @@ A second reader finds each as strict. But the simulated disk's size now counts w
 | `nor_does_one_whose_clock_is_ahead` is the half that `aaaa688` dropped | A real node, three hours ahead from its first start, must say `busy` and blame its clock. The payment is given to no peer, since a repeat that had reached the node would rightly be accepted |
 | `arbitrary_messages` takes 1,800 steps, and not 1,500 | A remark is drawn from up to 117 where it was 100, so each older kind of message comes at least as often as in 0.1.0. `Backpressure`, which gave up half of its share, does not |
 | `a_node_whose_disk_hangs_stops_all_the_same` and `nor_is_a_copy_taken_for_damage_because_it_has_paused_often` each share their start with a new test | The same steps and assertions |
-Read a second time: each is as strict. The node's test and the two stories were seen to fail without their fixes. The story that had gone is back as a plain test,
-`a_pool_that_lacks_what_a_peer_has_described_is_not_passed_off_as_whole`, which asks for what the API now needs to give a whole digest.
+
+Read a second time: the bridge's case, and the two that share their start, are as strict. `nor_does_one_whose_clock_is_ahead` asks for `busy` and its reason, but of a new payment and not of a repeat, as is said above.
+
+## The fuzzers' newest messages
+
+| Change | As strict? By a reader who did not write it |
+|---|---|
+| `arbitrary_messages` sends Uptime, Caveat and Extend, and takes 1,950 steps | Yes. No kind of message or assertion has gone, and the steps have grown by more than the range of the draw |
+| The liars of `hostile_network` send those, and Retracted | Nearly. The seeds, steps and assertions are the same, so the older remarks come about 6% less often, and each seed draws another run |
