@@ -1,6 +1,7 @@
 //! The time between runs: the latest that the node had reason to believe, to check the next run's clock against.
 
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use tidewire_transaction::Lifetime;
 use tokio::task::JoinHandle;
 use tracing::warn;
@@ -25,6 +26,8 @@ pub(crate) struct TimeFile {
     pub time_ms: Option<u64>,
     /// At the start it is known only if the wall clock has been set ahead of it.
     pub expiry_ms: Option<u64>,
+    /// When that was recorded. A stop may wait seconds for its peers before it saves.
+    expiry_at: Instant,
     /// A file of its own, since earlier releases read this one.
     pub wrong_clock: RefutationFile,
     saved_ms: Option<u64>,
@@ -47,7 +50,12 @@ impl TimeFile {
         let expiry = saved_ms.and_then(|_| Uptime::now()?.read(&data_dir.join(EXPIRY_FILE)));
         let expiry_ms = expiry.and_then(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime));
         let wrong_clock = RefutationFile::load(data_dir);
-        Self { path, wrong_clock, lag_max_ms: lag_max_ms(lifetime), time_ms, expiry_ms, saved_ms, saving: None }
+        let (lag_max_ms, expiry_at) = (lag_max_ms(lifetime), Instant::now());
+        Self { path, wrong_clock, lag_max_ms, time_ms, expiry_ms, expiry_at, saved_ms, saving: None }
+    }
+
+    pub fn record_expiry(&mut self, expiry_ms: Option<u64>) {
+        (self.expiry_ms, self.expiry_at) = (expiry_ms, Instant::now());
     }
 
     /// Saves in the background, if the file is stale.
@@ -74,8 +82,9 @@ impl TimeFile {
     }
 
     fn saver(&self) -> impl FnOnce() + use<> {
-        let (path, time_ms, expiry_ms) = (self.path.clone(), self.time_ms, self.expiry_ms);
-        let expiry = Uptime::now().zip(expiry_ms);
+        let (path, time_ms, uptime) = (self.path.clone(), self.time_ms, Uptime::now());
+        let expiry =
+            uptime.zip(self.expiry_ms.map(|ms| ms.saturating_add(self.expiry_at.elapsed().as_millis() as u64)));
         move || {
             let Some(time_ms) = time_ms else { return };
             expiry.inspect(|(uptime, expiry_ms)| uptime.save(&path.with_file_name(EXPIRY_FILE), *expiry_ms));
@@ -131,6 +140,18 @@ mod tests {
         save(&folder.path().join("time"), 1_800_000_060_000);
         let loaded = TimeFile::load(folder.path(), &Lifetime::default(), 1_800_000_000_000);
         assert_eq!(loaded.saved_ms, Some(1_800_000_060_000));
+    }
+
+    #[tokio::test]
+    async fn a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead() {
+        let (folder, now_ms) = (tempfile::tempdir().unwrap(), 1_800_000_000_000);
+        let lifetime = Lifetime { max_clock_error_ms: 1000, ..Lifetime::default() };
+        let mut file = TimeFile::load(folder.path(), &lifetime, now_ms);
+        file.time_ms = Some(now_ms);
+        file.record_expiry(Some(now_ms));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        file.close().await;
+        assert_eq!(TimeFile::load(folder.path(), &lifetime, now_ms + 2000).expiry_ms, None);
     }
 
     #[test]
