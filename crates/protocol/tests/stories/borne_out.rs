@@ -1,6 +1,6 @@
 //! When a whole node believes one outbound peer, which itself delivers nothing to it.
 
-use tidewire_protocol::Pool;
+use tidewire_protocol::{Pool, Room};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, false_offer, is_delivery, never_announce};
@@ -63,6 +63,35 @@ fn so_is_one_of_which_nothing_comes_if_all_other_outbound_peers_wait_for_it_too(
     let (mut network, hers) = shown_by_one_of_three(&[BOB, DAVE]);
     network.run_for(seconds(6));
     assert_owed_until_she_is_back(&mut network, &hers);
+}
+
+#[test]
+fn but_that_word_alone_does_not_keep_the_node_out_of_service() {
+    let (mut network, hers) = shown_by_one_of_three(&[BOB, DAVE]);
+    network.run_for(seconds(6));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_without_404(&mut network, CAROL, &hers, 40);
+    network.restart(CAROL);
+    run_without_404(&mut network, CAROL, &hers, 40);
+    assert!(network.status(CAROL).caught_up);
+}
+
+/// Full nodes doubt, so nobody contests what the last to fill has shown.
+#[test]
+fn nor_a_network_that_was_full_and_is_restarted_without_the_holder() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let others = [BOB, CAROL];
+    others.into_iter().for_each(|node| network.pool(node).room = Room::Full);
+    let hers = network.offer(ALICE, 50, seconds(2));
+    network.run_for(seconds(20));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(15));
+    others.into_iter().for_each(|node| network.pool(node).room = Room::Plenty);
+    others.into_iter().for_each(|node| network.restart(node));
+    others.into_iter().for_each(|node| run_without_404(&mut network, node, &hers, 20));
+    assert!(!network.holds_all(BOB, &hers) && others.iter().all(|&node| network.status(node).caught_up));
 }
 
 /// W48 is still open here. Nothing tells her from a liar.

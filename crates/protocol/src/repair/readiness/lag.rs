@@ -47,13 +47,14 @@ pub(super) struct Lag {
     flooding_until: Instant,
     is_flooding: bool,
     confirmed_until: Instant,
+    uncontested_until: Instant,
 }
 
 impl Default for Lag {
     fn default() -> Self {
         let (shown, samples, lacks_sample, overdue_until, delivering_until) = Default::default();
         let (delivered, (flooding_until, is_flooding)) = (Rate::new(POURING_MEMORY), Default::default());
-        let confirmed_until = Instant::default();
+        let (confirmed_until, uncontested_until) = Default::default();
         Self {
             shown,
             samples,
@@ -64,6 +65,7 @@ impl Default for Lag {
             flooding_until,
             is_flooding,
             confirmed_until,
+            uncontested_until,
         }
     }
 }
@@ -103,6 +105,10 @@ impl Lag {
 
     pub fn confirm(&mut self, now: Instant) {
         self.confirmed_until = now + LIFE;
+    }
+
+    pub fn leave_uncontested(&mut self, now: Instant) {
+        self.uncontested_until = now + LIFE;
     }
 
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
@@ -156,6 +162,10 @@ impl Lag {
     pub fn is_borne_out(&self, now: Instant) -> bool {
         self.is_delivering(now) && (self.is_overdue(now) || self.lacks_sample)
             || now < self.confirmed_until && self.is_overdue(now)
+    }
+
+    pub fn is_uncontested(&self, now: Instant) -> bool {
+        now < self.uncontested_until && self.is_overdue(now)
     }
 
     pub fn has_outstanding(&self) -> bool {
