@@ -13,3 +13,4 @@
 - **Failed attempt:** Going by the count alone, without the fingerprint. Late stamps then bore out a liar within 6 s (`late_stamps_that_meet_a_liars_counts_do_not_bear_it_out_while_one_other_peer_is_whole`).
 - **Still open:** The first 2.5 s of a claim, and for as long as nothing of it has come while another outbound peer is whole (`and_if_those_are_whole`). The holder then does just what a liar does.
   Nor is anything confirmed by a slice that late stamps have filled first. So `absentee` can still print it as `open`.
+- **Attacked:** With networks that fill and lose a node, which found [H34](bug-H34-uncontested-word-keeps-nodes-unready.md).
