@@ -7,3 +7,4 @@
 - **Test:** `nor_do_many_that_take_turns`. With 2 to 16 strangers, at four paces, payments crossed within 21 s.
 - **Cost:** Honest passages through such a node can lose a third of their time.
 - **What is left:** Strangers can still crowd out the passages of other full nodes, which is part of W35. A peer that was last seen full has no break made for it.
+- **Attacked:** By reading only. Without the break, its test fails among three strangers.

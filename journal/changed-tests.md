@@ -692,3 +692,17 @@ Read a second time: the bridge's case, and the two that share their start, are a
 |---|---|
 | `arbitrary_messages` sends Uptime, Caveat and Extend, and takes 1,950 steps | Yes. No kind of message or assertion has gone, and the steps have grown by more than the range of the draw |
 | The liars of `hostile_network` send those, and Retracted | Nearly. The seeds, steps and assertions are the same, so the older remarks come about 6% less often, and each seed draws another run |
+Read a second time: each is as strict. The node's test and the two stories were seen to fail without their fixes. The story that had gone is back as a plain test,
+`a_pool_that_lacks_what_a_peer_has_described_is_not_passed_off_as_whole`, which asks for what the API now needs to give a whole digest.
+
+## With the fixes for L33, N34, T37 and T42
+
+| Change | Why it is as strict |
+|---|---|
+| `arbitrary_messages` also sends Caveat, Extend and Uptime, and takes 1,950 steps | Each older remark has as many of 117 draws as it had of 110, and 1,950/117 is more than 1,800/110. It sends no step of a handover, and never did |
+| The liars of `hostile_network` also send those, and Retracted | At first these took 6% of the older remarks' place, and a quarter of the older steps', which was less strict. They now come on top. The four seeds and all checks are the same, though the trials that those seeds draw are not |
+| The story's helper `heal_seconds` takes the rate of old stamps, and which listeners are jittery | `old_stamps_and_two_jittery_peers_do_not_make_a_heal_late` gives it the 150 a second and the two listeners that were fixed in it. Its seed and limit are the same |
+| The unit tests of the strain say whether the node is short of processor time | The older cases say that it is, which can only lengthen a wait, and still demand 0 and 20 s. The case of 90 s came with T37, and now needs that. Without it, a new case demands 20 s though all answers queue |
+| `heal_with_a_share_of_a_core` is the start of `nodes_with_under_a_fifth_of_a_core_…` | The same scenario, share, seed and assertion. The new test that shares it excuses a late heal, which is T7, and nothing more than the older one does besides |
+
+All were read by somebody who had changed none of them, and who then restored the liars' older draws.
