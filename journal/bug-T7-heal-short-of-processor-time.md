@@ -1,6 +1,6 @@
 # T7: a heal takes over 30 s if processors are short
 
-- **State.** Partly fixed. The run of 10,000 nodes has not been repeated, so nothing shows that it is cured.
+- **State.** Partly fixed. The run of 10,000 nodes has not been repeated, so nothing shows that it is cured. Eighty real nodes do worse than before: see [T37](bug-T37-long-heal-collapses.md).
 - **How it showed.** [10,000 real nodes](ten-thousand.md) with a fifth of a core each took 44 s to heal a cut of 90 s at 3,500 tx/s. Other fixes then [made heals dearer](cost-of-the-fixes.md):
   40 simulated nodes with 0.15 of a core took 43 s and turned a fifth of submissions away, where `4d7d72a` took 24 s.
 - **Cause.** Each side must take in the other's backlog with what the load leaves of its processors. And much of that was wasted. [Sweeps](bug-N9-old-stamps-hide-a-backlog.md) listed the whole backlog with every peer, and

@@ -63,3 +63,13 @@ fn nor_do_they_begin_to_in_the_middle_of_a_long_heal() {
     assert!(report.verdicts.iter().all(|it| it.kept || it.promise == "storm" || it.promise == "heal"), "{report}");
     assert!(report.counters["sketches"] < 30_000, "{report}");
 }
+
+/// Release 0.1.0 took 29 s for this. `journal/bug-T37-long-heal-collapses.md` has what was tried.
+#[test]
+#[should_panic(expected = "the heal is late")]
+fn nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds() {
+    let report = heal_with_a_share_of_a_core(0.13);
+    let is_kept = |promise| report.verdicts.iter().all(|it| it.kept || it.promise != promise);
+    assert!(is_kept("complete"), "something never arrived\n{report}");
+    assert!(is_kept("heal"), "the heal is late\n{report}");
+}
