@@ -706,3 +706,13 @@ Read a second time: each is as strict. The node's test and the two stories were 
 | `heal_with_a_share_of_a_core` is the start of `nodes_with_under_a_fifth_of_a_core_…` | The same scenario, share, seed and assertion. The new test that shares it excuses a late heal, which is T7, and nothing more than the older one does besides |
 
 All were read by somebody who had changed none of them, and who then restored the liars' older draws.
+
+## With the leases for L15 and N33
+
+The simulated disk now counts who has a file open, and the store leaves such a file alone. These tests kept their file open, as a copy does.
+
+| Change | Why it is as strict |
+|---|---|
+| `it_goes_then_if_the_file_system_has_no_holes` and `a_flipped_bit_costs_no_room` close the file first | The same assertion. With the file open, the first demanded the very loss that is L15. The second also checks that the repair took place |
+| `Copying::begin`, `a_file_that_stays_partial_counts_…`, `nor_is_a_copy_taken_for_damage_…` and `a_small_hole_does_not_pass_for_rot` use a disk that hides writers | The store then judges a file by its bytes, just as it did. Otherwise two tests would fail, and others would pass without reaching what they test |
+| `nor_should_a_copy_be_lost_for_want_of_room` runs both ways, and shares its steps with `nor_if_the_file_system_has_no_holes` | It still demands all 100 |

@@ -176,7 +176,7 @@ impl Compactor {
         };
         let look = || folder.segments().map_or(true, |numbers| numbers.iter().any(is_strange));
         // A job that is under way looks like that too, so that one is waited for.
-        look() && {
+        folder.peek(look) && {
             let _no_job = self.folder.lock().expect(POISONED);
             look()
         }

@@ -51,6 +51,10 @@ pub trait File: Send + Sync {
     fn metadata(&self) -> Option<Metadata> {
         None
     }
+    /// Whether it is open by any other handle, in any process, if the system tells. Only one thread may ask at a time.
+    fn is_open_elsewhere(&self) -> Option<bool> {
+        None
+    }
 }
 
 /// What a file is, whatever its name.
@@ -155,5 +159,24 @@ impl File for fs::File {
     fn metadata(&self) -> Option<Metadata> {
         let found = fs::File::metadata(self).ok()?;
         Some(Metadata { inode: found.ino(), links: found.nlink(), allocated: found.blocks() * 512 })
+    }
+
+    /// Linux grants a write lease only to a file's sole opener. It is given back at once.
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "neither the standard library nor `rustix` has leases")]
+    fn is_open_elsewhere(&self) -> Option<bool> {
+        /// From `asm-generic/fcntl.h`, since `libc` lacks it.
+        const F_SETSIG: libc::c_int = 10;
+        let control = |command, argument: libc::c_int| {
+            // SAFETY: The descriptor is open, and these commands take an integer and touch no memory of ours.
+            let status = unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(self), command, argument) };
+            if status == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
+        };
+        // Whoever opens the file during the lease has us signalled. The usual SIGIO would end the process, and this is ignored.
+        control(F_SETSIG, libc::SIGURG).ok()?;
+        match control(libc::F_SETLEASE, libc::F_WRLCK) {
+            Ok(()) => control(libc::F_SETLEASE, libc::F_UNLCK).ok().map(|()| false),
+            Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
+        }
     }
 }

@@ -54,6 +54,8 @@ pub(crate) struct Folder {
     roll_file: Arc<dyn File>,
     /// Locked while the file is written, which the writer and the compactor each do once for a segment.
     roll: Mutex<BTreeSet<u64>>,
+    /// Locked while a thread that does not hold the compactor's folder opens files, lest it be taken for their writer.
+    peeking: Mutex<()>,
 }
 
 impl Folder {
@@ -83,7 +85,7 @@ impl Folder {
         };
         let (watermark, roll_file) = (open_or_create(WATERMARK)?, open_or_create(ROLL)?);
         disk.sync()?;
-        Ok(Self { disk, identity, watermark, roll_file, roll: Mutex::default() })
+        Ok(Self { disk, identity, watermark, roll_file, roll: Mutex::default(), peeking: Mutex::default() })
     }
 
     pub fn identity(&self) -> Identity {
@@ -317,6 +319,17 @@ impl Folder {
 
     pub fn remove_set_aside(&self, name: &str) -> io::Result<()> {
         unless_gone(self.disk.remove(name))
+    }
+
+    /// Whether somebody else has the file open, and so may still write to it, if the system tells.
+    pub fn is_open_elsewhere(&self, file: &dyn File) -> Option<bool> {
+        self.peek(|| file.is_open_elsewhere())
+    }
+
+    /// Keeps the files that `look` opens and closes from counting as [open elsewhere](Self::is_open_elsewhere).
+    pub fn peek<T>(&self, look: impl FnOnce() -> T) -> T {
+        let _alone = self.peeking.lock().expect(POISONED);
+        look()
     }
 
     /// Notes what a file in quarantine holds. Without that, the next run only has more in doubt, so it need not succeed.

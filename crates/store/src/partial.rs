@@ -4,6 +4,9 @@
 //! So such a file is not destroyed, but set aside as *partial*, under a name that says what it was when it was read. One
 //! that no longer fits its name goes into [quarantine](crate::quarantine). One that does holds nothing that the pool
 //! lacks, and so stands in the way of no answer.
+//!
+//! Nobody opens a file by that name, so only whoever has it open already can still write to it. While somebody has, it is
+//! left alone, however short the room. If the system does not tell, it gives up nothing but its intact records.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -116,7 +119,7 @@ enum Need {
     None,
     /// It gives up its intact records, which can cost nothing.
     Some,
-    /// It gives up its zeros too, and goes if what is left is plainly damage.
+    /// If nobody has it open, it gives up its zeros too, and goes if what is left is plainly damage.
     Pressing,
 }
 
@@ -143,7 +146,7 @@ impl Partials {
 
     /// The same for a job that has stalled, which may be the only sign that the disk is full.
     pub fn make_way(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
-        self.review_with(Need::Some, folder, shared, Pace::Usual)
+        self.review_with(Need::Pressing, folder, shared, Pace::Usual)
     }
 
     fn review_with(&mut self, least: Need, folder: &Folder, shared: &Shared, pace: Pace) -> io::Result<()> {
@@ -188,6 +191,13 @@ impl Watched {
             return folder.remove_set_aside(&partial.name);
         }
         let (file, age) = (folder.open_set_aside(&partial.name)?, self.term.began_at.elapsed());
+        // Before it is read, since a copy may end at any moment.
+        let is_open = (need > self.yielded_to).then(|| folder.is_open_elsewhere(&*file)).flatten();
+        let need = match is_open {
+            Some(true) => Need::None,
+            Some(false) => need,
+            None => need.min(Need::Some),
+        };
         let is_due = need > self.yielded_to || self.has_waited(self.reading_due, pace);
         if !is_due && size_of(&*file)? == partial.fingerprint.size {
             return Ok(());
@@ -198,7 +208,7 @@ impl Watched {
                 folder.quarantine_again(partial).map_err(|error| io::Error::other(shared.note_failure(error)))
             }
             Some(true) if need > self.yielded_to => {
-                give_up_room(partial, &*file, folder, need)?;
+                give_up_room(partial, &*file, folder, need, is_open == Some(false))?;
                 self.yielded_to = need;
                 count_room(folder, shared)
             }
@@ -208,7 +218,13 @@ impl Watched {
 }
 
 /// [Hollows](crate::hollow) a file, and gives it the name that then fits. After a crash in between it is only read again.
-fn give_up_room(partial: &mut PartialName, file: &dyn File, folder: &Folder, need: Need) -> io::Result<()> {
+fn give_up_room(
+    partial: &mut PartialName,
+    file: &dyn File,
+    folder: &Folder,
+    need: Need,
+    is_closed: bool,
+) -> io::Result<()> {
     let remove =
         || if is_accounted_for(partial, file, folder) { folder.remove_set_aside(&partial.name) } else { Ok(()) };
     let remove_if_pressing = || if need == Need::Pressing { remove() } else { Ok(()) };
@@ -218,7 +234,7 @@ fn give_up_room(partial: &mut PartialName, file: &dyn File, folder: &Folder, nee
     }
     let hollowing = Hollowing::plan(file, folder.checksum(partial.segment), partial.fingerprint)?;
     let hollowing = hollowing.ok_or_else(|| io::Error::other("it has just changed"))?;
-    if hollowing.is_rot || need == Need::Pressing && hollowing.shows_damage() {
+    if is_closed && hollowing.is_rot || need == Need::Pressing && hollowing.shows_damage() {
         return remove();
     }
     let blanks = || if need == Need::Pressing { punch_blanks(file, partial.fingerprint.size) } else { Ok(()) };
@@ -263,7 +279,7 @@ pub(crate) fn all_are_read(folder: &Folder) -> bool {
     let was_listed = |partial: &PartialName| partials.iter().any(|earlier| earlier.name == partial.name);
     // In this order, since one may be on its way into quarantine, or out of it.
     total_size(&partials) <= READ_AT_STOP_MAX
-        && partials.iter().all(is_read)
+        && partials.iter().all(|partial| folder.peek(|| is_read(partial)))
         && folder.quarantined().is_ok_and(|files| files.is_empty())
         && folder.partial_files().is_ok_and(|now| now.iter().all(was_listed))
 }

@@ -17,7 +17,7 @@ use crate::unreadable::{Unreadable, read};
 use crate::{DiskError, File};
 
 const COPY_SIZE: usize = 256 * 1024;
-/// A smaller gap is rot, which is not worth keeping the file for, unless something is blank that a copy may yet fill.
+/// A smaller gap is rot, which is not worth keeping the file for, unless it is open elsewhere or has a blank that a copy may yet fill.
 const HOLE_SIZE_MIN: u32 = 4096;
 
 /// What the file is that a rewrite replaces.
@@ -168,7 +168,9 @@ fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32, was: Optio
     let (file, end) = (&**segment.file(), segment.records_end());
     // Only where no index follows can a copy in order lack less than a sector.
     let ends_in_zero = || !segment.is_sealed() && read(file, end - 1, 1).is_ok_and(|last| last == [0]);
-    let has_hole = skipped >= HOLE_SIZE_MIN || skipped > 0 && (ends_in_zero() || has_blank_sector(file, 0..end));
+    let may_be_filled =
+        || folder.is_open_elsewhere(file) == Some(true) || ends_in_zero() || has_blank_sector(file, 0..end);
+    let has_hole = skipped >= HOLE_SIZE_MIN || skipped > 0 && may_be_filled();
     let is_unread =
         |was: Fingerprint| folder.open_segment(segment.number()).is_ok_and(|file| was.fits(&*file) != Some(true));
     has_hole || may_be_copied_in(folder, segment) || was.is_some_and(is_unread)

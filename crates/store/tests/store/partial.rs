@@ -30,6 +30,7 @@ impl Copying {
     fn begin(is_sealed: bool, is_struck: bool) -> Self {
         let (disk, name, held) = closed_pool(is_sealed);
         let whole = disk.try_remove(&name).unwrap();
+        disk.set_faults(hidden_writers());
         if is_struck {
             drop(open(&disk, START_MS));
         }
@@ -64,8 +65,22 @@ impl Copying {
     }
 
     fn partial_files(&self) -> Vec<String> {
-        self.disk.list().unwrap().into_iter().filter(|name| name.ends_with(".partial")).collect()
+        partial_files(&self.disk)
     }
+
+    /// Closes the file.
+    fn abandon(self) -> SimulatedDisk {
+        self.disk
+    }
+}
+
+fn partial_files(disk: &SimulatedDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(".partial")).collect()
+}
+
+/// The store then takes every file for closed, and can go only by what it holds.
+fn hidden_writers() -> Faults {
+    Faults { hides_writers: true, ..Faults::default() }
 }
 
 /// An unsealed file that is not struck passes for the one that was being written.
@@ -220,14 +235,17 @@ fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
 
 #[test]
 fn a_file_that_stays_partial_counts_towards_the_pool_and_gives_up_its_room_when_that_is_needed() {
-    let (copy, store) = filled_up(Faults::default());
+    let (copy, store) = filled_up(hidden_writers());
     assert!(copy.file.metadata().unwrap().allocated < 4_096, "more is left than the block in which it has paused");
     assert!(store.reader().stats().disk_bytes >= copy.disk.size() as u64 && !store.may_have_more());
 }
 
 #[test]
 fn it_goes_then_if_the_file_system_has_no_holes() {
-    assert!(filled_up(Faults { has_no_holes: true, ..Faults::default() }).0.partial_files().is_empty());
+    let (copy, store) = filled_up(Faults { has_no_holes: true, ..Faults::default() });
+    let disk = copy.abandon();
+    store.tidy().unwrap();
+    assert!(partial_files(&disk).is_empty());
 }
 
 #[test]
@@ -249,23 +267,68 @@ fn a_flipped_bit_costs_no_room() {
     let copy = Copying::begin(true, false);
     copy.write(0..usize::MAX);
     copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
-    copy.pause(&mut open(&copy.disk, START_MS));
-    assert!(copy.partial_files().is_empty());
+    let disk = copy.abandon();
+    disk.set_faults(Faults::default());
+    let store = open(&disk, START_MS);
+    store.reader().read(&all_entries(&store));
+    store.tidy().unwrap();
+    assert!(partial_files(&disk).is_empty() && !store.may_have_more());
+    assert_eq!(store.reader().stats().transactions, 99);
+}
+
+#[test]
+fn unless_somebody_has_the_file_open_and_may_yet_mend_it() {
+    let copy = Copying::begin(true, false);
+    copy.disk.set_faults(Faults::default());
+    copy.write(0..usize::MAX);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    copy.write(0..usize::MAX);
+    copy.assert_arrives(&mut store);
 }
 
 #[test]
 fn nor_should_a_copy_be_lost_for_want_of_room() {
-    let (copy, mut store) = filled_up(Faults::default());
-    copy.write(HALF..usize::MAX);
-    copy.pause(&mut store);
-    assert_eq!(store.contains(copy.held[99].id()), Ok(true), "the second half has been destroyed");
-    assert!(copy.held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+    assert_survives_a_full_pool(Faults::default());
+    assert_survives_a_full_pool(hidden_writers());
+}
+
+#[test]
+fn nor_if_the_file_system_has_no_holes() {
+    assert_survives_a_full_pool(Faults { has_no_holes: true, ..Faults::default() });
+}
+
+#[test]
+fn nor_if_it_does_not_tell_whether_a_file_is_open() {
+    for has_no_holes in [false, true] {
+        assert_survives_a_full_pool(Faults { has_no_holes, has_no_leases: true, ..Faults::default() });
+    }
 }
 
 #[test]
 #[should_panic(expected = "only 50 are left")]
-fn nor_if_the_file_system_has_no_holes() {
-    let (copy, mut store) = filled_up(Faults { has_no_holes: true, ..Faults::default() });
+fn nor_if_it_has_no_holes_and_hides_the_writer() {
+    assert_survives_a_full_pool(Faults { has_no_holes: true, ..hidden_writers() });
+}
+
+/// The copy may go on at any moment, also between the reading of its bytes and their punching.
+#[test]
+fn no_hole_is_punched_where_a_copy_may_be_about_to_write() {
+    for has_no_leases in [false, true] {
+        let (copy, store) = filled_up_beside_a_large_one(|copy| {
+            copy.disk.set_faults(Faults { has_no_leases, ..Faults::default() });
+            copy.preallocate();
+            copy.write(0..HALF);
+        });
+        store.tidy().unwrap();
+        let punched = copy.whole.len() - copy.file.metadata().unwrap().allocated as usize;
+        assert!(if has_no_leases { (1..HALF).contains(&punched) } else { punched == 0 }, "{punched}");
+    }
+}
+
+fn assert_survives_a_full_pool(faults: Faults) {
+    let (copy, mut store) = filled_up(faults);
     copy.write(HALF..usize::MAX);
     copy.pause(&mut store);
     let left = copy.held.iter().filter(|transaction| store.contains(transaction.id()) == Ok(true)).count();
@@ -296,7 +359,6 @@ fn filled_up_beside_a_large_one(begin: impl FnOnce(&Copying)) -> (Copying, Store
 }
 
 #[test]
-#[should_panic(expected = "the rest has been destroyed")]
 fn nor_if_it_is_written_over_other_bytes_than_zeros() {
     let (copy, mut store) = filled_up_beside_a_large_one(|copy| {
         copy.file.write(0, &vec![0xff; copy.whole.len()]).unwrap();
@@ -308,11 +370,24 @@ fn nor_if_it_is_written_over_other_bytes_than_zeros() {
     assert!(copy.held.iter().all(|it| store.contains(it.id()) == Ok(true)), "the rest has been destroyed");
 }
 
+#[test]
+fn nor_if_it_is_written_in_many_places_at_once() {
+    const STRIPE: usize = 20_000;
+    let write_every_other = |copy: &Copying, first| {
+        (first..copy.whole.len()).step_by(2 * STRIPE).for_each(|start| copy.write(start..start + STRIPE));
+    };
+    let (copy, mut store) = filled_up_beside_a_large_one(|copy| write_every_other(copy, 0));
+    store.tidy().unwrap();
+    write_every_other(&copy, STRIPE);
+    copy.pause(&mut store);
+    assert_eq!(copy.held.iter().filter(|transaction| store.contains(transaction.id()) != Ok(true)).count(), 0);
+}
+
 /// It is hollowed at each pause, and what those leave behind must not add up.
 #[test]
 fn nor_is_a_copy_taken_for_damage_because_it_has_paused_often() {
     const PAUSES: usize = 60;
-    let (copy, mut store) = filled_up_beside_a_large_one(|_| {});
+    let (copy, mut store) = filled_up_beside_a_large_one(|copy| copy.disk.set_faults(hidden_writers()));
     let step = copy.whole.len() / PAUSES + 1;
     for start in (0..copy.whole.len()).step_by(step) {
         copy.write(start..start + step);
@@ -335,6 +410,7 @@ fn a_small_hole_does_not_pass_for_rot() {
             sync(&store).unwrap();
         }
         let copy = Copying { file: disk.open(&name).unwrap(), whole: disk.bytes(&name), disk, name, held };
+        copy.disk.set_faults(hidden_writers());
         copy.disk.tamper(&copy.name, |bytes| bytes[hole.clone()].fill(0));
         assert!(!store.newest_records().are_intact());
         copy.pause(&mut store);
@@ -427,9 +503,18 @@ fn what_is_set_aside_gives_way_to_a_repair_that_finds_the_disk_full() {
 }
 
 #[test]
-#[should_panic(expected = "the repair still waits")]
 fn so_it_should_if_the_file_system_has_no_holes() {
-    let disk = injured_on_a_nearly_full_disk(Faults { has_no_holes: true, ..Faults::default() });
+    assert_is_repaired(Faults { has_no_holes: true, ..Faults::default() });
+}
+
+#[test]
+#[should_panic(expected = "the repair still waits")]
+fn and_if_it_has_no_leases_either() {
+    assert_is_repaired(Faults { has_no_holes: true, has_no_leases: true, ..Faults::default() });
+}
+
+fn assert_is_repaired(faults: Faults) {
+    let disk = injured_on_a_nearly_full_disk(faults);
     let store = open(&disk, START_MS);
     store.reader().read(&all_entries(&store));
     assert!((0..20).any(|_| store.tidy().is_ok()), "the repair still waits");

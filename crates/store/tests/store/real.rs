@@ -38,6 +38,27 @@ fn syncs_reach_the_system_and_its_refusals_come_back() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn the_system_tells_whether_a_file_is_open_elsewhere_and_opening_it_meanwhile_ends_no_process() {
+    use tidewire_store::{Directory, Disk};
+
+    let folder = tempfile::tempdir().unwrap();
+    let (file, path) = (Directory::lock(folder.path()).unwrap().create("file").unwrap(), folder.path().join("file"));
+    let has_leases = fs::read_to_string("/proc/sys/fs/leases-enable").is_ok_and(|text| text.trim() == "1");
+    let open = || fs::File::options().write(true).open(&path).unwrap();
+    let writer = open();
+    assert_eq!(file.is_open_elsewhere(), has_leases.then_some(true));
+    drop(writer);
+    assert_eq!(file.is_open_elsewhere(), has_leases.then_some(false));
+    std::thread::scope(|scope| {
+        let opener = scope.spawn(|| (0..20_000).for_each(|_| drop(open())));
+        while !opener.is_finished() {
+            file.is_open_elsewhere();
+        }
+    });
+}
+
+#[test]
 fn a_torn_end_is_cut_off_the_real_file_and_expiry_removes_that_file() {
     let folder = tempfile::tempdir().unwrap();
     fill(&mut Store::open(folder.path(), CONFIG, START_MS).unwrap(), START_MS, 10, 400);

@@ -77,6 +77,10 @@ pub struct Faults {
     pub has_no_inodes: bool,
     /// The file system has no sparse files.
     pub has_no_holes: bool,
+    /// It does not tell whether a file is open.
+    pub has_no_leases: bool,
+    /// It says that none is, as when files are written from another machine.
+    pub hides_writers: bool,
     /// It is full and copies on write, so not even overwriting works. Uncaching then shows what a failed sync has lost.
     pub takes_no_writes: bool,
     /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
@@ -107,12 +111,15 @@ struct State {
     in_cache: BTreeSet<usize>,
 }
 
+/// How often each file is open.
+type Handles = Mutex<BTreeMap<usize, usize>>;
+
 #[derive(Clone, Default)]
-pub struct SimulatedDisk(Arc<(Mutex<State>, Condvar)>);
+pub struct SimulatedDisk(Arc<(Mutex<State>, Condvar, Handles)>);
 
 impl SimulatedDisk {
     pub fn holding(image: Image) -> Self {
-        Self(Arc::new((Mutex::new(State { image, ..State::default() }), Condvar::new())))
+        Self(Arc::new((Mutex::new(State { image, ..State::default() }), Condvar::new(), Handles::default())))
     }
 
     /// Keeps an image after every change from now on.
@@ -247,6 +254,7 @@ impl SimulatedDisk {
     }
 
     fn handle(&self, inode: usize) -> Arc<dyn File> {
+        *self.0.2.lock().unwrap().entry(inode).or_default() += 1;
         Arc::new(SimulatedFile { disk: self.clone(), inode })
     }
 }
@@ -320,6 +328,12 @@ impl Disk for SimulatedDisk {
 struct SimulatedFile {
     disk: SimulatedDisk,
     inode: usize,
+}
+
+impl Drop for SimulatedFile {
+    fn drop(&mut self) {
+        self.disk.0.2.lock().unwrap().entry(self.inode).and_modify(|count| *count -= 1);
+    }
 }
 
 impl File for SimulatedFile {
@@ -403,6 +417,11 @@ impl File for SimulatedFile {
         let image = &self.disk.state().image;
         let links = image.names.values().filter(|&&inode| inode == self.inode).count() as u64;
         Some(Metadata { inode: self.inode as u64, links, allocated: image.inodes[self.inode].allocated() as u64 })
+    }
+
+    fn is_open_elsewhere(&self) -> Option<bool> {
+        let Faults { has_no_leases, hides_writers, .. } = self.disk.state().faults;
+        (!has_no_leases).then(|| !hides_writers && self.disk.0.2.lock().unwrap()[&self.inode] > 1)
     }
 
     fn uncache(&self) {
