@@ -1,10 +1,15 @@
-# H33: damage to `bans.txt` or `network` keeps a node from starting
+# H33: damage to `bans.txt`, `network` or the key file kept a node from starting
 
-- **State:** open. It is as in 0.1.0.
-- **How it showed:** With one bit flipped in either file, a real node exited with `cannot read the bans`, or `was filled under other settings`. A node is to start again after any damage but to `format`.
-  By reading, a damaged key file does the same. Nothing is lost, and [the runbook](../docs/runbook.md#a-node-is-down) has a one-step cure for each.
-- **Cause:** Each file is the only copy of something that the operator has set, and has no checksum. So a flipped bit in `network` looks just like a start under other settings.
-- **Why it is left:** Starting anyway breaks another promise. A ban is to outlast a restart, and `a_node_does_not_start_without_its_bans_or_its_key` demands the refusal.
-  A pool is never to be used under other settings by mistake: a shorter `ttl` would delete payments, and another name would pour them into that network. A node that stays down is the lesser harm.
-- **Not tried:** Two copies of each file, with checksums, would keep all three promises unless both were damaged. That changes the folder's format, and operators edit `bans.txt` by hand.
-- **Test:** `damage_to_its_bans_should_not_keep_a_node_from_starting` and `nor_should_damage_to_the_record_of_its_network` are expected to fail.
+- **State:** fixed, but for a file that has no second copy.
+- **How it showed:** With one bit flipped, a real node exited with `cannot read the bans`, or `was filled under other settings`. A node is to start again after any damage but to `format`.
+  A flipped bit in a key file stopped it too, or silently gave it another key.
+- **Cause:** Each file was the only copy of something that the operator has set, and had no checksum. To start anyway would have dropped the bans, or used the pool under other settings.
+- **Fix:** Each has a second copy with a checksum, called `….tidewire-copy`, which stands in for a damaged file. A file that is not damaged outranks its copy, so edits by hand and by 0.1.0 hold.
+  - `network` begins with a checksum, on a line that 0.1.0 ignores. One that 0.1.0 has written has none, and is believed. A damaged one is written again.
+  - `bans.txt` cannot have one, since 0.1.0 refuses such a line. It is damaged if a line cannot be parsed. The node then has the copy's bans and those that are still legible, and logs an error at each start until the next change.
+  - A key file is damaged if it is no text, or agrees with the old key in at least half of its digits but not in all. It is never overwritten. Any other text is meant as a new key, so the old one does not stand in if that is malformed.
+- **Tests:** `damage_to_its_bans_should_not_keep_a_node_from_starting`, `nor_should_damage_to_the_record_of_its_network`, and the node's `second_copies.rs`.
+- **Cost:** A second file with the secret key lies beside the first, and only its owner can read it. A slip in an edit of `bans.txt` no longer stops the start: that line is only logged, and bans that the same edit removed stay.
+- **Still open:** A node does not start if the copy is damaged too, or there is none. None is made of a key file that is a link, or lies in a folder that the node cannot write, since the operator has chosen where that secret may be.
+  A copy in the data folder would go wherever that is cloned. `so_should_one_that_is_kept_elsewhere` is expected to fail.
+  Damage that leaves `bans.txt` well formed cannot be told from an edit. It changes a ban, as it always did, but stops no start.

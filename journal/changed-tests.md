@@ -716,3 +716,9 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 | `it_goes_then_if_the_file_system_has_no_holes` and `a_flipped_bit_costs_no_room` close the file first | The same assertion. With the file open, the first demanded the very loss that is L15. The second also checks that the repair took place |
 | `Copying::begin`, `a_file_that_stays_partial_counts_…`, `nor_is_a_copy_taken_for_damage_…` and `a_small_hole_does_not_pass_for_rot` use a disk that hides writers | The store then judges a file by its bytes, just as it did. Otherwise two tests would fail, and others would pass without reaching what they test |
 | `nor_should_a_copy_be_lost_for_want_of_room` runs both ways, and shares its steps with `nor_if_the_file_system_has_no_holes` | It still demands all 100 |
+
+## With the fix for H33
+
+| Change | Why it is as strict |
+|---|---|
+| `assert_starts_with_a_flipped_bit` bans through the API, and restarts the node in place of running it for 20 s | It flips the same two bits, one of which now lies behind the checksum. It demanded only that the status was not 1, and now also the payment and the ban |

@@ -11,7 +11,7 @@ use std::io;
 use std::path::{self, Path};
 use tidewire_protocol::NodeKey;
 
-use crate::{StartError, small_file};
+use crate::{StartError, second_copy, small_file};
 
 /// An X25519 key pair.
 #[derive(Clone)]
@@ -43,7 +43,7 @@ pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
 pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> {
     let check = || {
         let (folder, data_dir) = (path::absolute(key_file)?.with_file_name(""), path::absolute(data_dir)?);
-        match small_file::read(key_file)? {
+        match second_copy::read(key_file, is_damaged)? {
             Some(text) => parse(&text).map(drop),
             None if key_file.is_symlink() => Err(io::Error::other("it is a link to nothing")),
             None if data_dir.starts_with(&folder) && !folder.exists() => Ok(()),
@@ -54,11 +54,27 @@ pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> 
 }
 
 fn read_or_make(path: &Path) -> io::Result<[u8; 32]> {
-    let Some(text) = small_file::read(path)? else {
-        let secret: [u8; 32] = rand::random();
-        return small_file::create_secret(path, &(HEX.encode(&secret) + "\n")).map(|()| secret);
+    let text_of = |secret: [u8; 32]| HEX.encode(&secret) + "\n";
+    let secret = match second_copy::read(path, is_damaged)? {
+        Some(text) => parse(&text)?,
+        None => {
+            let secret = rand::random();
+            small_file::create_secret(path, &text_of(secret)).map(|()| secret)?
+        }
     };
-    parse(&text)
+    // A link or a pipe is a way to keep the secret out of this folder.
+    if path.symlink_metadata().is_ok_and(|it| it.is_file()) {
+        second_copy::keep(path, &text_of(secret));
+    }
+    Ok(secret)
+}
+
+/// Whether it is no text, or what is left of the old key. Any other text is meant as a new key, and the old one may have
+/// been stolen, so that must not take its place even if it is malformed.
+fn is_damaged(text: &str, copy: &str) -> bool {
+    let is_text = text.bytes().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
+    let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| !one.eq_ignore_ascii_case(other)).count();
+    parse(text).ok() != parse(copy).ok() && (!is_text || 2 * differing <= text.len().min(copy.len()))
 }
 
 fn parse(text: &str) -> io::Result<[u8; 32]> {

@@ -13,7 +13,7 @@ use tidewire_transaction::{Slice, Transaction};
 use tracing::warn;
 
 use crate::error::{Change, Changes};
-use crate::{Config, StartError, small_file};
+use crate::{Config, StartError, second_copy, small_file};
 
 const NAME: &str = "network";
 /// Earlier releases recorded only the rule, if there was one, in a file of this name.
@@ -111,7 +111,9 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
 
 /// What a folder has not recorded is taken to be unchanged.
 fn changes(config: &Config) -> io::Result<Changes> {
-    let text = match small_file::read(&path(config))? {
+    // 0.1.0 writes no checksum, and leaves the copy as it was.
+    let is_damaged = |text: &str, _: &str| !second_copy::is_sealed(text) && !text.starts_with("network ");
+    let text = match second_copy::read(&path(config), is_damaged)?.or_else(|| second_copy::of(&path(config))) {
         Some(text) => text,
         None => format!("rule {}", small_file::read(&config.data_dir.join(RULE_FILE))?.as_deref().unwrap_or(NO_RULE)),
     };
@@ -125,8 +127,10 @@ fn changes(config: &Config) -> io::Result<Changes> {
 
 fn record(config: &Config) -> io::Result<()> {
     let text: String = settings(config).iter().map(|(setting, value)| format!("{setting} {value}\n")).collect();
-    match small_file::read(&path(config))? {
-        Some(recorded) if recorded == text => Ok(()),
-        _ => small_file::replace(&path(config), &text),
+    let (path, sealed) = (path(config), second_copy::sealed(&text));
+    if !small_file::read(&path).is_ok_and(|recorded| recorded.as_ref() == Some(&sealed)) {
+        small_file::replace(&path, &sealed)?;
     }
+    second_copy::keep(&path, &text);
+    Ok(())
 }

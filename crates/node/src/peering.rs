@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use tidewire_protocol::{Address, BanTarget, PeerAddress, Policy};
+use tracing::warn;
 
-use crate::{Config, StartError, small_file};
+use crate::{Config, StartError, second_copy, small_file};
 
 /// Each is a link beyond the node's slots, and is looked at in every tick.
 const PINS_MAX: usize = 64;
@@ -50,11 +51,10 @@ pub enum TooMany {
 }
 
 impl Peering {
-    /// A file of bans that cannot be read keeps the node from starting, rather than let in whom it was to keep out.
+    /// A file of bans that cannot be read, and has no copy, keeps the node from starting, rather than let in whom it was to keep out.
     pub fn load(config: &Config) -> Result<Self, StartError> {
         let path = config.data_dir.join("bans.txt");
-        let bans = small_file::read(&path).and_then(|text| parse_bans(&text.unwrap_or_default()));
-        let bans = bans.map_err(|error| StartError::Bans(path.clone(), error))?;
+        let bans = load_bans(&path).map_err(|error| StartError::Bans(path.clone(), error))?;
         let peering = Self { lists: Mutex::new(Lists { bans, ..Lists::default() }), ban_file: Mutex::new(path) };
         peering.configure(config)?;
         Ok(peering)
@@ -121,8 +121,8 @@ impl Peering {
     /// Waits for the disk.
     pub fn save_bans(&self) -> io::Result<()> {
         let path = self.ban_file.lock().expect("panics abort");
-        let text: String = self.lock().bans.iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect();
-        small_file::replace(&path, &text)
+        let text = text_of(&self.lock().bans);
+        small_file::replace(&path, &text).inspect(|()| second_copy::keep(&path, &text))
     }
 
     /// The policy, if it has changed since the last call, or the bans that are in force have.
@@ -158,12 +158,35 @@ impl Lists {
     }
 }
 
-fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {
-    let parse = |(number, line): (usize, &str)| {
-        let ban = line.split_once(' ').and_then(|(target, until_ms)| target.parse().ok().zip(until_ms.parse().ok()));
-        ban.ok_or_else(|| io::Error::other(format!("line {number} is not like `192.0.2.0/24 1800000000000`")))
+/// Nothing tells damage from a slip in an edit. So a bad file yields all that it still says, besides the copy's bans, and
+/// is left for the operator to see until the next change.
+fn load_bans(path: &Path) -> io::Result<BTreeMap<BanTarget, u64>> {
+    let mut legible = Vec::new();
+    let is_damaged = |text: &str, _: &str| {
+        let Err(error) = parse_bans(text) else { return false };
+        warn!(path = %path.display(), "{error}");
+        legible.extend(text.lines().filter_map(parse_ban));
+        true
     };
-    (1..).zip(text.lines()).map(parse).collect()
+    let mut bans = parse_bans(&second_copy::read(path, is_damaged)?.unwrap_or_default())?;
+    for (target, until_ms) in legible {
+        bans.entry(target).and_modify(|known_ms| *known_ms = until_ms.max(*known_ms)).or_insert(until_ms);
+    }
+    second_copy::keep(path, &text_of(&bans));
+    Ok(bans)
+}
+
+fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {
+    let flaw = |number: usize| io::Error::other(format!("line {number} is not like `192.0.2.0/24 1800000000000`"));
+    (1..).zip(text.lines()).map(|(number, line)| parse_ban(line).ok_or_else(|| flaw(number))).collect()
+}
+
+fn parse_ban(line: &str) -> Option<(BanTarget, u64)> {
+    line.split_once(' ').and_then(|(target, until_ms)| target.parse().ok().zip(until_ms.parse().ok()))
+}
+
+fn text_of(bans: &BTreeMap<BanTarget, u64>) -> String {
+    bans.iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect()
 }
 
 #[cfg(test)]

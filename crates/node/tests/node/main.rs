@@ -14,6 +14,7 @@ mod operating;
 mod overload;
 mod quarantine;
 mod relayed;
+mod second_copies;
 mod secrets;
 mod stopping;
 mod submitting;

@@ -76,29 +76,27 @@ async fn a_folder_that_recorded_no_settings_opens_and_keeps_those_that_it_is_giv
     assert_eq!(run(&node, "node").0, 1);
 }
 
-/// Runs a node whose folder holds a payment, once one bit of a file beside the pool has flipped.
+/// Starts a node whose folder holds a payment and a ban, once one bit of a file beside the pool has flipped.
 async fn assert_starts_with_a_flipped_bit(name: &str, offset: usize) {
     let mut node = Node::start("");
-    network(&[&node]).submit(&[], b"payment").await.unwrap();
+    let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
+    assert_eq!(shell(&node.api(), "tidewire peers ban 192.0.2.1").0, 0);
     node.kill();
-    fs::write(node.folder().join("bans.txt"), "192.0.2.1 1\n").unwrap();
     let mut bytes = fs::read(node.folder().join(name)).unwrap();
     bytes[offset] ^= 1;
     fs::write(node.folder().join(name), bytes).unwrap();
-    let (status, said) = run(&node, "node");
-    assert_ne!(status, 1, "it does not start: {said}");
+    node.restart();
+    assert!(holds(&node, &id).await && shell(&node.api(), "tidewire peers bans").1.contains("192.0.2.1"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "cannot read the bans")]
 async fn damage_to_its_bans_should_not_keep_a_node_from_starting() {
     assert_starts_with_a_flipped_bit("bans.txt", "192".len()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "was filled under other settings")]
 async fn nor_should_damage_to_the_record_of_its_network() {
-    assert_starts_with_a_flipped_bit("network", "network ".len()).await;
+    assert_starts_with_a_flipped_bit("network", "crc32 01234567\nnetwork ".len()).await;
 }
 
 /// Opening a pipe that nobody reads takes for ever, and a stop saves the address book by way of this draft.

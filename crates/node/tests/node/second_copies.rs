@@ -1,0 +1,109 @@
+//! Damage to the files that a node cannot start without, and changes to them that are no damage.
+
+use std::fs;
+use std::path::Path;
+use tidewire_node::{Config, Node, StartError, public_key};
+
+use crate::harness::*;
+
+/// Each flipped bit, each shorter length, and zeros.
+fn injuries(sound: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let flipped = |bit: usize| {
+        let mut bytes = sound.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    };
+    let cut = |size| sound[..size].to_vec();
+    (0..8 * sound.len()).map(flipped).chain((0..sound.len()).map(cut)).chain([vec![0; sound.len()]])
+}
+
+/// Starts and stops a node, which accepts a payment.
+fn fill(config: &Config) {
+    let mut node = TestNode::start(|_| {});
+    node.node = Node::start(config.clone()).unwrap();
+    node.accept(&payment(100));
+}
+
+fn is_refused(config: &Config) -> bool {
+    matches!(Node::start(config.clone()), Err(StartError::OtherNetwork(..)))
+}
+
+/// A node's folder with a payment, and settings that differ from those that it was filled under.
+fn filled(folder: &Path) -> (Config, Config) {
+    let (config, mut other) = (Config::local(folder), Config::local(folder));
+    other.relay.lifetime.ttl_ms = 3 * 3_600_000;
+    fill(&config);
+    (config, other)
+}
+
+#[test]
+fn a_damaged_record_of_the_network_is_mended_and_lets_no_other_settings_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((config, other), path) = (filled(folder.path()), folder.path().join("network"));
+    let sound = fs::read_to_string(&path).unwrap();
+    for damaged in [sound.replace("ttl 2h", "ttl 3h"), sound.replace("ttl", "ttm"), "\0".repeat(80), String::new()] {
+        fs::write(&path, damaged).unwrap();
+        assert!(is_refused(&other));
+        Node::start(config.clone()).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), sound);
+    }
+}
+
+#[test]
+fn settings_that_an_earlier_release_has_adopted_outrank_the_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, other) = filled(folder.path());
+    fs::write(folder.path().join("network"), "network kestrel\nttl 3h\nmax-clock-error 2m\nrule (none)\n").unwrap();
+    assert!(is_refused(&config));
+    Node::start(other).unwrap();
+    fs::write(folder.path().join("network"), "").unwrap();
+    assert!(is_refused(&config));
+}
+
+#[test]
+fn bans_outlast_damage_to_either_copy_and_can_still_be_edited() {
+    let mut node = TestNode::start(|_| {});
+    assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
+    for (name, text, banned) in [
+        ("bans.txt", "\0\0\0", &["192.0.2.1"][..]),
+        ("bans.txt", "192.0.2.1 1\n192.0.2.2 9000000000000\n192.0.2.3 soon\n", &["192.0.2.1", "192.0.2.2"]),
+        ("bans.txt", "192.0.2.3 9000000000000\n", &["192.0.2.3"]),
+        ("bans.txt.tidewire-copy", "\0", &["192.0.2.3"]),
+        ("bans.txt", "\0", &["192.0.2.3"]),
+        ("bans.txt", "", &[]),
+    ] {
+        node = node.restart(|config| fs::write(config.data_dir.join(name), text).unwrap());
+        let bans = node.json("GET", "/v1/admin/bans", b"");
+        let targets = bans.as_array().unwrap().iter().map(|ban| ban["target"].as_str().unwrap().replace("/32", ""));
+        assert_eq!(targets.collect::<Vec<_>>(), banned, "{text:?}");
+    }
+}
+
+#[test]
+fn a_key_outlasts_damage_and_can_still_be_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, other) = (folder.path().join("key"), folder.path().join("other"));
+    let key = public_key(&path).unwrap();
+    for damaged in injuries(&fs::read(&path).unwrap()) {
+        fs::write(&path, &damaged).unwrap();
+        assert_eq!(public_key(&path).unwrap(), key, "{damaged:?}");
+    }
+    let new_key = public_key(&other).unwrap();
+    fs::write(&path, &fs::read(&other).unwrap()[..63]).unwrap();
+    assert!(public_key(&path).is_err(), "the old key stands in for a new one that is malformed");
+    fs::copy(&other, &path).unwrap();
+    assert_eq!(public_key(&path).unwrap(), new_key);
+    fs::remove_file(&path).unwrap();
+    assert!(![key, new_key].contains(&public_key(&path).unwrap()));
+}
+
+#[test]
+#[should_panic(expected = "it has no key")]
+fn so_should_one_that_is_kept_elsewhere() {
+    let folder = tempfile::tempdir().unwrap();
+    let (link, path) = (folder.path().join("link"), folder.path().join("key"));
+    fs::write(&path, "5a".repeat(32)).and_then(|()| std::os::unix::fs::symlink(&path, &link)).unwrap();
+    public_key(&link).unwrap();
+    fs::write(&path, "\0").unwrap();
+    assert!(public_key(&link).is_ok(), "it has no key");
+}
