@@ -4,10 +4,13 @@
 //! bring back what has expired. It tells nothing after a reboot, or where `/proc` does not show it.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use crate::small_file;
+
+/// Room for two records, within a sector.
+const FILE_SIZE: usize = 256;
 
 /// A reading of that clock.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,14 +39,27 @@ impl Uptime {
     ///
     /// It is not synced, since it is of no use after a loss of power.
     pub fn save(&self, path: &Path, time_ms: u64) {
-        let _ = fs::write(path, format!("{time_ms} {} {}\n", self.boot_id, self.ms));
+        self.save_beside(path, time_ms, None);
+    }
+
+    /// The same, but keeps the record of an earlier time, which the next run may yet ask for.
+    pub fn save_beside(&self, path: &Path, time_ms: u64, earlier_ms: Option<u64>) {
+        let record = |time_ms, uptime_ms| format!("{time_ms} {} {uptime_ms}\n", self.boot_id);
+        let earlier = earlier_ms.and_then(|earlier_ms| Some(record(earlier_ms, self.saved_with(path, earlier_ms)?)));
+        let text = format!("{:FILE_SIZE$}", record(time_ms, self.ms) + &earlier.unwrap_or_default());
+        // One write over the old text, so that neither a kill nor a full disk leaves the file empty.
+        let file = fs::File::options().write(true).create(true).truncate(false).open(path);
+        let _ = file.and_then(|file| file.write_all_at(text.as_bytes(), 0));
     }
 
     /// How long it is since this very time was [saved](Self::save), if that was since the same boot.
     pub fn since(&self, path: &Path, time_ms: u64) -> Option<u64> {
-        let text = small_file::read(path).ok()??;
-        let then_ms = text.strip_prefix(&format!("{time_ms} {} ", self.boot_id))?.strip_suffix('\n')?;
-        self.ms.checked_sub(then_ms.parse().ok()?)
+        self.ms.checked_sub(self.saved_with(path, time_ms)?)
+    }
+
+    fn saved_with(&self, path: &Path, time_ms: u64) -> Option<u64> {
+        let (text, start) = (small_file::read(path).ok()??, format!("{time_ms} {} ", self.boot_id));
+        text.split_inclusive('\n').find_map(|line| line.strip_prefix(&start))?.strip_suffix('\n')?.parse().ok()
     }
 
     /// Whichever time was saved, and how long it is since.
@@ -95,6 +111,20 @@ mod tests {
         fs::remove_file(proc.path().join("uptime")).unwrap();
         std::os::unix::fs::symlink("/proc/uptime", proc.path().join("uptime")).unwrap();
         assert_eq!(Uptime::shown_in(proc.path()), None);
+    }
+
+    /// A reader sees what a kill at that moment would leave.
+    #[test]
+    fn no_moment_of_a_save_finds_the_file_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, uptime) = (folder.path().join("expiry"), Uptime { boot_id: "a".into(), ms: 100 });
+        uptime.save(&path, 5);
+        std::thread::scope(|scope| {
+            let saver = scope.spawn(|| (0..2000).for_each(|_| uptime.save(&path, 5)));
+            while !saver.is_finished() {
+                assert_eq!(uptime.read(&path), Some((5, 0)));
+            }
+        });
     }
 
     #[test]

@@ -116,15 +116,15 @@ fn lag_max_ms(lifetime: &Lifetime) -> u64 {
 }
 
 fn save(path: &Path, time_ms: u64) {
-    let (text, uptime) = (format!("{time_ms}\n"), Uptime::now());
+    // First, so that whichever time a kill leaves has its uptime.
+    let earlier_ms = small_file::read(path).ok().flatten().and_then(|text| text.trim().parse().ok());
+    Uptime::now().inspect(|uptime| uptime.save_beside(&path.with_file_name(UPTIME_FILE), time_ms, earlier_ms));
+    let text = format!("{time_ms}\n");
     // A full disk needs it most, since only a time that is on record lets the next run delete anything.
     if let Err(error) =
         small_file::replace(path, &text).or_else(|error| small_file::overwrite(path, &text).or(Err(error)))
     {
         warn!(path = %path.display(), "cannot record the time: {error}");
-    }
-    if let Some(uptime) = uptime {
-        uptime.save(&path.with_file_name(UPTIME_FILE), time_ms);
     }
 }
 
@@ -140,6 +140,17 @@ mod tests {
         save(&folder.path().join("time"), 1_800_000_060_000);
         let loaded = TimeFile::load(folder.path(), &Lifetime::default(), 1_800_000_000_000);
         assert_eq!(loaded.saved_ms, Some(1_800_000_060_000));
+    }
+
+    /// The new time is of another length, so that it cannot be written in place either.
+    #[test]
+    fn a_save_of_the_time_that_does_not_end_leaves_the_downtime_known() {
+        let folder = tempfile::tempdir().unwrap();
+        save(&folder.path().join("time"), 1000);
+        std::fs::create_dir(folder.path().join("time.new")).unwrap();
+        [10_000, 20_000].into_iter().for_each(|time_ms| save(&folder.path().join("time"), time_ms));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_eq!(TimeFile::load(folder.path(), &Lifetime::default(), 1050).time_ms, Some(1050));
     }
 
     #[tokio::test]
