@@ -23,7 +23,7 @@ input to its generator is little better: one more draw shifts all that follow. S
 bytes of the input, and inputs can be cut and joined.
 
 It is plain libFuzzer with four compiler flags, in a short script. `cargo install cargo-fuzz` did not build on this
-toolchain without `--locked`, and one tool fewer seemed better. There is no address sanitizer: our only unsafe code is the
+toolchain without `--locked`, and one tool fewer seemed better. There is no address sanitizer: the only unsafe code that the targets reach is the
 carry-less multiply, which is compared with the portable code instead.
 
 ## What it found
