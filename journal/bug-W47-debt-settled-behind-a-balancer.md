@@ -4,11 +4,28 @@
 - **How it showed:** In a story. A new node's seed led to a listener that showed it payments and went away. The next dial led to another listener, and the node then denied them. A visit could do the same.
 - **Cause:** A listener draws a new key at each start, so a debtor was known again by its address.
 - **Fix:** A listener says for how long it has been running. One that was running when the debtor's link came up is not the debtor. The address is then visited, although it has a link, until the balancer leads to the debtor.
-- **Test:** `what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_leads_to_it`, and the two after it.
+- **Test:** `what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_leads_to_it`, and `visits_that_lead_to_yet_another_keep_their_pause`.
 - **Cost:** One message on each link, Uptime, behind feature 256. A peer learns when a listener started. A dial every 3 s while such a debt lasts.
   If the balancer never leads to the debtor again, that is one that is [gone for good](bug-T33-unproven-for-a-lifetime.md).
-- **Failed attempts:** A pseudonym for listeners, on paper. A debtor that is back with an empty folder has a new one, so it could never settle what it has lost, and the node would not be whole until that expired.
+- **Failed attempts:** A pseudonym for listeners and nothing more, on paper. A debtor that is back with an empty folder has a new one, so it could never settle what it has lost, and the node would not be whole until that expired.
 - **Attacked:** Both fuzzers now send Uptime, up to the greatest number. In 30 stories a listener restarted four times with a new key, among wrong clocks and starved nodes. There were as many dials as without the feature, and no debt was left.
-- **Still open:** `nor_does_one_that_has_restarted_since` is expected to fail. A listener that has started since then says just what the debtor would after a restart. Nor is one of 0.1.0 told apart.
-  And the node forgets when the link came up if it restarts itself. The wall clock could keep that, but if it had been ahead, a debtor that is back would never be known again.
-  Seeds that each lead to one listener avoid all of it.
+
+## After a restart
+
+- **How it showed:** A listener that had started since said just what the debtor would after a restart. One of 0.1.0 said nothing. And a node that restarted itself forgot when the link had come up.
+- **Fix:** A listener also gives its folder's name and age. The debt keeps the name, and when the debtor last answered, in `debts.txt` too. A folder of another name that was there by then is not the debtor's.
+  Once that has shown an address to lead to several, only the debtor's name or key settles the debt. A wrong clock cannot keep a debtor with its own folder from being known.
+- **Test:** `nor_does_one_that_has_restarted_since`, and the five after it, fail without it.
+- **Cost:** One message of about 14 B on each link of a listener, behind feature 1,024, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
+  These debtors are no longer known again without a `key-file`, and count as [gone for good](bug-T33-unproven-for-a-lifetime.md):
+  - One that is back with an empty folder, at an address that has led to several. `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail.
+  - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
+  - One that is back with an empty folder, if a step of either clock makes that seem older.
+
+## Still open
+
+`nor_should_one_with_a_new_folder_before_that` is expected to fail. The address has only ever led to the debtor, and then leads to a listener whose folder is newer than the debtor's last answer.
+That is all that the node sees of a listener with an address of its own after a wipe, too. There it must become whole, or a wipe would cost more than time. No rule keeps both promises, and the wipe is the usual case.
+
+Two listeners of 0.1.0 are not told apart, unless a newer one has shown that the address is shared. Nor are two that were cloned from one folder, once one of them or the node has restarted: remove `secret` from a clone.
+Seeds that each lead to one listener avoid all of it.

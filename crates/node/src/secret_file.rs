@@ -1,10 +1,11 @@
-//! The secret by which listeners know a node again when it dials them with a new key.
+//! The secret by which peers know a node again when it has a new key.
 
 use sha2::{Digest, Sha256};
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use tidewire_protocol::wire::Folder;
 use tracing::warn;
 
 use crate::small_file;
@@ -16,20 +17,38 @@ use crate::small_file;
 pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32]> {
     let path = data_dir.join("secret");
     let read = || {
-        let text = match small_file::read(&path)? {
-            Some(text) if !text.is_empty() => text,
-            empty => {
-                empty.map(|_| std::fs::remove_file(&path)).transpose()?;
-                let text = format!("{:032x}\n", rand::random::<u128>());
-                small_file::create_secret(&path, &text).map(|()| text)?
-            }
-        };
+        let (text, _) = read_or_make(&path)?;
         // A copy of the folder is another node's.
         io::Result::Ok(Sha256::new().chain_update(text).chain_update(path.canonicalize()?.as_os_str().as_bytes()))
     };
     let hasher = read().inspect_err(|error| warn!(path = %path.display(), "cannot keep the node's secret: {error}"));
     let route = proxy.map_or_else(String::new, |proxy| format!(" through {proxy}"));
     hasher.ok().map(|hasher| hasher.chain_update(route).finalize().into())
+}
+
+/// What a listener says of its folder, which keeps its name wherever it is moved or copied. Call it before [`load`].
+///
+/// The age is the file's, so a backup that is copied back is new, and passes for whichever folder it has replaced.
+pub(crate) fn folder(data_dir: &Path) -> Option<Folder> {
+    let path = data_dir.join("secret");
+    let ((text, is_new), metadata) = (read_or_make(&path).ok()?, path.metadata().ok()?);
+    let digest = Sha256::new().chain_update("tidewire folder").chain_update(text).finalize();
+    // A file system may have a clock of its own.
+    let made_at = metadata.created().ok().max(metadata.modified().ok()).filter(|_| !is_new);
+    let age = made_at.and_then(|at| at.elapsed().ok()).unwrap_or_default();
+    Some(Folder { name: u64::from_le_bytes(std::array::from_fn(|at| digest[at])), age_s: age.as_secs() })
+}
+
+/// The file's text, and whether that is new.
+fn read_or_make(path: &Path) -> io::Result<(String, bool)> {
+    match small_file::read(path)? {
+        Some(text) if !text.is_empty() => Ok((text, false)),
+        empty => {
+            empty.map(|_| std::fs::remove_file(path)).transpose()?;
+            let text = format!("{:032x}\n", rand::random::<u128>());
+            small_file::create_secret(path, &text).map(|()| (text, true))
+        }
+    }
 }
 
 #[cfg(test)]
@@ -43,6 +62,19 @@ mod tests {
         std::fs::copy(folder.path().join("secret"), copy.path().join("secret")).unwrap();
         assert_eq!(load(folder.path(), None), Some(secret));
         assert_ne!(load(copy.path(), None).unwrap(), secret);
+    }
+
+    #[test]
+    fn a_folder_keeps_its_name_and_ages_and_a_copy_of_it_is_new() {
+        let [one, copy, other] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let name = folder(one.path()).unwrap().name;
+        assert_ne!(folder(other.path()).unwrap().name, name);
+
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        std::fs::copy(one.path().join("secret"), copy.path().join("secret")).unwrap();
+        let [copy, one] = [copy, one].map(|it| folder(it.path()).unwrap());
+        assert_eq!([one.name, copy.name], [name; 2]);
+        assert!(copy.age_s < one.age_s, "{copy:?} is as old as {one:?}");
     }
 
     #[test]

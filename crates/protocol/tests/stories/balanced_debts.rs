@@ -1,5 +1,6 @@
 //! A listener that shares a debtor's address, behind a load balancer, does not settle its debt.
 
+use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Config, MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
@@ -8,17 +9,52 @@ use crate::network::Network;
 use crate::unproven::run_without_404;
 use crate::*;
 
-/// Carol's seed leads to Alice, who shows her payments, delivers none, and is gone. Then it leads to Bob.
-fn led_to_another() -> (Network, Vec<Transaction>) {
-    let mut network = Network::new(&[&[], &[]], |_, config| config.discovers = false);
+const OLDER: Features = Features(Features::ALL.0 & !(Features::UPTIME.0 | Features::FOLDER.0));
+
+/// Carol's seed leads to Alice, who shows her payments and delivers none.
+fn owed_by(features: Features) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[]], |node, config| {
+        (config.discovers, config.features) = (false, if node == ALICE { features } else { Features::ALL });
+    });
     let hers = network.load(&[ALICE], 10, seconds(1));
     network.run_for(seconds(10));
     network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
     network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
     network.run_for(seconds(3));
+    (network, hers)
+}
+
+/// Then Alice is gone, and it leads to Bob.
+fn led_to_another() -> (Network, Vec<Transaction>) {
+    let (mut network, hers) = owed_by(Features::ALL);
+    lead_to_bob(&mut network);
+    (network, hers)
+}
+
+fn lead_to_bob(network: &mut Network) {
     network.balance(ALICE, &[BOB]);
     network.restart_with_new_key(ALICE);
-    (network, hers)
+}
+
+fn replace_folder(network: &mut Network, node: usize) {
+    *network.pool(node) = MemoryPool::default();
+    network.restart_with_new_key(node);
+}
+
+/// Restarts Carol with her debts as a file would give them back.
+fn restart_from_text(network: &mut Network) {
+    let debts = network.pool(CAROL).recorded_debts().iter().map(|debt| debt.to_string().parse().unwrap()).collect();
+    network.pool(CAROL).record_debts(debts);
+    network.restart_with_new_key(CAROL);
+}
+
+#[track_caller]
+fn assert_fetched_when_led_to_her(network: &mut Network, hers: &[Transaction]) {
+    network.intercept(ALICE, behave);
+    network.balance(ALICE, &[BOB, ALICE]);
+    run_without_404(network, CAROL, hers, 60);
+    assert!(network.holds_all(CAROL, hers));
+    assert_settled(network);
 }
 
 #[track_caller]
@@ -31,19 +67,31 @@ fn assert_settled(network: &mut Network) {
 fn what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_leads_to_it() {
     let (mut network, hers) = led_to_another();
     run_without_404(&mut network, CAROL, &hers, 60);
-    network.intercept(ALICE, behave);
-    network.balance(ALICE, &[BOB, ALICE]);
-    run_without_404(&mut network, CAROL, &hers, 60);
-    assert!(network.holds_all(CAROL, &hers));
-    assert_settled(&mut network);
+    assert_fetched_when_led_to_her(&mut network, &hers);
 }
 
+/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`. Carol cannot tell this from the story of
+/// [`nor_one_with_a_new_folder_once_the_address_has_led_to_several`], and a wrong answer would be worse.
 #[test]
+#[should_panic(expected = "network.is_whole(CAROL)")]
 fn a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it() {
     let (mut network, hers) = led_to_another();
     run_without_404(&mut network, CAROL, &hers, 10);
     *network.pool(ALICE) = MemoryPool::default();
     network.restart_with_new_key(ALICE);
+    network.balance(ALICE, &[BOB, ALICE]);
+    network.run_for(seconds(60));
+    assert_settled(&mut network);
+}
+
+#[test]
+fn with_the_same_key_it_does() {
+    let (mut network, hers) = owed_by(Features::ALL);
+    network.balance(ALICE, &[BOB]);
+    network.restart(ALICE);
+    run_without_404(&mut network, CAROL, &hers, 10);
+    *network.pool(ALICE) = MemoryPool::default();
+    network.restart(ALICE);
     network.balance(ALICE, &[BOB, ALICE]);
     network.run_for(seconds(60));
     assert_settled(&mut network);
@@ -65,11 +113,80 @@ fn visits_that_lead_to_yet_another_keep_their_pause() {
     assert!((5..=25).contains(&(network.dials(dave) - before)), "{} dials", network.dials(dave) - before);
 }
 
-/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`.
 #[test]
-#[should_panic(expected = "it denies")]
 fn nor_does_one_that_has_restarted_since() {
     let (mut network, hers) = led_to_another();
     network.restart_with_new_key(BOB);
     run_without_404(&mut network, CAROL, &hers, 60);
+    assert_fetched_when_led_to_her(&mut network, &hers);
+}
+
+#[test]
+fn nor_after_the_node_itself_has_restarted() {
+    let (mut network, hers) = led_to_another();
+    network.restart_with_new_key(BOB);
+    restart_from_text(&mut network);
+    run_without_404(&mut network, CAROL, &hers, 60);
+    assert_fetched_when_led_to_her(&mut network, &hers);
+}
+
+#[test]
+fn nor_one_that_joined_while_the_debtor_was_linked() {
+    let (mut network, hers) = owed_by(Features::ALL);
+    replace_folder(&mut network, BOB);
+    network.run_for(seconds(10));
+    lead_to_bob(&mut network);
+    network.restart_with_new_key(BOB);
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn nor_one_of_an_older_release() {
+    let (mut network, hers) = led_to_another();
+    network.restart_with(BOB, |config| config.features = OLDER);
+    run_without_404(&mut network, CAROL, &hers, 60);
+    assert_fetched_when_led_to_her(&mut network, &hers);
+}
+
+#[test]
+fn nor_if_the_debtor_is_of_an_older_release() {
+    let (mut network, hers) = owed_by(OLDER);
+    lead_to_bob(&mut network);
+    network.restart_with_new_key(BOB);
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn nor_one_with_a_new_folder_once_the_address_has_led_to_several() {
+    let (mut network, hers) = led_to_another();
+    run_without_404(&mut network, CAROL, &hers, 10);
+    replace_folder(&mut network, BOB);
+    restart_from_text(&mut network);
+    run_without_404(&mut network, CAROL, &hers, 60);
+    assert_fetched_when_led_to_her(&mut network, &hers);
+}
+
+/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`. Carol hears just what she does in the next story.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_one_with_a_new_folder_before_that() {
+    let (mut network, hers) = led_to_another();
+    replace_folder(&mut network, BOB);
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_has_restarted_or_been_upgraded() {
+    for (features, restarts) in [(Features::ALL, false), (Features::ALL, true), (OLDER, false), (OLDER, true)] {
+        let (mut network, _) = owed_by(features);
+        network.restart_with(ALICE, |config| config.features = Features::ALL);
+        replace_folder(&mut network, ALICE);
+        network.cut_off([ALICE]);
+        network.run_for(seconds(20));
+        restarts.then(|| restart_from_text(&mut network));
+        network.restart_with_new_key(ALICE);
+        network.heal();
+        network.run_for(seconds(30));
+        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
+    }
 }

@@ -13,7 +13,7 @@ use tidewire_transaction::Slice;
 
 use super::Shown;
 use super::absence::TIMEOUT;
-use super::identity::Identity;
+use super::identity::{Identity, Listener};
 use super::outline::Outlined;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::unproven::{Unproven, hull};
@@ -35,7 +35,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
-/// As text it is one line: the peer's key, its address or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
+/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it.
@@ -79,8 +79,7 @@ impl Debt {
     }
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
-        let (debtor, (shown, samples, outline)) =
-            (Identity { key, dialled: None, pseudonym: None, run: None }, Default::default());
+        let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
         let unproven = vec![Unproven::all_of(range)];
         Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven }
     }
@@ -250,6 +249,10 @@ impl Debts {
         self.list.iter().chain(&self.met).filter_map(|debt| debt.debtor.dialled.as_ref())
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Debt> {
+        self.list.iter_mut().chain(&mut self.met)
+    }
+
     pub fn has_any(&self) -> bool {
         !self.list.is_empty()
     }
@@ -274,9 +277,9 @@ pub struct MalformedDebt;
 
 impl fmt::Display for Debt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Identity { key, dialled, pseudonym, .. } = &self.debtor;
+        let Identity { key, dialled, pseudonym, listener, .. } = &self.debtor;
         let pseudonym = pseudonym.map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
-        let name = dialled.as_ref().map_or(pseudonym, Address::to_string);
+        let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
@@ -299,6 +302,10 @@ impl FromStr for Debt {
         let mut words = line.split_whitespace();
         let mut read = || {
             let (key, name) = (words.next()?.parse().ok()?, words.next()?);
+            let (name, listener) = match name.split_once('@') {
+                Some((address, rest)) => (address, Listener::parse(rest)?),
+                None => (name, Listener::default()),
+            };
             let (dialled, pseudonym) = match name.strip_prefix('~') {
                 Some(hex) => (None, Some(Pseudonym(const_hex::decode_to_array(hex).ok()?))),
                 None if name == "-" => (None, None),
@@ -312,7 +319,7 @@ impl FromStr for Debt {
             let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            let debtor = Identity { key, dialled, pseudonym, run: None };
+            let debtor = Identity { listener, ..Identity::new(key, dialled, pseudonym) };
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
         };
         read().ok_or(MalformedDebt)

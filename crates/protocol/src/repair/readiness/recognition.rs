@@ -1,0 +1,47 @@
+//! What peers say and show of [who they are](super::identity), which decides whose debts they can settle.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use super::Readiness;
+use super::identity::Moment;
+use crate::wire::{Folder, Pseudonym};
+use crate::{Instant, LinkId};
+
+impl Readiness {
+    /// A peer has said what it calls itself. It may be one that owes something.
+    pub fn named(&mut self, now: Instant, link: LinkId, pseudonym: Pseudonym, ip: Option<IpAddr>) {
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        if witness.identity.name(pseudonym, ip) && self.debts.is_debtor(witness) && witness.is_covered() {
+            witness.reopen(now, self.end);
+        }
+    }
+
+    /// A listener has said for how long it has been running. That may show that it is not one that owes something.
+    pub fn peer_uptime(&mut self, link: LinkId, uptime: Duration) {
+        self.witnesses.entry(link).and_modify(|witness| witness.identity.note_uptime(uptime));
+    }
+
+    /// A listener has said which folder it has. That may show the same, and so that its address leads to several.
+    pub fn peer_folder(&mut self, now: Instant, link: LinkId, folder: Folder) {
+        let moment = self.moment(now);
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        if !witness.identity.note_folder(moment, folder) {
+            return;
+        }
+        let newcomer = witness.identity.clone();
+        let linked = self.witnesses.values_mut().map(|witness| &mut witness.identity);
+        let owing = self.debts.iter_mut().chain(&mut self.recalled).map(|debt| &mut debt.debtor);
+        newcomer.note_if_shared(linked.chain(owing));
+    }
+
+    /// A peer has answered a question that was sent then.
+    pub fn was_alive(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
+        let moment = self.moment(now).back_to(asked_at);
+        self.witnesses.entry(link).and_modify(|witness| witness.identity.note_alive(moment));
+    }
+
+    pub(super) fn moment(&self, now: Instant) -> Moment {
+        Moment { instant: now, slice: self.present }
+    }
+}
