@@ -1,11 +1,19 @@
 # W51: a partial listing gives a child whose parent is lost
 
-- **State:** open. While the parent is lost, two promises conflict, and no answer keeps both.
+- **State:** partly fixed. While the parent is lost, two promises conflict, and no answer keeps both.
 - **How it showed:** A lone node accepted a parent and its child, and the parent's record was damaged. `follow=false&partial=true` then listed the child alone. No child is to be listed before its unexpired parent.
 - **The conflict:** The node holds the child, and must keep it, since it has accepted it. It lacks the parent, which it cannot list.
   A listing is to have a line for each transaction held. With the child's line it breaks the order, and without that line it is incomplete.
-  Only a refusal breaks neither, and `partial=true` is the one way to ask a node that lacks something for what it has.
-- **The choice:** It lists the child, so that what a damaged node holds can be copied out. Nobody gets that without asking for it:
+  A refusal would break a third: the contract says that `partial=true` is answered, and that a node serves what it holds.
+- **The choice:** It lists the child, so that what a damaged node holds can be copied out, and so that the listing agrees with the partial digest. To leave it out would pass an accepted payment off as lost, and the reader can see from its body which parent is missing. Nobody gets that without asking for it:
   without `partial=true` the listing is refused, and a follower is given the child only after its parent is back.
-- **Not tried:** From the first such child on, parents that have come back may be listed late too. Nothing forces that.
 - **Test:** `nor_should_a_partial_listing_give_one` is expected to fail. `no_descendant_of_a_lost_transaction_is_accepted_or_followed_until_it_is_back` demands the other promise of the same listing.
+
+## Parents that had come back were late too
+
+- **How it showed:** One parent was still lost, and 3,001 others had come back. From the first child of the lost one on, the listing gave those where they lay, behind their children.
+- **Cause:** Only the check moves parents ahead, and it does not while it waits, or for the records that it holds back.
+- **Fix:** Such a listing looks up the parents of its lines itself, and gives first those that lie further on (`store/src/late_parents.rs`).
+- **Test:** `a_partial_listing_gives_what_has_come_back_first_though_another_parent_is_still_lost` fails without it.
+- **Cost:** A look-up for each parent, and up to 30 MB, in those listings alone. One that resumes from such a cursor may repeat a parent.
+- **Left:** A parent that comes back, or can be read again, only after its child has been listed. And any beyond 262,144 at a time, which bounds a listing's memory.

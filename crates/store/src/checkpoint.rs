@@ -125,9 +125,9 @@ impl Overlap {
         stream.skip_to(Cursor { position: position.min(self.end.position), ..self.end });
     }
 
-    fn contains(&self, Admission { cursor, transaction, .. }: &Admission) -> bool {
+    fn contains(&self, Admission { cursor, transaction, is_moved, .. }: &Admission) -> bool {
         // A parent that is listed ahead of its child lies elsewhere, and may have come since.
-        let was_compared = cursor.position <= self.end.position && !matches!(cursor.course, Course::Guarded(Some(_)));
+        let was_compared = cursor.position <= self.end.position && !is_moved;
         let slice = transaction.id().slice();
         let range = self.ranges.get(self.ranges.partition_point(|range| range.end <= slice));
         was_compared && range.is_some_and(|range| range.contains(&slice))
