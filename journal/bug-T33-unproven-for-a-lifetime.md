@@ -6,7 +6,7 @@
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
 - **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
 - **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
-- **Left:** A debtor that is gone for good, has no room for the link, or only dials. Nobody else can prove what it held.
+- **Left:** A debtor that is gone for good, has no room for the link, or only dials. Nobody else can prove what it held. The same goes for one that [cannot be told from another listener](bug-W47-debt-settled-behind-a-balancer.md#after-a-restart).
 - **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](bug-T35-visits-to-a-liar.md).
   With real nodes and a debt written by hand, a visit settled it in under 0.1 s, and the node stayed ready. A debtor that hung up was dialled every 3 s.
 

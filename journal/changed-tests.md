@@ -722,3 +722,10 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 | Change | Why it is as strict |
 |---|---|
 | `assert_starts_with_a_flipped_bit` bans through the API, and restarts the node in place of running it for 20 s | It flips the same two bits, one of which now lies behind the checksum. It demanded only that the status was not 1, and now also the payment and the ban |
+## With the fix for W47's restarts
+
+| Change | Why |
+|---|---|
+| `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail | Its body is the same, and it is **weaker**: that is the fix's cost. Behind an address that has led to several, to settle so is to deny in `nor_one_with_a_new_folder_once_the_address_has_led_to_several`. Two new stories demand that a wipe settles with a lasting key, and at an address of its own |
+| The set-up and the end of the stories in `balanced_debts.rs` are now helpers | The steps and assertions are the same |
+| Both fuzzers also send Folder | In `hostile_network` it comes on top. In `arbitrary_messages` it is one more of 118 draws, and 1,950/118 is still more than 1,800/110 |
