@@ -729,3 +729,9 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail | Its body is the same, and it is **weaker**: that is the fix's cost. Behind an address that has led to several, to settle so is to deny in `nor_one_with_a_new_folder_once_the_address_has_led_to_several`. Two new stories demand that a wipe settles with a lasting key, and at an address of its own |
 | The set-up and the end of the stories in `balanced_debts.rs` are now helpers | The steps and assertions are the same |
 | Both fuzzers also send Folder | In `hostile_network` it comes on top. In `arbitrary_messages` it is one more of 118 draws, and 1,950/118 is still more than 1,800/110 |
+## N32's models and the wiped node's repeat, made stricter
+
+| Change | How strict it is |
+|---|---|
+| `a_stall_does_not_pass_for_the_end_of_the_legacy_pool` and `nor_does_a_payment_that_was_dated_ahead_…` begin with the steps of the expected failures that they replaced | As strict as those: after the same stall of 6 s or the same stamp, and then an old payment, the *first* link is kept. Both fail there under the first fix's rule. To keep a first link *during* such a stall cannot be asked: it looks just like the end of the pool, after which `once_the_pool_has_been_read_…` demands a new link within 10 s |
+| `a_wiped_node_denies_nothing…` excuses "the disk is falling behind" once, and only if the answer took the 800 ms for which a node waits for a sync | Stricter. The same words at once, a second time, or in a full pool's refusal now fail it. 0.1.0 took the first answer, but no node may say `accepted` while the sync hangs, so that one excuse must stay |

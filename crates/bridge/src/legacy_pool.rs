@@ -105,13 +105,25 @@ mod tests {
         assert!(ages.iter().any(|&age| age > 600) && wasted < 1200, "the backlog is not waited for: {ages:?}");
     }
 
+    /// Even a first link is kept if an old payment follows these at once.
+    fn assert_first_link_is_kept(after_s: u64, stamps_ms: &[u64]) {
+        let (start, payment) = (Instant::now(), |&time_ms: &u64| Payment::new(time_ms, &[], &[]).unwrap());
+        let (mut pool, now) =
+            (LegacyPool::new(start, START_MS, Patience::default()), start + Duration::from_secs(after_s));
+        pool.note(now, stamps_ms.iter().map(payment).collect::<Vec<_>>().iter());
+        pool.note(now, [payment(&(START_MS - 60_000))].iter());
+        assert!(pool.give_up(now, false, TTL_MS).is_none(), "the rest of the backlog is not waited for");
+    }
+
     #[test]
     fn a_stall_does_not_pass_for_the_end_of_the_legacy_pool() {
+        assert_first_link_is_kept(6, &[]);
         assert_backlog_crosses(|age| if age % 100 > 50 { Nothing } else { Old });
     }
 
     #[test]
     fn nor_does_a_payment_that_was_dated_ahead_to_the_time_of_the_link() {
+        assert_first_link_is_kept(0, &[START_MS]);
         assert_backlog_crosses(|age| if age % 3 == 1 { New } else { Old });
     }
 

@@ -13,6 +13,8 @@ use crate::harness::{Tap, TestNode, answer, eventually, forward, payment};
 
 /// So short that a test can wait for a stamp to grow too old.
 const CLOCK_ERROR_MS: u64 = 2000;
+/// How long a node keeps a client waiting for a sync.
+const SYNC_TIMEOUT: Duration = Duration::from_millis(800);
 
 fn shorten_clock_error(config: &mut Config) {
     config.relay.lifetime.max_clock_error_ms = CLOCK_ERROR_MS;
@@ -61,8 +63,16 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     forward(detour, holder.node.listen_address().unwrap());
     eventually("it has caught up", || wiped.request("GET", "/v1/digest", b"").0 == 200);
     assert_eq!(wiped.request("GET", &path_of(&earlier), b"").0, 200);
-    // Its copy has only just come, and may have yet to be synced.
-    wiped.repeat(&earlier, &["disk is falling behind"]);
+    // Its copy has only just come, so this may wait for a sync until the node gives up. Any later payment's OK covers it.
+    let mut is_synced = false;
+    wiped.repeat(&earlier, |detail, took| {
+        let is_overdue = !is_synced && detail.starts_with("the disk is falling behind") && took >= SYNC_TIMEOUT;
+        if is_overdue {
+            eventually("the disk has caught up", || wiped.submit(&payment(100)) == "accepted");
+            is_synced = true;
+        }
+        is_overdue
+    });
 
     let never_sent = Transaction::new(earlier.id().created_ms, &[], b"never sent").unwrap();
     eventually("it denies", || wiped.request("GET", &path_of(&never_sent), b"").0 == 404);

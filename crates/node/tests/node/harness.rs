@@ -90,14 +90,15 @@ impl TestNode {
         self.json("POST", "/v1/transactions", transaction.bytes())["code"].take()
     }
 
-    /// Submits a repeat, which must be accepted. It may get `busy` first, but only with one of these `excuses`, or if the
-    /// machine has held the node up until a time limit ran out.
-    pub fn repeat(&self, transaction: &Transaction, excuses: &[&str]) {
+    /// Submits a repeat, which must be accepted. It may get `busy` first, but only if the machine has held the node up
+    /// until a time limit ran out, or `excuses` does for that detail after that time.
+    pub fn repeat(&self, transaction: &Transaction, mut excuses: impl FnMut(&str, Duration) -> bool) {
         eventually("the repeat is accepted", || {
             let (began, answer) = (Instant::now(), self.json("POST", "/v1/transactions", transaction.bytes()));
-            let says = |words: &[&str]| words.iter().any(|it| answer["detail"].as_str().unwrap().contains(it));
-            let was_held_up = || began.elapsed().as_millis() >= 500 && says(&["processor time", "cannot be read"]);
-            assert!(answer["code"] == "accepted" || says(excuses) || was_held_up(), "{answer}");
+            let (took, detail) = (began.elapsed(), answer["detail"].as_str().unwrap_or_default());
+            let was_held_up =
+                took.as_millis() >= 500 && ["processor time", "cannot be read"].iter().any(|it| detail.contains(it));
+            assert!(answer["code"] == "accepted" || was_held_up || excuses(detail, took), "{answer}");
             answer["code"] == "accepted"
         });
     }

@@ -192,7 +192,7 @@ fn a_disk_in_trouble_means_busy_until_it_recovers() {
         assert_eq!(node.submit(&unsaved), "busy");
         eventually("the node says why", || node.json("GET", "/v1/status", b"")["busy"].is_string());
         assert_eq!([node.submit(&unsaved), node.submit(&payment(100))], ["busy", "busy"]);
-        node.repeat(&saved, &[]);
+        node.repeat(&saved, |_, _| false);
         assert_eq!(node.submit(&unsaved), "busy", "the trouble has not lasted");
         node.faults.set_disk(Health::Sound);
         node.accept(&unsaved);
