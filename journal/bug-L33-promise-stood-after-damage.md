@@ -7,4 +7,4 @@
 - **Test:** `a_promise_does_not_count_once_its_giver_has_found_damage` fails without it.
 - **Cost:** One more step of a handover, behind feature 512. Such a stop now warns, since the peer promises nothing for 5 s. A liar gains nothing, since it could have withheld its promise.
 - **What is left:** Damage that is found once the node has gone, or their link has, is [L24](bug-L24-promise-of-unread-damage.md).
-- **Attacked:** By reading only: a retraction that crosses a new round, a comparison or a Leaving can cost the all-clear, but gives none.
+- **Attacked:** On real nodes, a flipped bit and a file that was cut short each made the stop warn. A peer whose disk was slow, full or unreadable did not retract in time: [L34](bug-L34-promise-outlasts-known-damage.md). The story fails without the fix.

@@ -12,6 +12,7 @@ mod feeds;
 mod harness;
 mod operating;
 mod overload;
+mod promising;
 mod quarantine;
 mod relayed;
 mod second_copies;

@@ -4,7 +4,8 @@
 //! given it will cover the same transactions in its own handover, with a peer that promises later still. However many
 //! nodes stop together, their promises cannot go round in a circle: the last finds nobody, and warns.
 //!
-//! The peer may still be waiting for others, so the promise is retracted if damage is found.
+//! The peer may still be waiting for others, so the promise is retracted if damage is found. That cannot wait for the
+//! news of what is lost, which a slow, full or failing disk may bring only when the peer has gone.
 //!
 //! Anyone may ask, so all who ask share one sync, and at most one begins in each tick.
 
@@ -41,6 +42,10 @@ impl Keeper {
     pub fn damaged(&mut self, context: &mut Context, links: &Links) {
         self.doubts_until = context.now + DOUBT_AFTER_DAMAGE;
         self.askers().for_each(Askers::clear);
+        self.retract(context, links);
+    }
+
+    fn retract(&mut self, context: &mut Context, links: &Links) {
         for link in std::mem::take(&mut self.promised) {
             if links.get(link).is_some_and(|peer| peer.features.has(Features::RETRACT)) {
                 context.send(link, Message::Handover(HandoverStep::Retracted));
@@ -54,7 +59,10 @@ impl Keeper {
     }
 
     /// Gives the answers that are due.
-    pub fn tick(&mut self, context: &mut Context, pool: &mut impl Pool, is_stopping: bool) {
+    pub fn tick(&mut self, context: &mut Context, links: &Links, pool: &mut impl Pool, is_stopping: bool) {
+        if !self.promised.is_empty() && !pool.is_sound() {
+            self.retract(context, links);
+        }
         if is_stopping {
             for (link, _) in self.askers().flat_map(std::mem::take) {
                 context.send(link, Message::Handover(HandoverStep::Leaving));
