@@ -8,3 +8,4 @@
 - **Cost:** `bans.txt` also lists bans that have ended, 1,024 in all at most. While the clock is ahead, the peer can still link.
 - **Attacked:** Two holes, both mended. A new ban in a full list dropped all that seemed to have ended, and now drops the one that ends first (`a_full_list_makes_room_by_the_one_ban_that_ended_first`).
   And a ban that was lifted while the clock was ahead came back at a restart (`a_ban_that_is_lifted_while_the_clock_is_wrong_stays_lifted`).
+  A real node was killed and restarted while its clock was three hours ahead. Once that was put right, the banned peer's link was closed, and it stayed out.

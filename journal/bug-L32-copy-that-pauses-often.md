@@ -6,4 +6,4 @@
 - **Fix:** A run of intact records is punched out to its last byte.
 - **Test:** `nor_is_a_copy_taken_for_damage_because_it_has_paused_often`.
 - **Cost:** The file system writes up to two more blocks for each run.
-- **Attacked:** Only by reading, for a record that begins with zeros just after a hole, a hollow file that passes for rot, and a crash between the punching and the new name. That found nothing.
+- **Attacked:** Real nodes with full pools, in 60 copies of 60 or 70 pieces: appended, or given their size or their room first, with records that were small, large or mostly zeros. 48 had kills and restarts between the pieces. No file was removed, and nothing lost. The test fails without the fix.

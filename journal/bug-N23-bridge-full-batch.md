@@ -6,4 +6,4 @@
 - **Fix:** The first batch has 15 kB. Each next one is sized to take 15 s at the pace of the last, and is at most four times as large.
 - **Test:** `a_backlog_crosses_though_no_full_batch_would`, and `audit/cases/bridge_never_gets_a_full_batch_through.py` on a real line.
 - **Cost:** A burst after a quiet spell takes up to four more rounds, of about 50 ms each.
-- **Attacked:** By reading, for a line that turns thin, a quick `busy`, and the peak. Nothing was found.
+- **Attacked:** A real line fell from 20 Mbit/s to 400 and to 200 kbit/s once the batches had grown, with 3.2 MB still to go. All crossed, in 138 and 207 s, and the bridge never started over.

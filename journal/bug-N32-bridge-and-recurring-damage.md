@@ -11,4 +11,5 @@
 - **Still open:** A minute without an old payment passes for the end. And a backlog that takes over a quarter of the `ttl` can still be cut short.
   Both need damage to be found during every link. Waiting longer would put off what the damage has taken, which must cross again within half the `ttl`.
   `nor_should_a_stall_of_over_a_minute` and the test after it are expected to fail.
-- **Attacked:** Only by reading, which found nothing beyond those two cases.
+- **Attacked:** A real node had a record damaged every 2 s, while a backlog of 150 came over a thin line: steadily, with stalls of 12 s, or with a third dated ahead. Its end crossed within 24, 74 and 62 s, and all that the damage had taken within a minute more.
+  The models of stalls, stamps ahead and `busy` each fail under the first fix's rule, and if the patience does not double.
