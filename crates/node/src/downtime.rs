@@ -44,7 +44,8 @@ impl Uptime {
 
     /// The same, but keeps the record of an earlier time, which the next run may yet ask for.
     pub fn save_beside(&self, path: &Path, time_ms: u64, earlier_ms: Option<u64>) {
-        let record = |time_ms, uptime_ms| format!("{time_ms} {} {uptime_ms}\n", self.boot_id);
+        let record =
+            |time_ms, uptime_ms| small_file::line_with_checksum(&format!("{time_ms} {} {uptime_ms}", self.boot_id));
         let earlier = earlier_ms.and_then(|earlier_ms| Some(record(earlier_ms, self.saved_with(path, earlier_ms)?)));
         let text = format!("{:FILE_SIZE$}", record(time_ms, self.ms) + &earlier.unwrap_or_default());
         // One write over the old text, so that neither a kill nor a full disk leaves the file empty.
@@ -59,14 +60,20 @@ impl Uptime {
 
     fn saved_with(&self, path: &Path, time_ms: u64) -> Option<u64> {
         let (text, start) = (small_file::read(path).ok()??, format!("{time_ms} {} ", self.boot_id));
-        text.split_inclusive('\n').find_map(|line| line.strip_prefix(&start))?.strip_suffix('\n')?.parse().ok()
+        small_file::intact_lines(&text).find_map(|line| line.strip_prefix(&start))?.parse().ok()
     }
 
     /// Whichever time was saved, and how long it is since.
     pub fn read(&self, path: &Path) -> Option<(u64, u64)> {
-        let time_ms = small_file::read(path).ok()??.split_once(' ')?.0.parse().ok()?;
+        let time_ms =
+            small_file::intact_lines(&small_file::read(path).ok()??).next()?.split_once(' ')?.0.parse().ok()?;
         Some((time_ms, self.since(path, time_ms)?))
     }
+}
+
+/// Whether there is such a file, but no record of any boot can be read from it.
+pub(crate) fn is_damaged(path: &Path) -> bool {
+    small_file::read(path).map_or(true, |text| text.is_some_and(|text| small_file::intact_lines(&text).count() == 0))
 }
 
 /// The seconds that a time namespace adds to the uptime.

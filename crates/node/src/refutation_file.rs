@@ -10,8 +10,8 @@ use crate::small_file::{self, Reserved};
 
 /// How often the file is brought up to date while the clock stays wrong.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Three numbers.
-const ROOM: usize = 64;
+/// Three numbers and a checksum.
+const ROOM: usize = 80;
 
 /// Without the file a node trusts its clock until it has a peer, so no trouble with it stops the node.
 pub(crate) struct RefutationFile {
@@ -52,7 +52,8 @@ impl RefutationFile {
 }
 
 fn parse(text: &str) -> Option<Refutation> {
-    let [wall_ms, ahead_ms, lasts_ms] = text.split_whitespace().collect::<Vec<_>>()[..] else { return None };
+    let line = small_file::intact_lines(text).next()?;
+    let [wall_ms, ahead_ms, lasts_ms] = line.split_whitespace().collect::<Vec<_>>()[..] else { return None };
     Some(Refutation {
         wall_ms: wall_ms.parse().ok()?,
         ahead_ms: ahead_ms.parse().ok()?,
@@ -62,7 +63,9 @@ fn parse(text: &str) -> Option<Refutation> {
 
 fn save(file: &Reserved, refutation: Option<Refutation>) {
     let outcome = match refutation {
-        Some(it) => file.save(&format!("{} {} {}\n", it.wall_ms, it.ahead_ms, it.lasts_ms)),
+        Some(it) => {
+            file.save(&small_file::line_with_checksum(&format!("{} {} {}", it.wall_ms, it.ahead_ms, it.lasts_ms)))
+        }
         None => file.remove(),
     };
     if let Err(error) = outcome {
@@ -73,6 +76,14 @@ fn save(file: &Reserved, refutation: Option<Refutation>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_refutation_is_not_believed() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = RefutationFile::load(folder.path()).file;
+        save(&file, Some(Refutation { wall_ms: 5, ahead_ms: -6, lasts_ms: 7 }));
+        small_file::with_each_damage(&file.path, || assert_eq!(RefutationFile::load(folder.path()).refutation, None));
+    }
 
     #[tokio::test]
     async fn a_refutation_is_kept_until_it_ends() {

@@ -13,6 +13,17 @@ pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
     path.try_exists()?.then(|| Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())).transpose()
 }
 
+/// A line of these fields, which ends with their checksum.
+pub(crate) fn line_with_checksum(fields: &str) -> String {
+    format!("{fields} {:08x}\n", crc32fast::hash(fields.as_bytes()))
+}
+
+/// The fields of each such line that is undamaged.
+pub(crate) fn intact_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.split_inclusive('\n')
+        .filter_map(|line| line.rsplit_once(' ').map(|(fields, _)| fields).filter(|it| line_with_checksum(it) == line))
+}
+
 /// A loss of power leaves the old file or the new, and once this has returned, the new.
 pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
     let draft = path.with_extension("new");
@@ -179,6 +190,21 @@ impl Mirror {
         if let Some(saving) = self.saving.take() {
             let _ = saving.await;
         }
+    }
+}
+
+/// Calls `check` with each bit of a file flipped in turn, and with the file zeroed.
+#[cfg(test)]
+pub(crate) fn with_each_damage(path: &Path, check: impl Fn()) {
+    let sound = fs::read(path).unwrap();
+    let flipped = (0..sound.len() * 8).map(|bit| {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    });
+    for bytes in flipped.chain([vec![0; sound.len()]]) {
+        File::options().write(true).open(path).unwrap().write_all(&bytes).unwrap();
+        check();
     }
 }
 

@@ -1,12 +1,13 @@
 //! The time between runs: the latest that the node had reason to believe, to check the next run's clock against.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 use tidewire_transaction::Lifetime;
 use tokio::task::JoinHandle;
 use tracing::warn;
 
-use crate::downtime::Uptime;
+use crate::downtime::{self, Uptime};
 use crate::refutation_file::RefutationFile;
 use crate::small_file;
 
@@ -18,7 +19,8 @@ const EXPIRY_FILE: &str = "expiry";
 const DRIFT_DIVISOR: u64 = 1000;
 
 /// An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind. So no trouble
-/// with the file stops the node, and no client waits for it.
+/// with the file stops the node, and no client waits for it. A later one could confirm a clock that is ahead, and have
+/// payments deleted, so every record has a checksum.
 pub(crate) struct TimeFile {
     path: PathBuf,
     /// How stale the file may be: well within what clocks may differ by anyway.
@@ -38,16 +40,18 @@ impl TimeFile {
     /// The downtime is added if it is known. The wall clock shows `wall_ms`.
     pub fn load(data_dir: &Path, lifetime: &Lifetime, wall_ms: u64) -> Self {
         let path = data_dir.join("time");
-        let parse = |text: String| text.trim().parse().map_err(std::io::Error::other);
-        let saved_ms = small_file::read(&path).and_then(|text| text.map(parse).transpose()).unwrap_or_else(|error| {
+        let recorded = |name| Uptime::now()?.read(&data_dir.join(name));
+        let saved_ms = read(&path).unwrap_or_else(|error| {
             warn!(path = %path.display(), "cannot read when the node last ran: {error}");
-            None
+            recorded(UPTIME_FILE).map(|(time_ms, _)| time_ms)
         });
         let time_ms = saved_ms.map(|saved_ms: u64| {
             let downtime_ms = Uptime::now().and_then(|uptime| uptime.since(&data_dir.join(UPTIME_FILE), saved_ms));
             downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
-        let expiry = saved_ms.and_then(|_| Uptime::now()?.read(&data_dir.join(EXPIRY_FILE)));
+        // Hiding is never behind the time, so to go by that instead denies nothing.
+        let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { UPTIME_FILE } else { EXPIRY_FILE };
+        let expiry = saved_ms.and_then(|_| recorded(expiry_file));
         let expiry_ms = expiry.and_then(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime));
         let wrong_clock = RefutationFile::load(data_dir);
         let (lag_max_ms, expiry_at) = (lag_max_ms(lifetime), Instant::now());
@@ -115,15 +119,36 @@ fn lag_max_ms(lifetime: &Lifetime) -> u64 {
     (lifetime.max_clock_error_ms / 4).max(1000)
 }
 
+fn read(path: &Path) -> io::Result<Option<u64>> {
+    let parse = |text: String| {
+        let time_ms = text.lines().next()?.parse().ok()?;
+        (text == with_checksum(time_ms) || text == without_checksum(time_ms)).then_some(time_ms)
+    };
+    small_file::read(path)?.map(|text| parse(text).ok_or(io::Error::other("the file is damaged"))).transpose()
+}
+
+/// As 0.1.0 writes it.
+fn without_checksum(time_ms: u64) -> String {
+    format!("{time_ms}\n")
+}
+
+/// 0.1.0 allows only white space after the number, so each bit of the checksum is a space or a tab. In a file of its own
+/// it could not be told whether damage had changed the number, or that release.
+fn with_checksum(time_ms: u64) -> String {
+    let line = without_checksum(time_ms);
+    let checksum = format!("{:032b}", crc32fast::hash(line.as_bytes()));
+    line + &checksum.replace('0', " ").replace('1', "\t")
+}
+
 fn save(path: &Path, time_ms: u64) {
     // First, so that whichever time a kill leaves has its uptime.
-    let earlier_ms = small_file::read(path).ok().flatten().and_then(|text| text.trim().parse().ok());
+    let earlier_ms = read(path).ok().flatten();
     Uptime::now().inspect(|uptime| uptime.save_beside(&path.with_file_name(UPTIME_FILE), time_ms, earlier_ms));
-    let text = format!("{time_ms}\n");
+    let text = with_checksum(time_ms);
     // A full disk needs it most, since only a time that is on record lets the next run delete anything.
-    if let Err(error) =
-        small_file::replace(path, &text).or_else(|error| small_file::overwrite(path, &text).or(Err(error)))
-    {
+    let in_place =
+        || small_file::overwrite(path, &text).or_else(|_| small_file::overwrite(path, &without_checksum(time_ms)));
+    if let Err(error) = small_file::replace(path, &text).or_else(|error| in_place().or(Err(error))) {
         warn!(path = %path.display(), "cannot record the time: {error}");
     }
 }
@@ -131,6 +156,54 @@ fn save(path: &Path, time_ms: u64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// Damages a file in every way. After each, a start with the clock three hours ahead must still know the time.
+    fn assert_damage_confirms_no_wrong_clock(name: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS);
+        file.time_ms = Some(NOW_MS);
+        let began = Instant::now();
+        file.record_expiry(Some(NOW_MS));
+        file.saver()();
+        small_file::with_each_damage(&folder.path().join(name), || {
+            let loaded = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS + 3 * HOUR_MS);
+            // The uptime is shown in hundredths of a second.
+            let right = NOW_MS..NOW_MS + began.elapsed().as_millis() as u64 + 50;
+            let times = [loaded.time_ms, loaded.expiry_ms];
+            assert!(times.iter().all(|ms| ms.is_some_and(|ms| right.contains(&ms))), "{times:?}");
+        });
+    }
+
+    #[test]
+    fn damage_to_the_time_confirms_no_wrong_clock() {
+        assert_damage_confirms_no_wrong_clock("time");
+    }
+
+    #[test]
+    fn nor_does_damage_to_the_uptime() {
+        assert_damage_confirms_no_wrong_clock(UPTIME_FILE);
+    }
+
+    #[test]
+    fn nor_to_the_time_that_hiding_went_by() {
+        assert_damage_confirms_no_wrong_clock(EXPIRY_FILE);
+    }
+
+    #[test]
+    fn this_release_and_the_first_read_each_others_time_even_on_a_full_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("time");
+        save(&path, NOW_MS);
+        assert_eq!(std::fs::read_to_string(&path).unwrap().trim().parse(), Ok(NOW_MS));
+        std::fs::write(&path, "1800000000001\n").unwrap();
+        assert_eq!(read(&path).unwrap(), Some(NOW_MS + 1));
+        std::fs::create_dir(folder.path().join("time.new")).unwrap();
+        save(&path, NOW_MS + 2);
+        assert_eq!(read(&path).unwrap(), Some(NOW_MS + 2));
+    }
 
     #[test]
     fn the_time_is_saved_even_if_no_file_can_be_made() {
