@@ -127,7 +127,7 @@ def restored():
 
 
 def take_away(network, node, has_children=False):
-    """Restarts a node without the file that has the only copies of some payments. Gives those, and a way to put it back."""
+    """Restarts a node without the file that has the only copies of some payments. Gives those, and the name that it had."""
     node.takes_clients, node.unreadable_until = False, math.inf
     sleep(2)
     network.wires.isolate(node)
@@ -142,17 +142,22 @@ def take_away(network, node, has_children=False):
         if check("a node that is cut off accepts", answer["code"] == "accepted", answer):
             network.history.accepted[answer["id"]] = now(), {node}
     node.kill()
-    away, node.is_damaged, node.confirmed = segment.rename(node.folder.with_suffix(".away")), True, confirmed
+    segment.rename(node.folder.with_suffix(".away"))
+    node.is_damaged, node.confirmed = True, confirmed
     node.start()
     network.wires.isolate(node, False)
-    return only, lambda: away.rename(segment)  # As the runbook asks.
+    return only, segment
+
+
+def put_back(node, segment):
+    node.folder.with_suffix(".away").rename(segment)  # As the runbook asks.
 
 
 def lose_and_restore(network, node, blow):
     with network.fault("a file goes and comes back", node, unsettled=network.nodes):
-        only, put_back = take_away(network, node)
+        only, segment = take_away(network, node)
         sleep(random.uniform(5, 8))
-        put_back()
+        put_back(node, segment)
         wait_s = random.choice([0, random.uniform(0, 6)])
         log("put back", node.number, blow, wait_s)
         sleep(wait_s)
@@ -373,14 +378,14 @@ def salvaged():
 def restore_parents(network, node, ailment, state):
     dials = AILMENTS[ailment]
     with network.fault(f"parents come back, {ailment}, {state}", node, unsettled=network.nodes):
-        parents, put_back = take_away(network, node, has_children=True)
+        parents, segment = take_away(network, node, has_children=True)
         node.clock_lead_s = max(node.clock_lead_s, dials.get("clock_ahead_s", 0))
         sleep(3)
         network.wires.isolate(node, ailment == "cut off")
         if state == "stopped":
             node.kill()
         node.afflict(**dials | ({"reads_fail": False} if state == "stopped" else {}))
-        put_back()
+        put_back(node, segment)
         if state == "stopped":
             node.start()
         sleep(random.uniform(1, 7))

@@ -3,12 +3,14 @@
 import contextlib
 import mmap
 import multiprocessing
+import random
 import socket
 
 from node import PROXY_PORT, processes
 from record import sleep, spawn, together, until
 
 SLOW_BYTES_PER_S = 1_000_000
+BALANCER = "balancer.example"
 
 
 class Wires:
@@ -21,7 +23,8 @@ class Wires:
         """`hosts` has, for each node, the address at which it is dialled."""
         nodes, self.nodes = list(hosts), {host: node for node, host in hosts.items()}
         self.sides, self.isolated = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
-        self.slowed = mmap.mmap(-1, len(nodes))
+        self.slowed, self.balanced = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
+        self.balance(nodes[:1])
         servers = [socket.create_server((node.ip, PROXY_PORT)) for node in nodes]
         calls = [(self.listen, node, server) for node, server in zip(nodes, servers)]
         processes.append(multiprocessing.get_context("fork").Process(target=together, args=calls))
@@ -41,6 +44,15 @@ class Wires:
         """Limits what it sends on each link."""
         self.slowed[node.number] = is_slow
 
+    def balance(self, listeners):
+        """From now on each dial of BALANCER leads to one of these, at random."""
+        self.balanced[:] = bytes(node in listeners for node in self.nodes.values())
+
+    def node_at(self, host):
+        if host == BALANCER:
+            return random.choice([node for node in self.nodes.values() if self.balanced[node.number]])
+        return self.nodes[host]
+
     def are_apart(self, *ends):
         one, other = (end.number for end in ends)
         return self.isolated[one] or self.isolated[other] or self.sides[one] != self.sides[other]
@@ -52,7 +64,7 @@ class Wires:
     def connect(self, dialler, near):
         with near, contextlib.suppress(OSError, IndexError):
             host, port = read_destination(near)
-            ends = dialler, self.nodes[host]
+            ends = dialler, self.node_at(host)
             if not until(lambda: not self.are_apart(*ends), 3):
                 return
             with socket.create_connection((ends[1].ip, port)) as far:

@@ -1,6 +1,6 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. The cycle is gone in the simulator. Since [the last fix](#the-first-seconds), eight real nodes have missed the 15 s only at the harshest quota, in one run of seven. One starved node among sound ones has missed it once, and thirty on Kestrel's rig at 120,000 tx/s [in one run of three](cost-of-the-fixes.md#at-the-end). The case `starved_nodes_deliver_late` is still allowed to fail.
+- **State.** Partly fixed. The cycle is gone in the simulator. Since [the last fix](#the-first-seconds), eight real nodes have missed the 15 s only at the harshest quota, in one run of seven. One starved node among sound ones has missed it twice, and thirty on Kestrel's rig at 120,000 tx/s [in one run of three](cost-of-the-fixes.md#at-the-end). The case `starved_nodes_deliver_late` is still allowed to fail.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -43,6 +43,7 @@
 - **Cost.** At 0.025 of a core the nodes accepted 5 to 25% less, and at larger quotas more. Nodes that are stopped for most of every 200 ms can be `busy` under a heavy flood that they would just have carried.
 - **Failed attempts.** Shutting on an alarm whenever the node is short of time changed nothing, as the alarm was what came late. Starved nodes also take their uplinks for thin, and close links. Forbidding that in an overload kept the links, and made delivery no sooner.
 - **What is left.** One starved listener among three sound ones raises no alarm, so only its uplink's window holds its clients back. What it accepted took 2 to 11 s at p99, and once **16.5 s**, nearly all of it before the first hop.
+  A later run, at a fiftieth of a core, took **17.9 s**. After 20 s of mostly `busy`, the node stopped blaming its uplink for 7 s, and accepted about 3,900. Their first hop took up to 17.8 s, and the rest of the way under 3.
   With that window it asks for [more at a time](bug-T23-late-behind-its-own-queue.md), and its answers then queued for up to 5 s. Not asking for more while it is starved was no better in four runs.
   Turning clients away while it is starved and a receipt is overdue gave 2 to 5 s in four, but would also make a slow node that is cut off `busy`.
 

@@ -735,3 +735,10 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 |---|---|
 | `a_stall_does_not_pass_for_the_end_of_the_legacy_pool` and `nor_does_a_payment_that_was_dated_ahead_…` begin with the steps of the expected failures that they replaced | As strict as those: after the same stall of 6 s or the same stamp, and then an old payment, the *first* link is kept. Both fail there under the first fix's rule. To keep a first link *during* such a stall cannot be asked: it looks just like the end of the pool, after which `once_the_pool_has_been_read_…` demands a new link within 10 s |
 | `a_wiped_node_denies_nothing…` excuses "the disk is falling behind" once, and only if the answer took the 800 ms for which a node waits for a sync | Stricter. The same words at once, a second time, or in a full pool's refusal now fail it. 0.1.0 took the first answer, but no node may say `accepted` while the sync hangs, so that one excuse must stay |
+
+## With the audit's `balanced` to `convoy`
+
+| Change | How strict it is |
+|---|---|
+| `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bug-T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
+| `take_away` gives the file's name, and `put_back` is a function | The steps are the same |
