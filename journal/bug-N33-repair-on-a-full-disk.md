@@ -11,3 +11,4 @@
   For the same reason, a full pool without leases keeps what is not intact of its damaged files, or all of them if it has no holes, and fetches that much less until they are too old. NFS 4 can report every file as open, to the same effect.
   `and_if_it_has_no_leases_either` is expected to fail.
 - **Attacked:** Before the leases, eight real nodes had about 2 MB to spare, a zeroed page in each segment, and a copy of payments that nobody else held paused in the pool. Four were also killed six times. Repairs stalled in each, all was mended within 9 s, and the copy lost nothing. The test fails without the fix.
+  With the leases nothing was lost either. But in three of the eight the open copy kept the room that a repair needed, which waited until 5 s after that was closed.
