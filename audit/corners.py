@@ -75,7 +75,7 @@ def die_behind_a_balancer(network, who):
     together(*[(doubt, node, own, 15, f"no other listener settles a debt, if {who} restart") for node in takers])
     wires.slow(holder, False)
     holder.start().takes_clients = True
-    wires.balance(network.nodes[:3])
+    wires.balance([holder])  # Or chance would decide how soon a visit finds it.
     check("a backlog comes once its holder is back", until(lambda: all(holds(node, own) for node in network.nodes), HEAL_S), who)
     check("a debt ends once it is paid", until(lambda: all(node.code_of("/v1/digest") == 200 for node in network.nodes), HEAL_S), who)
 
