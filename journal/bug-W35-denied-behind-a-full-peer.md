@@ -36,13 +36,31 @@
 - **Attacked:** With strangers who ask for passages, which found [N34](bug-N34-strangers-take-all-passages.md), and with both fuzzers, which now send Extend.
   In a mesh of 12 of which 9 to 12 were full, offered 2,000 tx/s, as many were accepted as without the feature, and overhead was within 1%.
 
+## A holder of 0.1.0
+
+- **How it showed:** It answers no survey, so nothing of its crossed, and the nodes beyond denied it.
+- **Fix:** The full node sends it a split in place of each survey, and then the order as a pull. It answers under its link's secret salt, so only counts are compared. There is no crossing back.
+- **Test:** `nor_if_one_on_the_way_is_of_an_older_release` failed without it. `so_do_the_chains_of_an_older_release_…` has a load.
+- **Cost:** No new message. Peers of 0.1.0 take turns too, each with a split and a survey. One that is cut off and lacks much has an order made for it in vain each time: four nodes spent 11 to 50 kB/s in all, against 3 to 8.
+- **Where it fails:** Counts do not show what a holder has in a slice in which the taker has as many or more. With a minute of load on both sides, and two minutes to cross:
+
+| tx/s at the holder | At the other side | Did not cross |
+|---|---|---|
+| 10, 200 or 1,000 | 0 | None |
+| 1,000 | 10 | None |
+| 10 or 100 | The same, in step | All |
+| 10 or 100 | 100 or 1,000, and more than the holder | 87 to 92% |
+
 ## Still open
 
-`nor_if_one_on_the_way_is_of_an_older_release` is expected to fail.
+`nor_if_the_full_node_is_of_an_older_release`, `nor_if_the_one_that_lacks_it_is`, `nor_should_it_be_if_that_has_no_more_than_the_other_side` and `so_should_they_a_row_of_eighteen` are expected to fail.
 
 - **The full node is of 0.1.0.** No fix is possible. Nothing that it sends depends on what it has turned away, so its peer sees only a node that gains nothing, which any stranger can play.
   To deny nothing beside such a peer would let one idle link stop all denials for good.
-- **An end is of 0.1.0.** It answers no survey. The ferry could split with it instead, but the answer is under that link's secret salt, so only counts could be compared.
-  And a taker of 0.1.0 would have to be offered what the ferry does not hold. That was not built. Upgrading that end cures it.
-- More than 17 full nodes in a row, and the time that a crossing takes. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
+- **The node that lacks it is of 0.1.0.** It denies whatever it lacks once it has first caught up, and no peer can stop that. A ferry could still bring it the payment, by offering what it does not hold and passing on its pulls. That was not built.
+- **The holder is of 0.1.0, and has no more than the other side.** Counts have failed there, as above. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
+  A fix is possible, and was not built: to order every slice in which the holder has more than the full node, and remember for each such peer which have crossed. Strangers could fill that table, and a lying taker could have slices entered in it. Upgrading the holder cures it.
+- **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.
+  A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
+- The time that a crossing takes. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
   A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.

@@ -9,6 +9,8 @@
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
 //! a peer with room begins such a crossing, so they cost nothing where all are full.
 //!
+//! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys.
+//!
 //! A peer is in one crossing or passage, and is asked one thing at a time. So one that is slow, or does not read, is sent no more until it has answered.
 
 mod crossing;
@@ -64,6 +66,8 @@ pub(super) struct Ferry {
 #[derive(PartialEq, Eq)]
 enum Awaited {
     Survey,
+    /// A split in place of a survey, with its queries until it has been sent.
+    Split(Option<Vec<Query>>),
     Order,
     /// It may send so many more.
     Load(usize),
@@ -95,9 +99,8 @@ impl Ferry {
         if now < self.due_at || self.crossings.len() >= CROSSINGS_MAX || !context.may_upload(Class::Repair) {
             return;
         }
-        let able = || links.iter().filter(|(_, peer)| peer.features.has(Features::FERRY));
-        self.due_at = now + INTERVAL_MIN.max(ROUND / able().count().max(1) as u32);
-        let free = able().map(|(link, _)| link).filter(|&link| self.is_free(link));
+        self.due_at = now + INTERVAL_MIN.max(ROUND / links.iter().count().max(1) as u32);
+        let free = links.iter().map(|(link, _)| link).filter(|&link| self.is_free(link));
         let Some(giver) = free.min_by_key(|&link| (Some(link) <= self.last_turn, link)) else { return };
         self.last_turn = Some(giver);
         let has_room = !self.refusing.contains(&giver);
@@ -107,13 +110,40 @@ impl Ferry {
         if has_room && self.can_extend(links, taker) {
             self.extend(context, taker, HOPS_MAX);
         }
-        let (crossing, step) = Crossing::begin(context, [giver, taker], zones, self.is_extended(taker));
+        let (mut crossing, step) = Crossing::begin(context, [giver, taker], zones, self.is_extended(taker));
+        if links.get(giver).is_some_and(|peer| !peer.features.has(Features::FERRY)) {
+            crossing.make_one_way();
+        }
         self.crossings.push(crossing);
         self.take_step(context, self.crossings.len() - 1, step);
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
         self.answered(link, Awaited::Survey)?;
+        self.described(context, link, parts)
+    }
+
+    /// Sends the splits that stand in for surveys, to peers that owe the answer to no other. So theirs come first.
+    pub fn send_splits(&mut self, context: &mut Context, is_splitting: impl Fn(LinkId) -> bool) {
+        for (&link, awaited) in self.awaited.iter_mut().filter(|&(&link, _)| !is_splitting(link)) {
+            if let Awaited::Split(queries) = awaited {
+                queries.take().into_iter().for_each(|queries| context.send(link, Message::Split(queries)));
+            }
+        }
+    }
+
+    /// Whether a peer's oldest open split is such a one.
+    pub fn is_splitting(&self, link: LinkId) -> bool {
+        self.awaited.get(&link) == Some(&Awaited::Split(None))
+    }
+
+    /// Takes the answer to that.
+    pub fn split(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
+        self.answered(link, Awaited::Split(None))?;
+        self.described(context, link, parts)
+    }
+
+    fn described(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
         if let Some(passage) = self.passage_to(link) {
             passage.surveyed(context, parts)?;
         } else if let Some(at) = self.find(link) {
@@ -218,12 +248,17 @@ impl Ferry {
 
     fn take_step(&mut self, context: &mut Context, at: usize, step: Step) {
         let (giver, taker) = (self.crossings[at].giver(), self.crossings[at].taker());
+        let is_one_way = self.crossings[at].is_one_way;
         let mut ask = |link, awaited, message| {
             self.awaited.insert(link, awaited);
             context.send(link, message);
         };
         match step {
             Step::Wait => {}
+            Step::Survey(salt, queries) if is_one_way => {
+                ask(taker, Awaited::Survey, Message::Survey { salt, queries: queries.clone() });
+                self.awaited.insert(giver, Awaited::Split(Some(queries)));
+            }
             Step::Survey(salt, queries) => {
                 ask(giver, Awaited::Survey, Message::Survey { salt, queries: queries.clone() });
                 ask(taker, Awaited::Survey, Message::Survey { salt, queries });

@@ -48,6 +48,24 @@ fn payments_cross_it_both_ways_within_ten_seconds_and_no_link_is_the_worse() {
 }
 
 #[test]
+fn so_do_the_chains_of_an_older_release_while_its_link_is_compared_in_other_ways_too() {
+    for seeds in LAYOUTS {
+        let mut network = around_a_full_node(seeds, |node, config| {
+            if node == DAVE {
+                without_ferries(node, config);
+            }
+        });
+        let mut last = None;
+        let accepted = network.load_with(&[DAVE], 200, seconds(20), |network| {
+            let child = network.child_of(&Vec::from_iter(&last));
+            last.insert(child).clone()
+        });
+        assert_carried(&mut network, &accepted, 10);
+        assert_no_link_lost(&network);
+    }
+}
+
+#[test]
 fn so_do_those_with_wrong_stamps_and_as_many_on_either_side() {
     let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
     let mut accepted = Vec::new();

@@ -64,6 +64,16 @@ fn payments_cross_a_row_both_ways_though_both_ends_begin_crossings_at_once() {
     }
 }
 
+/// A known issue: `journal/bug-W35-denied-behind-a-full-peer.md`.
+#[test]
+#[should_panic(expected = "it has not crossed")]
+fn so_should_they_a_row_of_eighteen() {
+    let mut network = row_of(18, |_, _| {});
+    let accepted = network.offer(0, 10, seconds(1));
+    network.run_for(seconds(60));
+    assert!(network.holds_all(19, &accepted), "it has not crossed");
+}
+
 #[test]
 fn so_do_chains_and_wrong_stamps_among_wrong_clocks() {
     let mut network = row_of(3, |_, _| {});

@@ -43,6 +43,8 @@ pub(super) struct Crossing {
     ends: [LinkId; 2],
     /// Where the crossing back begins, unless this is that.
     zones_back: Vec<Query>,
+    /// The giver is of an older release. It answers under its link's own salt, and cannot take anything back.
+    pub is_one_way: bool,
     salt: Salt,
     asked_at: Instant,
     /// What the last survey took, if it goes through other full nodes.
@@ -64,6 +66,7 @@ impl Crossing {
         let mut crossing = Self {
             ends,
             zones_back: zones.clone(),
+            is_one_way: false,
             salt,
             asked_at,
             round_trip: is_extended.then_some(Duration::ZERO),
@@ -76,6 +79,10 @@ impl Crossing {
         };
         let step = if zones.is_empty() { Step::End } else { crossing.survey(context.now, zones) };
         (crossing, step)
+    }
+
+    pub fn make_one_way(&mut self) {
+        (self.is_one_way, self.zones_back) = (true, Vec::new());
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<Step, Violation> {
@@ -91,7 +98,9 @@ impl Crossing {
             match answers {
                 (Parts::Ranges(givers), Parts::Ranges(takers)) => {
                     let each = query.parts().zip(givers.iter().zip(takers));
-                    let differing = each.filter(|(_, (giver, taker))| giver.count > 0 && giver != taker);
+                    let differing = each.filter(|(_, (giver, taker))| {
+                        giver.count > 0 && (giver.count != taker.count || !self.is_one_way && giver != taker)
+                    });
                     parts.extend(differing.map(|(range, _)| Query { range, ..*query }));
                 }
                 (Parts::Slices(givers), Parts::Slices(takers)) => {
