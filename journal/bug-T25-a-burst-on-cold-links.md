@@ -15,3 +15,8 @@
   The rest of that, 4000773 (1%), 4002719 (6%) and 731093 (9%) are [the uplink's](bug-T3-busy-with-an-idle-uplink.md): all of a node's peers had been paused, or cut off for up to 1.1 s.
   4000291 (3%) begins with the uplink of a node with three links, around a short cut and a pause, and goes on at nodes [that no peer hears](bug-T24-busy-though-no-honest-peer-hears.md).
   In 4001161 (12%) the room for waiting children was full. Nothing was wiped, but both nodes were down for longer than the clients' patience, so many parents were never accepted.
+
+## A seed that passes only narrowly
+
+For a while, listeners sent one more small message on each new link. The search's seed 10013, two nodes with pauses and a cut, then had 17% of its answers `busy` without cause, and `a_small_network_is_not_busy_without_cause` failed.
+It passes again since that message takes the place of another. So its timing has changed, and nothing that it showed has been fixed. The cause was not looked for, and may not be this bug's.

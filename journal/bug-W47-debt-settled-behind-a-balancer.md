@@ -16,7 +16,7 @@
 - **Fix:** A listener also gives its folder's name and age. The debt keeps the name, and when the debtor last answered, in `debts.txt` too. A folder of another name that was there by then is not the debtor's.
   Once that has shown an address to lead to several, only the debtor's name or key settles the debt. A wrong clock cannot keep a debtor with its own folder from being known.
 - **Test:** `nor_does_one_that_has_restarted_since`, and the five after it, fail without it.
-- **Cost:** One message of about 14 B on each link of a listener, behind feature 1,024, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
+- **Cost:** About 12 B on each link of a listener, by a message behind feature 1,024 that takes the place of Uptime, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
   These debtors are no longer known again without a `key-file`, and count as [gone for good](bug-T33-unproven-for-a-lifetime.md):
   - One that is back with an empty folder, at an address that has led to several. `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail.
   - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
