@@ -1,6 +1,7 @@
 //! A node whose uplink turns too thin says `busy` in time, and one whose uplink is sound does not.
 
 use std::time::Duration;
+use tidewire_protocol::wire::{Echo, Report};
 use tidewire_protocol::{Busy, Config, Input, Message, Verdict};
 use tidewire_transaction::Transaction;
 
@@ -84,6 +85,21 @@ fn the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path() {
         network.offer(thin, 1000, seconds(3));
         assert!(network.holds_all(ALICE, &accepted), "round {round} took over 3 s");
     }
+}
+
+#[test]
+fn a_peer_that_says_what_a_full_one_would_does_not_lift_the_window() {
+    let mut network = Network::mesh(1, |_, config| config.discovers = false);
+    let thin = network.join(dialler(), &[ALICE]);
+    network.intercept(ALICE, |_, message| match message {
+        Message::Echo(echo) => Some(Message::Echo(Echo { report: Report { slots_taken: Report::NO_SLOTS }, ..echo })),
+        other => Some(other),
+    });
+    network.run_for(seconds(5));
+    network.limit_uplink(thin, 30_000);
+    let accepted = network.offer(thin, 1000, seconds(30));
+    network.run_for(seconds(3));
+    assert!(accepted.len() < 15_000 && network.holds_all(ALICE, &accepted), "{} were accepted", accepted.len());
 }
 
 /// How many of 30 s of submissions a node with six peers blames on its uplink, once something has been done to them or to it.
