@@ -1,8 +1,17 @@
-# T38: a stop takes 16 s if the disk hangs
+# T38: a stop took 16 s if the disk hung
 
-- **State:** open. It is what is left of [H29](bug-H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
+- **State:** fixed if nothing that bears on an answer is unwritten, and otherwise open. It is what is left of [H29](bug-H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
 - **How it showed:** A node whose last save cannot end is still running 6 s after SIGTERM, and exits with status 0 after 16. A stop is to take 5 s.
-- **Cause:** Handing on may take all of those 5 s, and the last saves come after it. Nothing tells a disk that hangs from one that is slow, so the node waits 10 s more, and 1 s for its log.
-- **Why it is left:** A limit of 5 s would end a slow disk's last save of `debts.txt`, as a crash does. After its restart the node could then deny what a peer had shown it, and a wrong answer is worse than a late stop.
-- **Not tried:** Giving up at 5 s on every file but that one. It would not help where the whole disk hangs.
-- **Test:** `and_should_do_so_in_time`, in the clients' `folders.rs`, is expected to fail.
+- **Cause:** Handing on may take all of those 5 s, and the last saves come after it. Nothing tells a disk that hangs from one that is slow, so the node waited 10 s more, and 1 s for its log, whatever was left to do.
+- **Fix:** From 5.25 s on it ends as soon as its clients have had their last call, all that it has admitted is written, and no change to `debts.txt`, `unbroadcast.txt`, `has-had-peers` or `wrong-clock` is unsaved (`node/src/unsaved.rs`).
+  Those are saved as they change, also during the handover. So it no longer waits for the address book, the time, a read, a sync or its log.
+- **Test:** `and_should_do_so_in_time`, in the clients' `folders.rs`.
+- **Cost:** Such a stop can leave an older address book and time, and what was never confirmed may be written but not synced. A crash leaves the same. A log that takes over 0.25 s misses the warning.
+
+## Still open
+
+If one of those is unwritten, as under load on a disk that hangs altogether, the stop takes 15 s. So it does if the signal comes during a start that hangs.
+At 5 s that disk looks just like one that will finish at 6. Ending then could have the next run deny what a peer had sent or shown, and a wrong answer is worse than a late stop.
+
+- **Considered:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](bug-T33-unproven-for-a-lifetime.md).
+- **Test:** `even_if_it_has_yet_to_record_that_it_has_had_a_peer` is expected to fail.

@@ -7,6 +7,7 @@ use tokio::task::JoinHandle;
 use tracing::warn;
 
 use crate::small_file::{self, Reserved};
+use crate::unsaved::Pending;
 
 /// How often the file is brought up to date while the clock stays wrong.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,34 +21,45 @@ pub(crate) struct RefutationFile {
     saved: Option<Refutation>,
     due_at: Instant,
     saving: Option<JoinHandle<()>>,
+    pub pending: Pending,
 }
 
 impl RefutationFile {
     pub fn load(data_dir: &Path) -> Self {
         let path = data_dir.join("wrong-clock");
         let refutation = small_file::read(&path).ok().flatten().and_then(|text| parse(&text));
-        Self { file: Reserved::new(path, ROOM), refutation, saved: refutation, due_at: Instant::now(), saving: None }
+        let (file, pending) = (Reserved::new(path, ROOM), Pending::default());
+        Self { file, refutation, saved: refutation, due_at: Instant::now(), saving: None, pending }
     }
 
     /// Saves in the background, if the file is stale.
     pub fn save_if_due(&mut self) {
         let is_idle = self.saving.as_ref().is_none_or(JoinHandle::is_finished);
         if self.saved != self.refutation && is_idle && Instant::now() >= self.due_at {
-            let (file, refutation) = (self.file.clone(), self.refutation);
-            (self.saved, self.due_at) = (refutation, Instant::now() + SAVE_INTERVAL);
-            self.saving = Some(tokio::task::spawn_blocking(move || save(&file, refutation)));
+            (self.saved, self.due_at) = (self.refutation, Instant::now() + SAVE_INTERVAL);
+            self.saving = Some(self.begin_save());
         }
     }
 
     /// Saves for the last time.
     pub async fn close(&mut self) {
+        if self.saved != self.refutation {
+            self.pending.note();
+        }
         if let Some(saving) = self.saving.take() {
             let _ = saving.await;
         }
         if self.saved != self.refutation {
-            let (file, refutation) = (self.file.clone(), self.refutation);
-            let _ = tokio::task::spawn_blocking(move || save(&file, refutation)).await;
+            let _ = self.begin_save().await;
         }
+    }
+
+    fn begin_save(&mut self) -> JoinHandle<()> {
+        let (file, refutation, pending) = (self.file.clone(), self.refutation, self.pending.take());
+        tokio::task::spawn_blocking(move || {
+            save(&file, refutation);
+            drop(pending);
+        })
     }
 }
 

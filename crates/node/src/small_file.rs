@@ -8,6 +8,8 @@ use std::sync::{Arc, Mutex};
 use tokio::task::JoinHandle;
 use tracing::warn;
 
+use crate::unsaved::Pending;
+
 /// The file's text, if there is such a file.
 pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
     path.try_exists()?.then(|| Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())).transpose()
@@ -142,6 +144,7 @@ pub(crate) struct Mirror {
     file: Reserved,
     state: Arc<Mutex<Saved>>,
     saving: Option<JoinHandle<()>>,
+    pub pending: Pending,
 }
 
 struct Saved {
@@ -152,15 +155,20 @@ struct Saved {
 impl Mirror {
     /// The file has this text now. One that is not there counts as empty.
     pub fn new(file: Reserved, text: String) -> Self {
-        Self { file, state: Arc::new(Mutex::new(Saved { text, is_failing: false })), saving: None }
+        let state = Arc::new(Mutex::new(Saved { text, is_failing: false }));
+        Self { file, state, saving: None, pending: Pending::default() }
     }
 
     /// Does nothing while an earlier save is under way, so call it again and again. That also repeats one that failed.
     pub fn save(&mut self, text: String) {
-        if self.is_idle() && self.state.lock().expect("panics abort").text != text {
+        if !self.is_idle() {
+            return;
+        }
+        let pending = self.pending.take();
+        if self.state.lock().expect("panics abort").text != text {
             let (file, state) = (self.file.clone(), self.state.clone());
             self.saving = Some(tokio::task::spawn_blocking(move || {
-                let mut saved = state.lock().expect("panics abort");
+                let (_pending, mut saved) = (pending, state.lock().expect("panics abort"));
                 match file.save(&text) {
                     Ok(()) => *saved = Saved { text, is_failing: false },
                     Err(_) if std::mem::replace(&mut saved.is_failing, true) => {}
@@ -181,6 +189,7 @@ impl Mirror {
 
     /// Saves for the last time.
     pub async fn close(&mut self, text: String) {
+        self.pending.note();
         self.finish().await;
         self.save(text);
         self.finish().await;

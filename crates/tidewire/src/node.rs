@@ -7,8 +7,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
-use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, Origin, PeerAddress, RelayConfig};
+use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, Origin, PeerAddress, RelayConfig, Unsaved};
 use tidewire_transaction::Lifetime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -16,8 +17,11 @@ use tracing::warn;
 
 use crate::{Listing, logs, reload, settings};
 
-/// Handing on takes up to five, and a disk that is merely slow should still get to save what peers have shown.
-const STOP_SECONDS_MAX: u32 = 15;
+/// Handing on takes up to so many.
+const STOP_SECONDS: u32 = 5;
+/// A disk that is merely slow still gets 10 s more, in such steps, to save what peers have sent and shown.
+const OVERTIME_STEP: Duration = Duration::from_millis(250);
+const OVERTIME_STEPS_MAX: u32 = 40;
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 /// A node's settings.
@@ -157,10 +161,12 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
     let set_level = flags.logs.start()?;
     let config = flags.into_config()?;
     // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
-    let mut stop = await_stop().context("cannot listen for signals")?;
+    let unsaved = Arc::new(OnceLock::new());
+    let mut stop = await_stop(unsaved.clone()).context("cannot listen for signals")?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
         let node = start(config)?;
+        unsaved.get_or_init(|| node.unsaved());
         loop {
             tokio::select! {
                 _ = &mut stop => break,
@@ -204,17 +210,26 @@ fn tune_heap() {
 ///
 /// A disk that neither answers nor fails holds up each thread that asks it, so this has one of its own. To the folder such
 /// an end is a crash, which loses nothing that was accepted. It counts single seconds, so that a pause is only one.
-fn await_stop() -> std::io::Result<oneshot::Receiver<()>> {
+fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Receiver<()>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (stop, (tell, told)) = (runtime.block_on(async { stop_signal() })?, oneshot::channel());
     let watch = move || {
         runtime.block_on(stop);
         let _ = tell.send(());
-        (0..STOP_SECONDS_MAX).for_each(|_| std::thread::sleep(Duration::from_secs(1)));
+        (0..STOP_SECONDS).for_each(|_| std::thread::sleep(Duration::from_secs(1)));
+        for _ in 0..OVERTIME_STEPS_MAX {
+            std::thread::sleep(OVERTIME_STEP);
+            if unsaved.get().is_some_and(Unsaved::is_empty) {
+                break;
+            }
+        }
         // The log may be on the same disk.
-        let warn = || warn!("gave up waiting for the disk; start the node again before you remove its pool");
-        let _ = std::thread::Builder::new().spawn(warn);
-        std::thread::sleep(Duration::from_secs(1));
+        let (warned, warning) = mpsc::channel();
+        let _ = std::thread::Builder::new().spawn(move || {
+            warn!("gave up waiting for the disk; start the node again before you remove its pool");
+            warned.send(())
+        });
+        let _ = warning.recv_timeout(OVERTIME_STEP);
         std::process::exit(0)
     };
     std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)

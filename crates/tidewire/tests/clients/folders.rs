@@ -113,9 +113,20 @@ fn a_node_whose_disk_hangs_stops_all_the_same() {
 }
 
 #[test]
-#[should_panic(expected = "the stop is late")]
 fn and_should_do_so_in_time() {
     assert!(start_on_a_disk_that_hangs().stops_within(std::time::Duration::from_secs(6)), "the stop is late");
+}
+
+/// A known issue: `journal/bug-T38-stop-on-a-hung-disk-is-late.md`.
+#[tokio::test]
+#[should_panic(expected = "the stop is late")]
+async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {
+    let mut listener = Node::start("--listen {ip}:17400");
+    let draft = listener.folder().join("has-had-peers.new");
+    assert_eq!(shell(&listener.api(), &format!("mkfifo {}", draft.display())).0, 0);
+    let _peer = Node::start(&format!("--seed {}", listener.address()));
+    until_status(&listener, "peers", |peers| peers["inbound"] == 1).await;
+    assert!(listener.stops_within(std::time::Duration::from_secs(6)), "the stop is late");
 }
 
 /// The log may be on that disk too. Here it is a pipe that is full.
