@@ -7,4 +7,8 @@
 - **Fix:** None. The return could be dated by the peers' clocks. But the node cannot tell its own clock being ahead from theirs being behind, and then it would not wait for what really is still spreading. A wrong answer comes before a needless 503.
 - **Test:** `a_node_whose_clock_is_ahead_is_soon_whole_under_load` is expected to fail.
 - **Cost:** None.
-- **Failed attempts:** None has been made.
+- **Failed attempts:** Each of two made that test pass, and each brought wrong answers. They were tried in stories in which the node's clock is right, both its peers' are 14 to 60 s behind, and it restarts while a backlog comes over a very thin line.
+  - Dating the return by the latest of the outbound peers' clocks. The node denied part of the backlog in all of 24 stories, for up to 11 s. Without that it did in 3, for up to 2.5 s.
+  - Overlooking only the stamps that are new by those clocks. It denied in 14 of 36, for up to 6 s, and without that in 4. A backlog whose stamps are the peers' present looks just like new payments.
+
+  `one_whose_peers_clocks_are_behind_waits_for_a_backlog_that_is_spreading` is one of the stories that both broke.
