@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 use tidewire_scenario::{Override, Plan, Report, Scenario};
 use tidewire_sim::Machines;
+use tidewire_sim::search::Case;
 
 const SEEDS: RangeInclusive<u64> = 1..=8;
 
@@ -69,4 +70,11 @@ fn listeners_that_trickle_cost_honest_ones_little() {
     let shrunk = "network.nodes=24 node.outbound=8 load.rate=1000 duration='10s'";
     let attack = "hostile.ways=['trickling'] hostile.pace=1";
     keeps("overhead", include_str!("../../../scenarios/hostile.toml"), &[shrunk, attack]);
+}
+
+/// T45: bursts of 50,000 a second, most of them stamped in whole seconds, and short IDs of nine bits.
+#[test]
+#[should_panic(expected = "the promise `heal` is not kept")]
+fn bursts_among_very_short_ids_heal_in_thirty_seconds() {
+    assert_kept("heal", &Case::draw(700046).run());
 }
