@@ -1,12 +1,12 @@
 # T33: after a partition, healthy nodes refused some 404s for a lifetime
 
-- **State:** fixed, unless the peer is gone for good (`nor_does_one_that_leaves_for_good_among_late_stamps`), or `debts.txt` is damaged. It came with the fix of [W33](bug-W33-debts-met-by-others.md).
+- **State:** fixed, unless the peer is gone for good and [no guess](#guessing-the-subset) finds what it held (`nor_one_that_leaves_in_its_first_seconds`), or `debts.txt` is damaged. It came with the fix of [W33](bug-W33-debts-met-by-others.md).
 - **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.
 - **Cause:** A node that is cut off dials stand-ins, and drops them when its lost peers are back. Those that it had not yet covered left unproven stamps, and were never dialled again. Nor need a debtor be after a restart.
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
 - **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
 - **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
-- **Left:** A debtor that is gone for good, has no room for the link, or only dials. Nobody else can prove what it held. The same goes for one that [cannot be told from another listener](bug-W47-debt-settled-behind-a-balancer.md#after-a-restart).
+- **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](bug-W47-debt-settled-behind-a-balancer.md#after-a-restart).
 - **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](bug-T35-visits-to-a-liar.md).
   With real nodes and a debt written by hand, a visit settled it in under 0.1 s, and the node stayed ready. A debtor that hung up was dialled every 3 s.
 
@@ -42,8 +42,31 @@ In stories of four or five nodes at 200 tx/s, with a tenth of the stamps late, o
 | A stranger gives false hashes while all start together, and leaves | Nothing |
 | The seed of a new network dies for good 0.5, 1, 2, 4 or 10 s after the others have joined | **At all four others**, in the run with 2 s |
 
-With the six listeners, that ended when the listeners came back. No way to end it sooner was found that is sound, and none was built:
+With the six listeners, that ended when the listeners came back. These tables are from before the search below. Two other ways to end it sooner are not sound, or do not work:
 
-- Trying subsets of a wide range. A tree's hash cannot be taken apart, and a sum of 32 bits allows a few thousand tries, which is one or two extra payments. One range that fails is enough to stop a whole digest.
 - Comparing the peer that left with one that stayed. Each link has its own salt, and while late stamps are in flight no two answers are of the same set.
 - The peer's word that others hold all that it does. Those may have been cut off together with it, and in a large network the node knows none of them.
+
+## Guessing the subset
+
+- **Cause:** Only the very same fingerprint proved a range, so one late stamp that came after the peer's answer left it unproven.
+- **Fix:** A node that has been filled looks for the peer's set within its own (`holdings/earlier.rs`, `readiness/prover.rs`). It ranks what it holds in the range, takes as many of the first as the peer had,
+  and tries about 2,000 exchanges among the 64 on each side of that. It does so in three orders: what it had to pull first, as admitted, and by stamp. Only the peer's own count and hash end a debt, as before.
+  And fewer ranges lose their fingerprint: what is left of one that a later answer has partly replaced is proven by all of it, or by the peer's answer for the flood's slices.
+- **Test:** `nor_does_one_that_leaves_for_good_among_late_stamps` and `nor_does_one_that_leaves_some_seconds_into_a_long_catch_up`, with the control `but_one_payment_of_his_own_among_them_is_not_denied`; the tests in `earlier/tests.rs`, `prover.rs` and `unproven.rs`.
+- **Cost:** No message. Up to 2 ms of each tick and about 20 MB while a search runs, by the prices of `work.rs` and not by measurement. A range that cannot be proven keeps its fingerprint in `debts.txt`, about 60 B.
+  A hash has 32 bits, and a range gets nine searches in a run. So one in which the peer did hide a payment of its own passes for proven at most once in 200,000 times, where a slice did once in nine million.
+- **Left:** A node's first probe leaves before it has seen any late stamp, so the answer is in ranges of up to 262 s. If dozens of late stamps were in flight there, they reach the node in too different an order.
+  That mostly ends with its first comparison by sums, a second or two later, but congested lines spoil the order for longer. Nor is a peer found that had gaps, a range of over two million, or one that has begun to expire.
+- **Failed attempts:** Keeping the answers to splits too: at 17% below, 10 nodes were left where 11 had been, and the list of debts would have grown.
+  And keeping those to sweeps: in a long catch-up, three runs of six were left where one had been.
+
+In a story of seven nodes at 290 tx/s, four come back from a wipe, a pause, a cut and a restart, and a listener dies for good 0.1 to 3 s later. Of those 48 nodes, on twelve seeds, so many still refused a minute later:
+
+| Stamps up to 100 s wrong | None | 0.4% | 2% | 5% | 17% |
+|---|---|---|---|---|---|
+| Before | 0 | 9 | 14 | 13 | 17 |
+| After | Not run | 0 | 0 | 4 | 11 |
+
+The audit's `forsaken` has 17%, and still shows the bug. Before, three of its five nodes refused, in one run. With the search two did in one run, and all five in another, of which two only by their peers' caveats.
+`bereft` showed it in none of three runs, one of them before. `intestate` and `absentee` broke no promise. Those runs were made while the search was still being changed.

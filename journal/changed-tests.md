@@ -742,3 +742,10 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 |---|---|
 | `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bug-T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
 | `take_away` gives the file's name, and `put_back` is a function | The steps are the same |
+## With the search for T33 and H32
+
+| Change | Why it is as strict |
+|---|---|
+| `are_whole_after_a_blackout` checks that something is owed just before Bob's restart, and not 1 s after it | The listener's debt is now settled within that second. The faults and the 46 s are the same |
+| `nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind` also runs with a dialler that has gaps | Its first case is as before, but a search can now settle that. The second still needs the timeout |
+| `nor_does_one_that_leaves_for_good_among_late_stamps` shares its start with a new test | The same steps and assertion |

@@ -158,12 +158,13 @@ fn a_slice_that_gains_by_salvage_before_the_node_is_told_still_meets_a_debt() {
     assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
 }
 
-/// All start together. Carol, who is merely behind, gives Alice one answer, and leaves for good.
-fn are_whole_after_a_blackout(link: fn(&mut Network)) -> bool {
+/// All start together. Carol, who is merely behind, gives Alice one answer, and leaves for good. She may have gaps too.
+fn are_whole_after_a_blackout(has_gaps: bool, link: impl FnOnce(&mut Network)) -> bool {
     let mut network = Network::new(&[&[BOB], &[ALICE], &[BOB]], |_, _| {});
-    network.load(&[ALICE], 50, seconds(5));
+    let shared = network.load(&[ALICE], 50, seconds(5));
     network.cut_off([CAROL]);
     network.load(&[ALICE], 50, seconds(15));
+    shared.iter().step_by(20).filter(|_| has_gaps).for_each(|it| network.pool(CAROL).remove(it.id()));
     network.heal();
     network.cut_off([BOB]);
     network.restart(ALICE);
@@ -174,21 +175,39 @@ fn are_whole_after_a_blackout(link: fn(&mut Network)) -> bool {
     network.restart_without_seeds(CAROL);
     network.heal();
     network.cut_off([CAROL]);
-    network.restart(BOB);
-    network.run_for(seconds(1));
     assert!(!network.pool(ALICE).recorded_debts().is_empty(), "nothing is owed");
-    network.run_for(seconds(45));
+    network.restart(BOB);
+    network.run_for(seconds(46));
     network.is_whole(ALICE) && network.is_whole(BOB)
 }
 
 #[test]
 fn nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind() {
-    assert!(are_whole_after_a_blackout(|network| network.introduce(CAROL, ALICE)));
+    for has_gaps in [false, true] {
+        assert!(are_whole_after_a_blackout(has_gaps, |network| network.introduce(CAROL, ALICE)));
+    }
 }
 
-/// H32 is still open here. A listener with payments of its own, among fewer in all, would have answered alike.
+#[test]
+fn nor_for_a_listener() {
+    assert!(are_whole_after_a_blackout(false, |it| it.introduce(ALICE, CAROL)), "they wait until it expires");
+}
+
+#[test]
+fn but_they_do_if_it_has_one_payment_of_its_own() {
+    assert!(!are_whole_after_a_blackout(false, |network| {
+        let hers = network.stamped(network.now_ms() - 16_000, &[]);
+        network.salvage(CAROL, &hers);
+        network.intercept(CAROL, |_, it| {
+            (!matches!(it, Message::Parts(_) | Message::Pull(_) | Message::Offer(_)) && !is_delivery(&it)).then_some(it)
+        });
+        network.introduce(ALICE, CAROL);
+    }));
+}
+
+/// H32 is still open here. No guess finds which of Alice's payments Carol had.
 #[test]
 #[should_panic(expected = "they wait until it expires")]
-fn nor_for_a_listener() {
-    assert!(are_whole_after_a_blackout(|network| network.introduce(ALICE, CAROL)), "they wait until it expires");
+fn nor_for_a_listener_with_gaps() {
+    assert!(are_whole_after_a_blackout(true, |it| it.introduce(ALICE, CAROL)), "they wait until it expires");
 }

@@ -15,6 +15,7 @@ use super::Shown;
 use super::absence::TIMEOUT;
 use super::identity::{Identity, Listener};
 use super::outline::Outlined;
+use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::unproven::{Unproven, hull};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
@@ -26,8 +27,6 @@ use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 const DEBTS_MAX: usize = 64;
 /// Long enough for a peer to restart, and for the link to be made again.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
-/// The [work](crate::work) that a tick may spend on proving what peers that have gone had held.
-const PROOF_WORK_MAX: u64 = 2_000_000;
 /// The debtor of what is not known to be any one peer's. It never comes back.
 const NOBODY: NodeKey = NodeKey([0xff; 32]);
 /// The same if only inbound peers have shown it.
@@ -177,7 +176,7 @@ impl Debts {
     /// are all that it waits for.
     pub fn settle<'a>(
         &mut self,
-        holdings: &mut Holdings<impl Pool>,
+        (holdings, turn): (&mut Holdings<impl Pool>, &mut Turn),
         covered: impl Iterator<Item = &'a Witness>,
         (is_filled, is_vouched): (bool, bool),
     ) {
@@ -198,13 +197,19 @@ impl Debts {
             };
             while debt.shown.pop_if(&mut is_met).is_some() {}
             while debt.shown.is_empty() && debt.samples.pop_if(|sample| sample.is_met(holdings)).is_some() {}
-            while debt.outline.pop_if(|part| part.is_met(holdings, is_filled, is_vouched)).is_some() {}
+            let mut is_met =
+                |it: &mut Outlined| it.is_met(holdings, is_filled, is_vouched) || it.is_outgrown(holdings, turn);
+            while debt.outline.pop_if(&mut is_met).is_some() {}
             debt.is_empty() || debt.end <= alive_from
         });
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
-        let mut budget = PROOF_WORK_MAX;
         for debt in self.met.iter_mut().chain(&mut self.list) {
-            debt.unproven.retain_mut(|it| !it.is_met(holdings, &mut budget));
+            let met = debt
+                .unproven
+                .extract_if(.., |it| it.is_met(holdings, &mut turn.budget) || it.is_outgrown(holdings, turn));
+            for (range, count) in met.filter_map(|it| Some((it.range, it.count()?))) {
+                debt.outline.retain(|part| !part.is_count(range, count));
+            }
         }
         self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
     }
@@ -251,6 +256,10 @@ impl Debts {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Debt> {
         self.list.iter_mut().chain(&mut self.met)
+    }
+
+    pub fn has_any_met(&self) -> bool {
+        !self.met.is_empty()
     }
 
     pub fn has_any(&self) -> bool {

@@ -2,11 +2,13 @@
 //!
 //! A count can be met by other transactions, and a wide range has no [sample](super::sample). A peer that was cut off has
 //! its own in its latest stamps, so once the node holds a sample from a later slice, the two have been on one side since, and
-//! counts will do. Without one, only the very same transactions meet a range. More do not.
+//! counts will do. Without one, only the very same transactions meet a range. More do not, unless those are [found](super::prover)
+//! among them.
 
 use std::fmt;
 use tidewire_transaction::Slice;
 
+use super::prover::{Attempts, Turn};
 use super::witness::SHOWN_MAX;
 use crate::holdings::Holdings;
 use crate::repair::cover::touches;
@@ -28,6 +30,7 @@ pub(in crate::repair) struct Outlined {
     count: u64,
     /// By [`Method::Tree`], unless it was asked in another way.
     hash: Option<(Salt, u32)>,
+    attempts: Attempts,
 }
 
 impl Outline {
@@ -53,7 +56,7 @@ impl Outline {
         let is_kept = |part: &Outlined| query.method == Method::Count && part.hash.is_some();
         self.parts.retain(|part| part.range.within(query.range).width() == 0 || is_kept(part));
         let kept: Vec<_> = self.parts.iter().map(|part| part.range).collect();
-        let parts = query.parts().zip(theirs).map(|(range, (count, hash))| Outlined { range, count, hash });
+        let parts = query.parts().zip(theirs).map(|(range, (count, hash))| Outlined::new(range, count, hash));
         self.parts.extend(parts.filter(|part| part.count > 0 && !touches(&kept, part.range)));
         self.parts.retain(|part| part.range.end > self.sampled_until);
         self.parts.sort_unstable_by_key(|part| part.range);
@@ -76,10 +79,14 @@ impl Outline {
 }
 
 impl Outlined {
+    fn new(range: SliceRange, count: u64, hash: Option<(Salt, u32)>) -> Self {
+        Self { range, count, hash, attempts: Attempts::default() }
+    }
+
     /// Whether the node holds the same. A count alone tells that only once the node `is_filled`, since it passes through
     /// every smaller one.
     pub(super) fn is_met(&self, holdings: &mut Holdings<impl Pool>, is_filled: bool, is_vouched: bool) -> bool {
-        let (Self { range, count, hash }, alive_from) = (*self, holdings.span().start);
+        let (Self { range, count, hash, .. }, alive_from) = (*self, holdings.span().start);
         if range.start < alive_from {
             return range.end <= alive_from || is_vouched;
         }
@@ -93,6 +100,18 @@ impl Outlined {
         ours == Ok(Fingerprint { count, hash })
     }
 
+    /// Whether the node, which holds more, has now been found to hold all that the peer did.
+    pub(super) fn is_outgrown(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) -> bool {
+        let Self { range, count, hash: Some((salt, hash)), .. } = *self else { return false };
+        let query = Query { range, method: Method::Tree };
+        turn.proves(holdings, (query, salt, Fingerprint { count, hash }), &mut self.attempts)
+    }
+
+    /// Whether it says no more than that the peer had so many in a range.
+    pub(super) fn is_count(&self, range: SliceRange, count: u64) -> bool {
+        (self.range, self.count, self.hash) == (range, count, None)
+    }
+
     /// The reverse of its `Display`.
     pub(super) fn parse(word: &str) -> Option<Self> {
         let numbers: Vec<u64> = word.split('=').map(|number| number.parse().ok()).collect::<Option<_>>()?;
@@ -103,7 +122,7 @@ impl Outlined {
             _ => return None,
         };
         let range = SliceRange { start: Slice(start), end: Slice(end) };
-        (range.width() > 0 && range.end <= SliceRange::END_MAX).then_some(Self { range, count, hash })
+        (range.width() > 0 && range.end <= SliceRange::END_MAX).then_some(Self::new(range, count, hash))
     }
 }
 

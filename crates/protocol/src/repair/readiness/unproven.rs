@@ -1,28 +1,35 @@
 //! The stamps in which a peer held something, and the node has not been seen to hold all of that.
 //!
 //! Other transactions can meet a count, and a peer's own can hide behind a sample that is shared. So a [debt](super::debts)
-//! that has been met proves nothing. Only the same fingerprint does, or the peer once it is back. But a hash cannot tell a
-//! subset from another set, so a peer that was merely behind, or had late stamps in flight, leaves some stamps unproven too.
+//! that has been met proves nothing. Only the same fingerprint does, of all that the node holds there or of a part that it
+//! has [guessed](super::prover), or the peer once it is back. So a peer that was merely behind, or had many late stamps in flight,
+//! can leave some stamps unproven too.
 //! That is why they do not keep the node from being whole. It only calls no transaction with such a stamp absent.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use tidewire_transaction::Slice;
 
+use super::prover::{Attempts, Turn};
 use super::witness::SHOWN_MAX;
 use crate::holdings::{self, Holdings};
 use crate::wire::{Fingerprint, Method, Parts, Query};
 use crate::{Pool, Salt, SliceRange};
 
-/// What a peer last said of each range. None overlap, and they are found by their starts.
+/// What a peer last said of each range, which is found by its start. None overlap.
+///
+/// A fingerprint says nothing of a part of its range. So where a later answer replaces only part of one, all of it is kept for the rest.
 #[derive(Default)]
-pub(super) struct Description(BTreeMap<Slice, Unproven>);
+pub(super) struct Description(BTreeMap<Slice, (SliceRange, Unproven)>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::repair) struct Unproven {
     pub range: SliceRange,
-    /// What the peer held there, unless that is not known, or the node has come to hold something else.
+    /// What the peer held there, unless that is not known, or part of it has expired.
     theirs: Option<(Method, Salt, Fingerprint)>,
+    /// That has been compared with what the node held when it first had as many.
+    is_compared: bool,
+    attempts: Attempts,
 }
 
 impl Description {
@@ -35,7 +42,7 @@ impl Description {
         match answer {
             Parts::Ranges(ranges) => {
                 for (range, &theirs) in query.parts().zip(ranges).filter(|(_, theirs)| theirs.count > 0) {
-                    self.insert(Unproven { range, theirs: Some((query.method, salt, theirs)) });
+                    self.insert(Unproven::new(range, Some((query.method, salt, theirs))));
                 }
             }
             Parts::Slices(slices) => {
@@ -49,44 +56,68 @@ impl Description {
     pub fn note_slice(&mut self, salt: Salt, slice: Slice, theirs: Fingerprint) {
         let range = SliceRange::of_slice(slice);
         let before = self.0.range(..=slice).next_back();
-        if theirs.count > 0 && before.is_none_or(|(_, it)| it.range == range || !it.range.contains(slice)) {
+        if theirs.count > 0 && before.is_none_or(|(_, (it, _))| *it == range || !it.contains(slice)) {
             self.insert(Unproven::of_slice(salt, slice, theirs));
         }
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = Unproven> {
-        self.0.values().copied()
+    /// The same for the flood's slices, which count only where the peer had described something before they became that.
+    pub fn note_live(&mut self, salt: Salt, query: Query, answer: &Parts) {
+        match answer {
+            Parts::Same => self.clear(query.range),
+            Parts::Slices(slices) => {
+                for (slice, theirs) in query.range.slices().zip(slices) {
+                    if self.last_in(SliceRange::of_slice(slice)).is_some() {
+                        self.clear(SliceRange::of_slice(slice));
+                        self.note_slice(salt, slice, theirs.whole);
+                    }
+                }
+            }
+            Parts::Ranges(_) | Parts::Counts(_) | Parts::Refused => {}
+        }
     }
 
-    /// A fingerprint says nothing of a part of its range, so what is left of one can no longer be proven.
+    /// What stands for the ranges that are `wanted`.
+    pub fn parts(&self, wanted: impl Fn(SliceRange) -> bool) -> impl Iterator<Item = Unproven> {
+        self.0.values().filter(move |&&(range, _)| wanted(range)).map(|&(_, part)| part)
+    }
+
+    fn last_in(&self, range: SliceRange) -> Option<(SliceRange, Unproven)> {
+        self.0.range(..range.end).next_back().map(|(_, &last)| last).filter(|(it, _)| it.end > range.start)
+    }
+
     fn clear(&mut self, range: SliceRange) {
-        while let Some((_, &part)) = self.0.range(..range.end).next_back().filter(|(_, it)| it.range.end > range.start)
-        {
-            self.0.remove(&part.range.start);
-            let rest = range.complement().map(|outside| part.range.within(outside));
-            self.0.extend(rest.into_iter().filter(|it| it.width() > 0).map(|it| (it.start, Unproven::all_of(it))));
+        while let Some((last, part)) = self.last_in(range) {
+            self.0.remove(&last.start);
+            let rest = range.complement().map(|outside| last.within(outside));
+            self.0.extend(rest.into_iter().filter(|it| it.width() > 0).map(|it| (it.start, (it, part))));
         }
     }
 
     fn insert(&mut self, part: Unproven) {
-        self.0.insert(part.range.start, part);
+        self.0.insert(part.range.start, (part.range, part));
         while self.0.len() > SHOWN_MAX
-            && let (Some((start, _)), Some((_, next))) = (self.0.pop_first(), self.0.pop_first())
+            && let (Some((start, _)), Some((_, (next, _)))) = (self.0.pop_first(), self.0.pop_first())
         {
-            self.0.insert(start, Unproven::all_of(SliceRange { start, ..next.range }));
+            let both = SliceRange { start, ..next };
+            self.0.insert(start, (both, Unproven::all_of(both)));
         }
     }
 }
 
 impl Unproven {
+    fn new(range: SliceRange, theirs: Option<(Method, Salt, Fingerprint)>) -> Self {
+        Self { range, theirs, is_compared: false, attempts: Attempts::default() }
+    }
+
     /// A range in which the peer may have held anything.
     pub(super) fn all_of(range: SliceRange) -> Self {
-        Self { range, theirs: None }
+        Self::new(range, None)
     }
 
     /// A slice of which the peer has given its fingerprint.
     pub(super) fn of_slice(salt: Salt, slice: Slice, theirs: Fingerprint) -> Self {
-        Self { range: SliceRange::of_slice(slice), theirs: Some((Method::Sum, salt, theirs)) }
+        Self::new(SliceRange::of_slice(slice), Some((Method::Sum, salt, theirs)))
     }
 
     /// Whether it has expired, or the node is seen to hold all that the peer did. It is hashed only once, when the node
@@ -97,7 +128,9 @@ impl Unproven {
             self.theirs = None;
             return range.end <= alive_from;
         }
-        let Some((method, salt, theirs)) = self.theirs.filter(|_| *budget > 0) else { return false };
+        let Some((method, salt, theirs)) = self.theirs.filter(|_| *budget > 0 && !self.is_compared) else {
+            return false;
+        };
         let ours = holdings.count(range);
         let is_met = if ours < theirs.count {
             return false;
@@ -112,8 +145,19 @@ impl Unproven {
         };
         // The peer that has gone cannot pay for that, and no other is to.
         *budget = budget.saturating_sub(holdings.take_work());
-        self.theirs.take_if(|_| is_met.is_ok());
+        self.is_compared = is_met.is_ok();
         is_met == Ok(true)
+    }
+
+    /// Whether the node, which holds more, has now been found to hold all that the peer did.
+    pub(super) fn is_outgrown(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) -> bool {
+        let Some((method, salt, theirs)) = self.theirs.filter(|_| self.is_compared) else { return false };
+        turn.proves(holdings, (Query { range: self.range, method }, salt, theirs), &mut self.attempts)
+    }
+
+    /// How many the peer held, if that is known.
+    pub(super) fn count(&self) -> Option<u64> {
+        self.theirs.map(|(_, _, theirs)| theirs.count)
     }
 
     /// The reverse of its `Display`.
@@ -129,7 +173,7 @@ impl Unproven {
             _ => return None,
         };
         let range = SliceRange { start: Slice(start), end: Slice(end) };
-        (range.width() > 0 && range.end <= SliceRange::END_MAX).then_some(Self { range, theirs })
+        (range.width() > 0 && range.end <= SliceRange::END_MAX).then_some(Self::new(range, theirs))
     }
 }
 
@@ -148,4 +192,43 @@ pub(super) fn hull(ranges: impl IntoIterator<Item = SliceRange>) -> Option<Slice
         end: one.end.max(other.end),
     };
     ranges.into_iter().filter(|range| range.width() > 0).reduce(join)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::SliceFingerprint;
+
+    const SALT: Salt = Salt([1, 2]);
+    const THEIRS: Fingerprint = Fingerprint { count: 5, hash: 9 };
+
+    fn query(start: u64, end: u64) -> Query {
+        Query { range: SliceRange { start: Slice(start), end: Slice(end) }, method: Method::Sum }
+    }
+
+    fn text(description: &Description) -> Vec<String> {
+        description.parts(|_| true).map(|it| it.to_string()).collect()
+    }
+
+    /// The stamps up to 80, of which the peer has described the first bucket, and later agreed in all from 2 on.
+    fn partly_replaced() -> Description {
+        let (mut description, none) = (Description::default(), Fingerprint::default());
+        description.note(SALT, query(0, 80), &Parts::Ranges(vec![THEIRS, none, none, none, none]));
+        description.note(SALT, query(2, 80), &Parts::Same);
+        description
+    }
+
+    #[test]
+    fn what_is_left_of_a_range_can_still_be_proven_by_all_of_it() {
+        assert_eq!(text(&partly_replaced()), ["0?16?5?1?1?2?9"]);
+    }
+
+    #[test]
+    fn the_floods_slices_replace_only_what_had_been_described() {
+        let (mut description, slice) = (partly_replaced(), SliceFingerprint { whole: THEIRS, ..Default::default() });
+        description.note_live(SALT, query(0, 4), &Parts::Refused);
+        assert_eq!(text(&description), text(&partly_replaced()));
+        description.note_live(SALT, query(0, 4), &Parts::Slices(vec![slice; 4]));
+        assert_eq!(text(&description), ["0?1?5?1?1?2?9", "1?2?5?1?1?2?9"]);
+    }
 }

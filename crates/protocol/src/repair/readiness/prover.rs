@@ -1,0 +1,103 @@
+//! When the node [searches](crate::holdings::Search) what it holds for just what a peer that has gone did.
+//!
+//! Each search may match by chance, and nobody pays for it. So a range gets a few rounds, and only once the node has been filled.
+
+use std::time::Duration;
+
+use crate::holdings::{Holdings, Order, Pulled, Search};
+use crate::wire::{Fingerprint, Query};
+use crate::{Instant, Pool, Salt};
+
+/// The [work](crate::work) that a tick may spend on proving what peers that have gone had held.
+const WORK_MAX: u64 = 2_000_000;
+/// Between the rounds, in each of which every order is tried. What the node lacks may still come from a peer that links later.
+const PAUSES: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(120)];
+
+#[derive(Default)]
+pub(super) struct Prover {
+    /// Since the node last had nothing to prove.
+    pub pulled: Pulled,
+    /// One at a time, for the sake of memory.
+    search: Option<Search>,
+}
+
+/// The searches that have failed for one range in this run.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Attempts {
+    count: usize,
+    due_at: Instant,
+}
+
+/// What one tick may spend on proofs.
+pub(super) struct Turn<'a> {
+    prover: &'a mut Prover,
+    now: Instant,
+    may_search: bool,
+    pub budget: u64,
+}
+
+impl Prover {
+    pub fn turn(&mut self, now: Instant, is_filled: bool) -> Turn<'_> {
+        Turn { prover: self, now, may_search: is_filled, budget: WORK_MAX }
+    }
+}
+
+impl Turn<'_> {
+    /// Whether a fingerprint has now been proven to be of a subset. A search goes on only if this is asked again at the next tick.
+    pub fn proves(
+        &mut self,
+        holdings: &mut Holdings<impl Pool>,
+        (query, salt, theirs): (Query, Salt, Fingerprint),
+        attempts: &mut Attempts,
+    ) -> bool {
+        let Self { prover, now, may_search, budget } = self;
+        while *may_search && *budget > 0 && attempts.is_due(*now) && holdings.count(query.range) > theirs.count {
+            let order = Order::ALL[attempts.count % Order::ALL.len()];
+            let search = prover.search.take().filter(|search| search.is_for(query, salt, theirs, order));
+            let mut search = search.unwrap_or_else(|| Search::new(query, salt, theirs, order));
+            match search.advance(holdings, &prover.pulled, budget) {
+                Some(true) => return true,
+                Some(false) => attempts.fail(*now),
+                None => prover.search = Some(search),
+            }
+        }
+        false
+    }
+}
+
+impl Attempts {
+    fn is_due(&self, now: Instant) -> bool {
+        self.count / Order::ALL.len() <= PAUSES.len() && now >= self.due_at
+    }
+
+    fn fail(&mut self, now: Instant) {
+        let round = self.count / Order::ALL.len();
+        self.count += 1;
+        if self.count.is_multiple_of(Order::ALL.len()) {
+            self.due_at = now + PAUSES.get(round).copied().unwrap_or_default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SliceRange;
+    use crate::testing::*;
+    use crate::wire::Method;
+
+    #[test]
+    fn a_range_is_searched_in_three_rounds_and_only_once_the_node_has_been_filled() {
+        let (mut holdings, slice) = (Bench::new(0).holdings, slice_before(1));
+        transactions(slice, 3).iter().for_each(|it| _ = holdings.admit(it, START_MS));
+        let query = Query { range: SliceRange::of_slice(slice), method: Method::Sum };
+        let (claim, mut prover) = ((query, Salt([1, 2]), Fingerprint { count: 2, hash: 0 }), Prover::default());
+        let mut attempts = Attempts::default();
+        let has_searched = |&second: &u64| {
+            let mut turn = prover.turn(at(1000 * second), second >= 10);
+            assert!(!turn.proves(&mut holdings, claim, &mut attempts));
+            turn.budget < WORK_MAX
+        };
+        assert_eq!(Vec::from_iter((0..1000).filter(has_searched)), [10, 25, 145]);
+    }
+}
