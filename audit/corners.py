@@ -78,6 +78,13 @@ def die_behind_a_balancer(network, who):
     wires.balance([holder])  # Or chance would decide how soon a visit finds it.
     check("a backlog comes once its holder is back", until(lambda: all(holds(node, own) for node in network.nodes), HEAL_S), who)
     check("a debt ends once it is paid", until(lambda: all(node.code_of("/v1/digest") == 200 for node in network.nodes), HEAL_S), who)
+    # A taker that was killed sooner would recall this debt, and the balancer may never lead to this holder again.
+    check("a debt that is paid leaves the disk", until(lambda: not any(map(has_recorded_debt, takers)), HEAL_S), who)
+
+
+def has_recorded_debt(node):
+    path = node.folder / "debts.txt"
+    return path.exists() and any(word in path.read_bytes() for word in (b" delivered ", b" claimed "))
 
 
 def listed(node):

@@ -749,3 +749,9 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 | `are_whole_after_a_blackout` checks that something is owed just before Bob's restart, and not 1 s after it | The listener's debt is now settled within that second. The faults and the 46 s are the same |
 | `nodes_that_start_together_do_not_wait_for_good_for_a_dialler_that_was_merely_behind` also runs with a dialler that has gaps | Its first case is as before, but a search can now settle that. The second still needs the timeout |
 | `nor_does_one_that_leaves_for_good_among_late_stamps` shares its start with a new test | The same steps and assertion |
+
+## The audit's `balanced`
+
+| Change | Why it is as strict |
+|---|---|
+| A round ends only once the takers' `debts.txt` is empty | It only adds a check. One run waited 30 s in vain for digests. By its logs, the takers had been killed 8 ms after the round before, and were then unsure of that round's stamps, whose holder the balancer no longer led to |
