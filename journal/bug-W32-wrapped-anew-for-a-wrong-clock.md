@@ -7,4 +7,5 @@
 - **Fix:** A `clock` counts only if its time is within `max-clock-error` of the status's. Otherwise the same bytes are sent again.
 - **Test:** `a_payment_is_not_wrapped_anew_on_the_word_of_a_wrong_clock_that_another_seems_to_confirm`.
 - **Cost:** None.
-- **Attacked:** By reading. A clock that is ahead by just under `max-clock-error` can still have a stamp of a few seconds replaced, as it can with no balancer.
+- **Attacked:** With a scripted balancer whose two clocks are just within `max-clock-error` of each other, which showed [W55](bug-W55-wrapped-anew-though-still-good.md).
+  A clock that is ahead by just under that can still have a stamp of a few seconds replaced, if the status is its own too.

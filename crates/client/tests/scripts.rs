@@ -157,6 +157,30 @@ async fn a_payment_is_not_wrapped_anew_on_the_word_of_a_wrong_clock_that_another
     }
 }
 
+/// The two clocks are no further apart than is allowed, but by the second the stamp is still good.
+#[tokio::test]
+async fn nor_on_a_verdict_that_the_other_clock_would_not_give() {
+    // How far the verdict's clock is ahead of the stamp, and the status's.
+    for (verdict_ms, status_ms) in [(120_500, 1000), (130_000, 70_000)] {
+        let stamp = std::sync::OnceLock::<u64>::new();
+        let balancer = node(move |request, body| {
+            if request.contains("/v1/status") {
+                let rest = r#""max_clock_error_ms":120000,"transactions":0,"peers":{"outbound":0,"inbound":0}"#;
+                let time_ms = stamp.get().map_or_else(now_ms, |it| it + status_ms);
+                return reply(200, format!(r#"{{"time_ms":{time_ms},{rest}}}"#));
+            }
+            let id = *Transaction::parse(body.into()).unwrap().id();
+            let time_ms = id.created_ms + verdict_ms;
+            match stamp.set(id.created_ms) {
+                Ok(()) => reply(422, format!(r#"{{"code":"clock","time_ms":{time_ms}}}"#)),
+                Err(_) => reply(200, format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":9}}"#)),
+            }
+        });
+        let receipt = Network::new([balancer.await]).submit(&[], b"payment").await.unwrap();
+        assert_eq!(receipt.superseded, [], "{verdict_ms}");
+    }
+}
+
 #[tokio::test]
 async fn a_follower_opens_a_new_stream_if_one_falls_silent_at_an_address_that_is_ready() {
     let count = AtomicUsize::new(0);
