@@ -53,6 +53,17 @@ impl Uptime {
         let _ = file.and_then(|file| file.write_all_at(text.as_bytes(), 0));
     }
 
+    /// Such a record of this moment, as text.
+    pub fn line(&self, time_ms: u64) -> String {
+        small_file::line_with_checksum(&format!("{time_ms} {} {}", self.boot_id, self.ms))
+    }
+
+    /// The time in such a line, and how long it is since, if that was since the same boot.
+    pub fn parse(&self, line: &str) -> Option<(u64, u64)> {
+        let (time_ms, then_ms) = small_file::intact_lines(line).next()?.split_once(&format!(" {} ", self.boot_id))?;
+        Some((time_ms.parse().ok()?, self.ms.checked_sub(then_ms.parse().ok()?)?))
+    }
+
     /// How long it is since this very time was [saved](Self::save), if that was since the same boot.
     pub fn since(&self, path: &Path, time_ms: u64) -> Option<u64> {
         self.ms.checked_sub(self.saved_with(path, time_ms)?)

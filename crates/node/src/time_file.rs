@@ -10,6 +10,7 @@ use tracing::warn;
 use crate::downtime::{self, Uptime};
 use crate::refutation_file::RefutationFile;
 use crate::small_file;
+use crate::steps_file::StepsFile;
 
 /// Beside `time`, since earlier releases read that.
 const UPTIME_FILE: &str = "uptime";
@@ -30,6 +31,9 @@ pub(crate) struct TimeFile {
     pub expiry_ms: Option<u64>,
     /// When that was recorded. A stop may wait seconds for its peers before it saves.
     expiry_at: Instant,
+    /// What the wall clock showed then, if it had been set ahead.
+    stepped_ms: Option<u64>,
+    steps: StepsFile,
     /// A file of its own, since earlier releases read this one.
     pub wrong_clock: RefutationFile,
     saved_ms: Option<u64>,
@@ -52,14 +56,28 @@ impl TimeFile {
         // Hiding is never behind the time, so to go by that instead denies nothing.
         let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { UPTIME_FILE } else { EXPIRY_FILE };
         let expiry = saved_ms.and_then(|_| recorded(expiry_file));
-        let expiry_ms = expiry.and_then(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime));
+        let steps = StepsFile::new(data_dir, lifetime);
+        let earlier = expiry.into_iter().chain(saved_ms.into_iter().flat_map(|_| steps.load()));
+        let expiry_ms = earlier.filter_map(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime)).min();
         let wrong_clock = RefutationFile::load(data_dir);
         let (lag_max_ms, expiry_at) = (lag_max_ms(lifetime), Instant::now());
-        Self { path, wrong_clock, lag_max_ms, time_ms, expiry_ms, expiry_at, saved_ms, saving: None }
+        Self {
+            path,
+            wrong_clock,
+            lag_max_ms,
+            time_ms,
+            expiry_ms,
+            expiry_at,
+            stepped_ms: None,
+            steps,
+            saved_ms,
+            saving: None,
+        }
     }
 
-    pub fn record_expiry(&mut self, expiry_ms: Option<u64>) {
+    pub fn record_expiry(&mut self, expiry_ms: Option<u64>, wall_ms: u64) {
         (self.expiry_ms, self.expiry_at) = (expiry_ms, Instant::now());
+        self.stepped_ms = expiry_ms.is_none().then_some(wall_ms);
     }
 
     /// Saves in the background, if the file is stale.
@@ -87,11 +105,16 @@ impl TimeFile {
 
     fn saver(&self) -> impl FnOnce() + use<> {
         let (path, time_ms, uptime) = (self.path.clone(), self.time_ms, Uptime::now());
-        let expiry =
-            uptime.zip(self.expiry_ms.map(|ms| ms.saturating_add(self.expiry_at.elapsed().as_millis() as u64)));
+        let by_now = |ms: u64| ms.saturating_add(self.expiry_at.elapsed().as_millis() as u64);
+        let (step, steps) = (uptime.clone().zip(self.stepped_ms.map(by_now)), self.steps.clone());
+        let expiry = uptime.zip(self.expiry_ms.map(by_now));
         move || {
             let Some(time_ms) = time_ms else { return };
-            expiry.inspect(|(uptime, expiry_ms)| uptime.save(&path.with_file_name(EXPIRY_FILE), *expiry_ms));
+            if let Some((uptime, expiry_ms)) = expiry {
+                uptime.save(&path.with_file_name(EXPIRY_FILE), expiry_ms);
+                steps.clear();
+            }
+            step.inspect(|(uptime, wall_ms)| steps.note(uptime, *wall_ms));
             save(&path, time_ms);
         }
     }
@@ -110,9 +133,12 @@ fn after_downtime(saved_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Life
 fn if_set_ahead(then_ms: u64, age_ms: u64, wall_ms: u64, lifetime: &Lifetime) -> Option<u64> {
     let now_ms = then_ms.checked_add(age_ms)?;
     let lead_max_ms = lifetime.max_clock_error_ms.max(1000) + age_ms / DRIFT_DIVISOR;
-    let age_max_ms =
-        lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms).saturating_add(lag_max_ms(lifetime));
-    (wall_ms.saturating_sub(now_ms) > lead_max_ms && age_ms <= age_max_ms).then_some(now_ms)
+    (wall_ms.saturating_sub(now_ms) > lead_max_ms && age_ms <= age_max_ms(lifetime)).then_some(now_ms)
+}
+
+/// By then all has had its time that was accepted before the next save was due.
+pub(crate) fn age_max_ms(lifetime: &Lifetime) -> u64 {
+    lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms).saturating_add(lag_max_ms(lifetime))
 }
 
 fn lag_max_ms(lifetime: &Lifetime) -> u64 {
@@ -166,7 +192,7 @@ mod tests {
         let mut file = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS);
         file.time_ms = Some(NOW_MS);
         let began = Instant::now();
-        file.record_expiry(Some(NOW_MS));
+        file.record_expiry(Some(NOW_MS), NOW_MS);
         file.saver()();
         small_file::with_each_damage(&folder.path().join(name), || {
             let loaded = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS + 3 * HOUR_MS);
@@ -232,10 +258,24 @@ mod tests {
         let lifetime = Lifetime { max_clock_error_ms: 1000, ..Lifetime::default() };
         let mut file = TimeFile::load(folder.path(), &lifetime, now_ms);
         file.time_ms = Some(now_ms);
-        file.record_expiry(Some(now_ms));
+        file.record_expiry(Some(now_ms), now_ms);
         std::thread::sleep(std::time::Duration::from_secs(2));
         file.close().await;
         assert_eq!(TimeFile::load(folder.path(), &lifetime, now_ms + 2000).expiry_ms, None);
+    }
+
+    #[tokio::test]
+    async fn a_second_step_does_not_hide_what_was_accepted_after_the_first() {
+        let (folder, lifetime, now_ms) = (tempfile::tempdir().unwrap(), Lifetime::default(), 1_800_000_000_000);
+        // The file `expiry` is missing, which is as good as too old.
+        for hours in 0..2 {
+            let mut file = TimeFile::load(folder.path(), &lifetime, now_ms);
+            file.time_ms = Some(now_ms);
+            file.record_expiry(None, now_ms + hours * 3_600_000);
+            file.close().await;
+        }
+        let expiry_ms = TimeFile::load(folder.path(), &lifetime, now_ms + 3_600_000).expiry_ms;
+        assert!(expiry_ms.is_some_and(|ms| (now_ms..now_ms + 600_000).contains(&ms)), "{expiry_ms:?}");
     }
 
     #[test]
