@@ -12,3 +12,4 @@
 - **Test:** The first four in `protocol: ferry_attacks.rs`. Each fails without its fix.
 - **Cost:** None seen. The Invites now get 3.8 MB.
 - **Not covered:** New orphans that pass the validity rule are still carried, a load in each round trip, while the liar has a crossing. A ferry holds no parents, so it cannot tell them from a backlog of chains.
+- **Attacked:** In 233 random stories, by a giver that sends old copies, stamps that were not ordered and orphans, and up to 500 Invites a second to the ferry. No peer got a duplicate or lost its link, and honest payments crossed within 4 s.

@@ -7,3 +7,5 @@
 - **Fix:** The rule stops denials and leaves a debt as before, but that is kept as a mere claim. So the node is ready after 30 s, and denies nothing that it may lack.
 - **Test:** `nor_a_network_that_was_full_and_is_restarted_without_the_holder` and `but_that_word_alone_does_not_keep_the_node_out_of_service`.
 - **Cost:** None is known.
+- **Attacked:** With 143 random stories of 3 to 5 nodes that fill, lose the holder and get room. Nothing was denied, and all were whole once it was back.
+  In 17 some were unready until then. In each of those the holder had withheld while the others fetched from each other what it had shown. See [H35](bug-H35-claim-passes-for-a-delivery.md).

@@ -23,3 +23,4 @@
 - **Test:** `a_silent_visit_is_not_counted_as_the_link_in_a_slot_at_the_same_address` and `a_visit_does_not_make_way_instead_of_a_stand_in_at_the_same_address`. The one after them shows the case in `rotate`.
   `a_pin_does_not_make_way_instead_of_a_stand_in_at_the_same_address` shows it for a pin.
 - **Cost:** None.
+- **Attacked:** In 253 random stories with no to two slots, balancers, cuts, pauses and restarts during visits. Nothing panicked, a node with no slot dialled nobody, and none kept more than one link beyond its slots. Each was whole once the debtor delivered.

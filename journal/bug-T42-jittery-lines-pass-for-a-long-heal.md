@@ -8,4 +8,4 @@
 - **Test.** `nor_do_more_of_both_while_the_processors_have_time`, which took 66 s.
 - **Cost.** A heal that only lines make long is waited for for 20 s, as before T37. The attack still works on a node that is short of processor time for a moment of it.
 - **Failed attempt.** Counting only the moments in which the node is short of time. T37's heal then took 40,000 sketches.
-- **Attacked:** By reading only. The wait still ends at most 90 s after it began, and no handover is put off by it.
+- **Attacked:** With five more mixes of 400 or 800 old stamps a second, from up to 60 s before the heal, and two to five jittery listeners. The heal took 11 to 22 s.

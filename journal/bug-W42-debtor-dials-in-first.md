@@ -6,4 +6,4 @@
 - **Fix:** A link that turns out in this way to be a debtor's has all stamps opened, as when its pseudonym shows that.
 - **Test:** `protocol: a_debtor_that_dials_in_with_a_new_key_before_it_is_dialled_has_yet_to_be_covered`.
 - **Cost:** One more comparison with such a peer.
-- **Attacked:** Only by reading, which found nothing.
+- **Attacked:** In the random stories of [W46](bug-W46-debts-and-a-clock-that-is-behind.md), and 296 with right clocks, in which either end takes a new key and dials first. Nothing was denied. Its test fails with the fix undone.

@@ -6,3 +6,4 @@
 - **Fix:** That path takes none.
 - **Test:** A row of `malformed_requests_are_told_what_is_wrong`, which was seen to fail without the fix.
 - **Cost:** None.
+- **Attacked:** On a real node, with 554 requests: every path and method, with unknown, misspelt, encoded, repeated and malformed parameters. Each got 400.

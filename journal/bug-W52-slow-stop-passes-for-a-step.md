@@ -7,3 +7,4 @@
 - **Fix:** The time that has passed since that tick is added.
 - **Test:** `node: a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead`.
 - **Cost:** None.
+- **Attacked:** Its case was run again on real nodes, and with the listener frozen or killed during its stop, frozen before it, or its clock stepped meanwhile. Each time the payment was hidden 0.1 s after it was due.

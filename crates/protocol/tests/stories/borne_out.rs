@@ -94,6 +94,33 @@ fn nor_a_network_that_was_full_and_is_restarted_without_the_holder() {
     assert!(!network.holds_all(BOB, &hers) && others.iter().all(|&node| network.status(node).caught_up));
 }
 
+/// Bob and Carol restart, and meet Alice, who describes payments, delivers none, and leaves for good.
+fn is_ready_a_minute_after_a_mere_claim(has_missed_others: bool) -> bool {
+    let mut network = Network::new(&[&[], &[CAROL], &[BOB]], |_, _| {});
+    let hers = network.load(&[ALICE], 3, seconds(10));
+    network.cut_off(has_missed_others.then_some(CAROL));
+    network.load(&[BOB], 1, seconds(1));
+    network.run_for(seconds(5));
+    network.heal();
+    network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+    for node in [BOB, CAROL] {
+        network.restart(node);
+        network.introduce(node, ALICE);
+    }
+    network.run_for(seconds(5));
+    network.cut_off([ALICE]);
+    run_without_404(&mut network, CAROL, &hers, 60);
+    network.status(CAROL).caught_up
+}
+
+/// A known issue: `journal/bug-H35-claim-passes-for-a-delivery.md`.
+#[test]
+#[should_panic(expected = "she waits until it expires")]
+fn nor_does_a_claim_to_a_node_that_has_fetched_something_else() {
+    assert!(is_ready_a_minute_after_a_mere_claim(false));
+    assert!(is_ready_a_minute_after_a_mere_claim(true), "she waits until it expires");
+}
+
 /// W48 is still open here. Nothing tells her from a liar.
 #[test]
 #[should_panic(expected = "it denies")]

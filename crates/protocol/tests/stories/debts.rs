@@ -121,6 +121,36 @@ fn what_is_shown_to_a_node_whose_clock_is_behind_is_owed_too() {
     }
 }
 
+/// The present is then beyond all stamps that the node takes, or asks about.
+#[test]
+fn so_is_what_a_peer_may_hold_while_that_clock_is_behind_by_more_than_a_ttl() {
+    for (hours, has_shown, restarts) in [(3, true, false), (30, true, true), (30, false, false), (3, false, true)] {
+        let mut network = apart();
+        let hers = network.load(&[ALICE], 10, seconds(10));
+        network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+        network.set_clock_error(CAROL, if has_shown { 0 } else { -hours * HOUR_MS });
+        network.restart(CAROL);
+        network.introduce(CAROL, ALICE);
+        network.run_for(seconds(5));
+        network.set_clock_error(CAROL, -hours * HOUR_MS);
+        network.run_for(seconds(2));
+        network.cut_off([ALICE]);
+        network.run_for(seconds(if restarts { 2 } else { 30 }));
+        network.set_clock_error(CAROL, 0);
+        if restarts {
+            network.restart(CAROL);
+        }
+        run_without_404(&mut network, CAROL, &hers, 60);
+        assert!(network.status(CAROL).caught_up);
+        network.intercept(ALICE, behave);
+        network.heal();
+        network.introduce(CAROL, ALICE);
+        run_without_404(&mut network, CAROL, &hers, 30);
+        assert!(network.holds_all(CAROL, &hers) && network.is_whole(CAROL));
+        assert!(network.status(CAROL).unproven_ms.is_empty() && network.pool(CAROL).recorded_debts().is_empty());
+    }
+}
+
 #[test]
 fn a_debtor_that_dials_in_with_a_new_key_before_it_is_dialled_has_yet_to_be_covered() {
     let mut network = apart();

@@ -172,6 +172,22 @@ fn nor_do_many_that_take_turns() {
     }
 }
 
+/// A known issue: `journal/bug-T43-strangers-dilute-the-crossings.md`.
+#[test]
+#[should_panic(expected = "they have not crossed")]
+fn nor_do_many_that_have_room_and_pass_nothing_on() {
+    let strangers = MALLORY..MALLORY + 40;
+    let seeds = Vec::from_iter((0..strangers.end).map(|node| if node == ALICE { &[][..] } else { &[ALICE] }));
+    let mut network = around_a_full_node(&seeds, |_, config| config.discovers = false);
+    strangers.for_each(|node| network.intercept(node, |_, it| (!matches!(it, Message::Bodies { .. })).then_some(it)));
+    // Each batch may be lucky, so there are several.
+    for _ in 0..5 {
+        let his = network.load(&[BOB], 10, seconds(1));
+        network.run_for(seconds(30));
+        assert!(network.holds_all(CAROL, &his), "they have not crossed");
+    }
+}
+
 #[test]
 fn nor_can_it_have_a_far_end_asked_what_no_crossing_asks_or_asked_without_end() {
     let (mut network, sent) = with_an_asker();

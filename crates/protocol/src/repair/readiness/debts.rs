@@ -77,6 +77,11 @@ impl Debt {
         Self::of_unknown(NOBODY, SliceRange { start: Slice(0), end: SliceRange::END_MAX })
     }
 
+    /// The same for one peer, which settles it by coming back.
+    pub(super) fn of_anything(witness: &Witness) -> Self {
+        Self { debtor: witness.identity.clone(), ..Self::forgotten() }
+    }
+
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
         let unproven = vec![Unproven::all_of(range)];
