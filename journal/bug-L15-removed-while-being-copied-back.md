@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed, but for a writer of which Linux does not tell: see "Still open".
+- **State:** fixed, but for a writer of which Linux does not tell, and one that comes back to append: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -13,14 +13,18 @@
   But the pool has all its intact records, so it is now *hollowed*: holes are punched where those lie, and the copy goes on in the same file. So a full pool keeps every such file, and so does a hole of under 4 KiB, if it is blank.
   The tests are `nor_should_a_copy_be_lost_for_want_of_room` and those after it. The lengths of a pool's files can now add up to more than `--max-pool-size`, though their blocks do not. A stop gives no all-clear beside over 256 MiB of them, hollow or not.
 - **Asking the system:** A full pool still removed a copy if the file system had no holes, or it was made in many places at once or over other bytes than zeros, which looks like damage. And one that went on just as its zeros were punched lost what it wrote.
-  Nobody opens a partial file by its random name, so only whoever has it open already can add to it. The store now asks Linux whether anybody has, by taking a write lease and giving it back, and leaves such a file alone. A repair also keeps an open file that lacks only a few bytes.
+  Nobody opens a partial file by its random name, so only whoever has it open already can add to it. The store now asks Linux whether anybody has, by taking a lease and giving it back, and leaves such a file alone. A repair also keeps an open file that lacks only a few bytes.
   Where there are no leases, a file gives up nothing but its intact records. The tests are `nor_if_the_file_system_has_no_holes`, `nor_if_it_is_written_over_other_bytes_than_zeros`, `nor_if_it_is_written_in_many_places_at_once`,
   `nor_if_it_does_not_tell_whether_a_file_is_open`, `no_hole_is_punched_where_a_copy_may_be_about_to_write` and `unless_somebody_has_the_file_open_and_may_yet_mend_it`.
-  It costs one `unsafe` call, and room: a file that anybody has open, even to read it, keeps all of its own, so clients get `busy` sooner. Without leases, damage keeps [more](bug-N33-repair-on-a-full-disk.md).
+  It costs one `unsafe` call, and room: a file that anybody has open [for writing](bug-N35-reader-holds-up-a-repair.md) keeps all of its own, so clients get `busy` sooner. Without leases, damage keeps [more](bug-N33-repair-on-a-full-disk.md).
 - **Still open:** A lease does not show a writer on another machine that holds nothing open here, as with a pool that is exported by NFS 3. Such a copy is judged by its bytes, as before: `nor_if_it_has_no_holes_and_hides_the_writer` is expected to fail.
   And where there are no leases, an older form of a segment that is written over a mended one can lose what it writes just as the records there are punched out. Both were only reasoned or simulated. Renaming a file into place is always safe.
+  A copy that closes the file, and later opens it by name to append the rest, adds that to the mended segment. Its records then lie at other offsets than their checksums are for. A real node lost 500 of 1,000 so, also before the leases, and none if the rest was written at its own offsets or the copy began anew.
+  `the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it` is expected to fail. No fix was tried: the store would have to guess the shift, or leave the segment unmended for a writer who may never come.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
 - **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.
   Their lengths came to 31.7 MB at most. A pool at its very brim keeps about 12 kB of each, and so fetched 62 payments too few where it had fetched 8 too few. Its blocks went 1% over its size for a moment, as they had before.
   That a record is synced elsewhere before it is punched out was only read.
+- **The leases, attacked:** That found [N35](bug-N35-reader-holds-up-a-repair.md) and the copy that appends. Real nodes with full pools lost nothing of a paused copy over other bytes, on ext4 and overlayfs, nor of one through a mapping whose descriptor was closed.
+  A node without privileges mended every segment while another process opened its files without a break, and no `open` took over 20 ms.

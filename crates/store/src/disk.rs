@@ -27,6 +27,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the names durable.
     fn sync(&self) -> io::Result<()>;
+    /// Whether anybody has the file open for writing, if the system tells. A disk that cannot tell readers apart counts them too.
+    fn has_writer(&self, name: &str) -> Option<bool> {
+        self.open(name).ok()?.is_open_elsewhere()
+    }
 }
 
 /// An open file. Any part of any change may be undone by a loss of power until [`File::sync`] returns.
@@ -120,6 +124,12 @@ impl Disk for Directory {
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
+
+    /// Linux grants a read lease only while nobody has the file open for writing.
+    #[cfg(target_os = "linux")]
+    fn has_writer(&self, name: &str) -> Option<bool> {
+        is_lease_refused(&fs::File::open(self.path.join(name)).ok()?, libc::F_RDLCK)
+    }
 }
 
 impl File for fs::File {
@@ -161,22 +171,28 @@ impl File for fs::File {
         Some(Metadata { inode: found.ino(), links: found.nlink(), allocated: found.blocks() * 512 })
     }
 
-    /// Linux grants a write lease only to a file's sole opener. It is given back at once.
+    /// Linux grants a write lease only to a file's sole opener.
     #[cfg(target_os = "linux")]
-    #[allow(unsafe_code, reason = "neither the standard library nor `rustix` has leases")]
     fn is_open_elsewhere(&self) -> Option<bool> {
-        /// From `asm-generic/fcntl.h`, since `libc` lacks it.
-        const F_SETSIG: libc::c_int = 10;
-        let control = |command, argument: libc::c_int| {
-            // SAFETY: The descriptor is open, and these commands take an integer and touch no memory of ours.
-            let status = unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(self), command, argument) };
-            if status == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
-        };
-        // Whoever opens the file during the lease has us signalled. The usual SIGIO would end the process, and this is ignored.
-        control(F_SETSIG, libc::SIGURG).ok()?;
-        match control(libc::F_SETLEASE, libc::F_WRLCK) {
-            Ok(()) => control(libc::F_SETLEASE, libc::F_UNLCK).ok().map(|()| false),
-            Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
-        }
+        is_lease_refused(self, libc::F_WRLCK)
+    }
+}
+
+/// `None` if there are no leases to be had. One that is granted is given back at once.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither the standard library nor `rustix` has leases")]
+fn is_lease_refused(file: &fs::File, kind: libc::c_int) -> Option<bool> {
+    /// From `asm-generic/fcntl.h`, since `libc` lacks it.
+    const F_SETSIG: libc::c_int = 10;
+    let control = |command, argument: libc::c_int| {
+        // SAFETY: The descriptor is open, and these commands take an integer and touch no memory of ours.
+        let status = unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(file), command, argument) };
+        if status == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    // Whoever opens the file during the lease has us signalled. The usual SIGIO would end the process, and this is ignored.
+    control(F_SETSIG, libc::SIGURG).ok()?;
+    match control(libc::F_SETLEASE, kind) {
+        Ok(()) => control(libc::F_SETLEASE, libc::F_UNLCK).ok().map(|()| false),
+        Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
     }
 }

@@ -326,6 +326,11 @@ impl Folder {
         self.peek(|| file.is_open_elsewhere())
     }
 
+    /// The same for a file that the caller does not have open. Mere readers, such as a backup, need not count then.
+    pub fn has_writer(&self, name: &str) -> Option<bool> {
+        self.peek(|| self.disk.has_writer(name))
+    }
+
     /// Keeps the files that `look` opens and closes from counting as [open elsewhere](Self::is_open_elsewhere).
     pub fn peek<T>(&self, look: impl FnOnce() -> T) -> T {
         let _alone = self.peeking.lock().expect(POISONED);

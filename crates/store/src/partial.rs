@@ -5,8 +5,8 @@
 //! that no longer fits its name goes into [quarantine](crate::quarantine). One that does holds nothing that the pool
 //! lacks, and so stands in the way of no answer.
 //!
-//! Nobody opens a file by that name, so only whoever has it open already can still write to it. While somebody has, it is
-//! left alone, however short the room. If the system does not tell, it gives up nothing but its intact records.
+//! Nobody opens a file by that name, so only whoever has it open for writing already can add to it. While somebody has,
+//! it is left alone, however short the room. If the system does not tell, it gives up nothing but its intact records.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -119,7 +119,7 @@ enum Need {
     None,
     /// It gives up its intact records, which can cost nothing.
     Some,
-    /// If nobody has it open, it gives up its zeros too, and goes if what is left is plainly damage.
+    /// If it has no writer, it gives up its zeros too, and goes if what is left is plainly damage.
     Pressing,
 }
 
@@ -190,10 +190,10 @@ impl Watched {
         if self.term.is_over(shared) {
             return folder.remove_set_aside(&partial.name);
         }
+        // Before it is opened, which would count, and before it is read, since a copy may end at any moment.
+        let has_writer = (need > self.yielded_to).then(|| folder.has_writer(&partial.name)).flatten();
         let (file, age) = (folder.open_set_aside(&partial.name)?, self.term.began_at.elapsed());
-        // Before it is read, since a copy may end at any moment.
-        let is_open = (need > self.yielded_to).then(|| folder.is_open_elsewhere(&*file)).flatten();
-        let need = match is_open {
+        let need = match has_writer {
             Some(true) => Need::None,
             Some(false) => need,
             None => need.min(Need::Some),
@@ -208,7 +208,7 @@ impl Watched {
                 folder.quarantine_again(partial).map_err(|error| io::Error::other(shared.note_failure(error)))
             }
             Some(true) if need > self.yielded_to => {
-                give_up_room(partial, &*file, folder, need, is_open == Some(false))?;
+                give_up_room(partial, &*file, folder, need, has_writer == Some(false))?;
                 self.yielded_to = need;
                 count_room(folder, shared)
             }

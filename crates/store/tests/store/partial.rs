@@ -212,6 +212,19 @@ fn no_loss_of_power_takes_what_a_partial_file_held() {
     }
 }
 
+/// By then the name is that of the mended segment, which has another length.
+#[test]
+#[should_panic(expected = "only 50 are left")]
+fn the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..HALF);
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    let file = copy.disk.open(&copy.name).unwrap();
+    file.write(file.size().unwrap(), &copy.whole[HALF..]).unwrap();
+    copy.assert_arrives(&mut store);
+}
+
 /// A store that has been filled until it refuses clients, while a copy pauses.
 fn filled_up(faults: Faults) -> (Copying, Store) {
     let copy = Copying::begin(true, false);
@@ -225,7 +238,7 @@ fn filled_up(faults: Faults) -> (Copying, Store) {
     (copy, store)
 }
 
-fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
+pub fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
     let insert = |serial| {
         let next = transaction(START_MS, serial, 4_000);
         (store.room() != room).then(|| store.insert(&next, START_MS)).map(|_| next)
@@ -478,6 +491,15 @@ fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_
         assert!(disk.size() as u64 <= CONFIG.max_size);
         assert_ne!(store.room(), Room::Full(Shortage::PoolFull));
     }
+}
+
+#[test]
+#[should_panic(expected = "the pool is beyond its size")]
+fn nor_should_it_if_the_file_system_has_neither_holes_nor_leases() {
+    let (disk, ..) = full_and_injured(|bytes| bytes[8_192..24_576].fill(0));
+    disk.set_faults(Faults { has_no_holes: true, has_no_leases: true, ..Faults::default() });
+    mend(&mut open(&disk, START_MS));
+    assert!(disk.size() as u64 <= CONFIG.max_size, "the pool is beyond its size");
 }
 
 /// The pool is far from its size, and nothing is being written that could show the disk to be full.

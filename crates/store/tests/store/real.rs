@@ -59,6 +59,35 @@ fn the_system_tells_whether_a_file_is_open_elsewhere_and_opening_it_meanwhile_en
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_partial_file_keeps_its_room_for_a_writer_but_not_for_a_reader() {
+    use std::os::unix::fs::MetadataExt;
+    use tidewire_store::{Room, Shortage};
+
+    const SIZE: u64 = 100_000;
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Store::open(folder.path(), CONFIG, START_MS).unwrap();
+    let mut store = open();
+    crate::partial::fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
+    drop(store);
+    open().tidy().unwrap();
+    let mut paths = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    let segment = paths.find(|path| fs::metadata(path).unwrap().len() > SIZE).unwrap();
+    let (reader, writer) = (fs::File::open(&segment).unwrap(), fs::File::options().write(true).open(segment).unwrap());
+    writer.set_len(SIZE).unwrap();
+
+    let store = open();
+    let has_given_way = || {
+        store.tidy().unwrap();
+        reader.metadata().is_ok_and(|it| it.nlink() == 0 || it.blocks() * 512 < SIZE / 2)
+    };
+    let has_leases = fs::read_to_string("/proc/sys/fs/leases-enable").is_ok_and(|text| text.trim() == "1");
+    assert!(!has_leases || (0..3).all(|_| !has_given_way()));
+    drop(writer);
+    eventually("it has given up its room", has_given_way);
+}
+
+#[test]
 fn a_torn_end_is_cut_off_the_real_file_and_expiry_removes_that_file() {
     let folder = tempfile::tempdir().unwrap();
     fill(&mut Store::open(folder.path(), CONFIG, START_MS).unwrap(), START_MS, 10, 400);
