@@ -13,3 +13,5 @@
 - **Still open:** A node does not start if the copy is damaged too, or there is none. None is made of a key file that is a link, or lies in a folder that the node cannot write, since the operator has chosen where that secret may be.
   A copy in the data folder would go wherever that is cloned. `so_should_one_that_is_kept_elsewhere` is expected to fail.
   Damage that leaves `bans.txt` well formed cannot be told from an edit. It changes a ban, as it always did, but stops no start.
+- **Attacked:** That found [H37](bug-H37-second-copies-outlive-their-files.md). Real nodes obeyed a removed key, removed or emptied bans, a fresh start under another `ttl`, and what 0.1.0 had changed. They started on a full disk, also with all three files damaged.
+  The copy overrules a removed `network`, an emptied key file, a well-formed key that is much like the old one, and a blank line in `bans.txt`. The first stops a start under other settings, and the others log an error.

@@ -7,3 +7,4 @@
 - **Fix:** Each is overwritten by one write of a fixed length. `uptime` goes first, and keeps the record of the time that is on the disk as a second line.
 - **Tests:** `no_moment_of_a_save_finds_the_file_empty` and `a_save_of_the_time_that_does_not_end_leaves_the_downtime_known`. The same kills then gave the right answers.
 - **Cost:** Two small reads at each save. 0.1.0 reads neither file.
+- **Attacked:** Real nodes were killed at ten system calls of a save, and the clock was then stepped 7 s back or an hour ahead. All twenty served their payment, and those that were behind said `busy`. Without the fix, one answered 404 and one accepted.

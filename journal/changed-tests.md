@@ -717,6 +717,8 @@ The simulated disk now counts who has a file open, and the store leaves such a f
 | `Copying::begin`, `a_file_that_stays_partial_counts_…`, `nor_is_a_copy_taken_for_damage_…` and `a_small_hole_does_not_pass_for_rot` use a disk that hides writers | The store then judges a file by its bytes, just as it did. Otherwise two tests would fail, and others would pass without reaching what they test |
 | `nor_should_a_copy_be_lost_for_want_of_room` runs both ways, and shares its steps with `nor_if_the_file_system_has_no_holes` | It still demands all 100 |
 
+Read a second time, with the next one: each is as strict.
+
 ## With the fix for H33
 
 | Change | Why it is as strict |

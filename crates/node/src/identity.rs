@@ -43,7 +43,7 @@ pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
 pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> {
     let check = || {
         let (folder, data_dir) = (path::absolute(key_file)?.with_file_name(""), path::absolute(data_dir)?);
-        match second_copy::read(key_file, is_damaged)? {
+        match read(key_file)? {
             Some(text) => parse(&text).map(drop),
             None if key_file.is_symlink() => Err(io::Error::other("it is a link to nothing")),
             None if data_dir.starts_with(&folder) && !folder.exists() => Ok(()),
@@ -55,18 +55,27 @@ pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> 
 
 fn read_or_make(path: &Path) -> io::Result<[u8; 32]> {
     let text_of = |secret: [u8; 32]| HEX.encode(&secret) + "\n";
-    let secret = match second_copy::read(path, is_damaged)? {
+    let secret = match read(path)? {
         Some(text) => parse(&text)?,
         None => {
             let secret = rand::random();
             small_file::create_secret(path, &text_of(secret)).map(|()| secret)?
         }
     };
-    // A link or a pipe is a way to keep the secret out of this folder.
-    if path.symlink_metadata().is_ok_and(|it| it.is_file()) {
-        second_copy::keep(path, &text_of(secret));
+    match is_kept_elsewhere(path) {
+        true => second_copy::discard(path),
+        false => second_copy::keep(path, &text_of(secret)),
     }
     Ok(secret)
+}
+
+fn read(path: &Path) -> io::Result<Option<String>> {
+    if is_kept_elsewhere(path) { small_file::read(path) } else { second_copy::read(path, is_damaged) }
+}
+
+/// A link or a pipe is a way to keep the secret out of this folder. A copy there is of the file that it has replaced.
+fn is_kept_elsewhere(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| !it.is_file())
 }
 
 /// Whether it is no text, or what is left of the old key. Any other text is meant as a new key, and the old one may have

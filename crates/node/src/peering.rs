@@ -169,10 +169,11 @@ fn load_bans(path: &Path) -> io::Result<BTreeMap<BanTarget, u64>> {
         true
     };
     let mut bans = parse_bans(&second_copy::read(path, is_damaged)?.unwrap_or_default())?;
+    // Before the legible ones are added, so that a copy that stands in is not written again, and perhaps lost.
+    second_copy::keep(path, &text_of(&bans));
     for (target, until_ms) in legible {
         bans.entry(target).and_modify(|known_ms| *known_ms = until_ms.max(*known_ms)).or_insert(until_ms);
     }
-    second_copy::keep(path, &text_of(&bans));
     Ok(bans)
 }
 

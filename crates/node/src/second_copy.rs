@@ -34,11 +34,15 @@ pub(crate) fn of(path: &Path) -> Option<String> {
 /// Call it once the file itself has this text. If it fails there is no copy, which is safer than an old one.
 pub(crate) fn keep(path: &Path, text: &str) {
     if of(path).as_deref() != Some(text) {
-        let _ = fs::remove_file(path_of(path));
+        discard(path);
         if let Err(error) = small_file::create_secret(&path_of(path), &sealed(text)) {
             debug!(path = %path.display(), "cannot keep a second copy: {error}");
         }
     }
+}
+
+pub(crate) fn discard(path: &Path) {
+    let _ = fs::remove_file(path_of(path));
 }
 
 /// The checksum goes first, so that a text that is cut short keeps it.

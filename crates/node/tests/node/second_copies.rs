@@ -79,6 +79,34 @@ fn bans_outlast_damage_to_either_copy_and_can_still_be_edited() {
     }
 }
 
+/// A copy is removed before it is written, so a kill in between would leave none.
+#[test]
+fn the_copy_of_the_bans_is_left_alone_while_it_is_the_only_sound_one() {
+    let mut node = TestNode::start(|_| {});
+    assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        node = node.restart(|config| {
+            copies.push(fs::read_to_string(config.data_dir.join("bans.txt.tidewire-copy")).unwrap());
+            fs::write(config.data_dir.join("bans.txt"), "192.0.2.2 9000000000000\n\0").unwrap();
+        });
+    }
+    assert_eq!(copies[0], copies[1]);
+}
+
+#[test]
+fn a_key_that_a_link_has_replaced_leaves_no_copy_and_never_comes_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, elsewhere) = (folder.path().join("key"), folder.path().join("elsewhere"));
+    public_key(&path).unwrap();
+    fs::write(&elsewhere, "").unwrap();
+    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&elsewhere, &path)).unwrap();
+    assert!(public_key(&path).is_err(), "the old key is back");
+    fs::write(&elsewhere, "5a".repeat(32)).unwrap();
+    public_key(&path).unwrap();
+    assert!(!folder.path().join("key.tidewire-copy").exists());
+}
+
 #[test]
 fn a_key_outlasts_damage_and_can_still_be_replaced() {
     let folder = tempfile::tempdir().unwrap();
