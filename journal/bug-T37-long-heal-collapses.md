@@ -1,6 +1,6 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
-- **State:** open. One cause is fixed, which came with the fix of [T7](bug-T7-heal-short-of-processor-time.md). That helps in the simulator, but [the real case still fails](#still-open).
+- **State:** open. One cause is fixed, which came with the fix of [T7](bug-T7-heal-short-of-processor-time.md), and [most of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after the first, and has not been run since the second.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **One cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
 - **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
@@ -18,14 +18,41 @@
 - **Failed attempt:** Going by a single moment. The bursts of a jittery line passed for that, and a heal in `old_stamps_and_two_jittery_peers_do_not_make_a_heal_late` took 46 s.
 - **Attacked:** With 2 to 5 jittery listeners of 8, and 150 to 400 old stamps a second. That showed [T42](bug-T42-jittery-lines-pass-for-a-long-heal.md), whose fix added the condition on processor time after the table was measured.
 
+## Bookkeeping that grew with the links
+
+- **Traced** with `perf` and counters, on 26 to 80 real nodes and 8 cores. The simulator charges nothing for this work, so it never showed there.
+- **Cause.** Readiness took about a quarter of the relay's thread during a heal, in three ways that 0.1.0 does not have:
+  1. Twice a second, and again for each new debtor, it wrote out up to 512 fingerprints for each link as `debts.txt`. That was 13 to 16% of the thread.
+  2. Each tick's status copied them all, only to find the first and the last: 1 to 7%.
+  3. Each tick joined all peers' caveats anew for each peer. With about 60 links, telling peers took 13%.
+- **Fix.** In the same order:
+  1. A node that has been short of processor time in a heal shares 1,024 fingerprints between its links, and saves a longer description as one range. New debtors are then saved together, at the next tick.
+  2. The status reads them in place.
+  3. The caveats are joined once a tick. Neither this nor the second changes any answer or message.
+- **Measured** in one overloaded network of 60 nodes and 32 outbound links, half of them with the fix, at 2,000 tx/s after a cut of 45 s. The three took 27% of the thread without it, and 9% with it.
+  Listeners with it pulled about twice as much, and nodes that only dial about the same. That network was still `busy`. The status then read only the two ends of a description, which [T33's fix](bug-T33-unproven-for-a-lifetime.md) no longer allows.
+  Two whole runs of 26 nodes, with 18 links, showed no gain: 46 s with it and 41 s without, and no `busy`. The machine's speed varied by a factor of two.
+- **Test.** `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` fails without the first. `if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back`,
+  `a_description_that_is_too_long_is_given_as_one_range_around_all_that_is_wanted` and `each_peer_is_told_all_words_but_its_own` guard the answers. No test measures the time of the other two.
+- **Cost.** If such a node crashes, and one of those peers never comes back, the whole range [stays unproven](bug-T33-unproven-for-a-lifetime.md) until it expires. A new debt can wait a tick, 0.1 s, before it is saved, as it always could behind a busy disk.
+
 ## Still open
 
-With the fix, at `be8600c`, the 80 real nodes had again not healed when the run ended, and 40% of the answers were `busy`. Two more were tried, once each, and were no better, so they were not kept:
+With the first fix, at `be8600c`, the 80 real nodes had again not healed when the run ended, and 40% of the answers were `busy`. Two more were tried, once each, and were no better, so they were not kept:
 
 - Waiting for 90 s whenever the node has been short of processor time. The harness called that run overloaded.
 - That, and counting such a shortage as strain by itself.
 
-In both, `busy` began some 10 s after the heal, before any limit had run out, so there is another cause. It has not been traced. The backlog fell steadily, from 310,000 at the mean node to about 50,000 when the run ended.
+In both, `busy` began some 10 s after the heal, before any limit had run out, so there was another cause. The backlog fell steadily, from 310,000 at the mean node to about 50,000 when the run ended.
 The runs do not show that the rest arrived. They were made on different machines, and `4d7d72a` was run only once.
+
+Traces of 30 to 80 nodes on 8 cores, with most of the bookkeeping or without, show how the `busy` comes about. It is admission's, and hardly ever the uplink's:
+
+1. Within seconds of the heal the processors are full, and a fifth to two thirds of the nodes fall behind the flood. Some are also [starved](bug-T4-overload-cycle.md#the-first-seconds), which counts the same.
+2. Such a node says that it is behind until its whole backlog has come, and so does any with a backlog that has been shut. So the alarm lasted for the rest of every run in which it came.
+3. That freed little for the heal, since the clients that tried again took time of their own from the same cores.
+
+Admission was left as it is, since [real overloads](bug-T4-overload-cycle.md) need those rules. In the simulator, most of what is left comes from sweeps and readiness. With both switched off, the case below took 31.4 and 31.8 s on two seeds,
+against 36.1 and 33.0 s, and 29.2 and 29.9 s for 0.1.0. Switching off the newer rules for pulls as well gained one more second.
 
 `nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds` is expected to fail. It shows a heal that 0.1.0 made in time, but not the `busy`.

@@ -1,15 +1,17 @@
 //! Sweeps wait for a heal that strains a node. A stranger can imitate one, so that wait must fit into a heal's time.
 
 use rand::{Rng, SeedableRng};
-use tidewire_protocol::Config;
+use tidewire_protocol::{Config, Pool};
 use tidewire_transaction::Transaction;
 
 use crate::fairness::Feeder;
-use crate::milliseconds;
 use crate::network::Network;
+use crate::unproven::run_without_404;
+use crate::{milliseconds, seconds};
 
 const LISTENERS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 const CUT_TENTHS: usize = 900;
+const PEERS: usize = 24;
 
 /// A node that only dials is cut off for 90 s, and accepts 45 payments. From so many seconds before the heal, a stranger
 /// gives one listener so many old stamps a second. Returns the seconds from the heal until all listeners have the payments.
@@ -51,4 +53,45 @@ fn old_stamps_and_two_jittery_peers_do_not_make_a_heal_late() {
 fn nor_do_more_of_both_while_the_processors_have_time() {
     let seconds = heal_seconds(15, 400, &[4, 5, 6, 7]);
     assert!(seconds <= 30, "{seconds}");
+}
+
+/// A node with many peers and a thin line has been cut off for 20 s, and is now catching up, with a processor five times a second.
+/// Returns it, and what it had missed.
+fn in_the_middle_of_a_heal() -> (Network, usize, Vec<Transaction>) {
+    let (mut network, listeners) = (Network::mesh(PEERS, |_, config| config.outbound = 4), Vec::from_iter(0..PEERS));
+    let dialler = network.join(Config { discovers: false, outbound: PEERS, ..Config::default() }, &listeners);
+    network.run_for(seconds(5));
+    network.cut_off([dialler]);
+    let missed = network.load(&listeners, 400, seconds(20));
+    network.limit_downlink(dialler, 80_000);
+    network.ration(dialler, milliseconds(200));
+    network.heal();
+    network.run_for(seconds(8));
+    assert!(network.status(dialler).peers.len() == PEERS && !network.holds_all(dialler, &missed));
+    (network, dialler, missed)
+}
+
+/// Its debts are written out twice a second. They have about 160 unproven ranges, and 670 if none are joined.
+#[test]
+fn a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described() {
+    let (mut network, dialler, _) = in_the_middle_of_a_heal();
+    let debts = Vec::from_iter(network.pool(dialler).recorded_debts().iter().map(|debt| debt.to_string()));
+    let ranges = debts.iter().flat_map(|debt| debt.split(' ')).filter(|word| word.contains('?')).count();
+    assert!(debts.len() >= PEERS && ranges < 400, "{ranges} ranges in {} debts", debts.len());
+}
+
+#[test]
+fn if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back() {
+    let (mut network, dialler, missed) = in_the_middle_of_a_heal();
+    let newcomer = network.join(Config { listens: true, ..Config::default() }, &[]);
+    network.cut_off([dialler, newcomer]);
+    network.ration(dialler, milliseconds(0));
+    network.limit_downlink(dialler, 10_000_000);
+    network.restart(dialler);
+    network.introduce(dialler, newcomer);
+    run_without_404(&mut network, dialler, &missed, 40);
+    network.heal();
+    run_without_404(&mut network, dialler, &missed, 30);
+    assert!(network.holds_all(dialler, &missed) && network.is_whole(dialler));
+    assert!(network.status(dialler).unproven_ms.is_empty());
 }

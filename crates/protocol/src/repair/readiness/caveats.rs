@@ -9,7 +9,7 @@
 //! 3. Anyone may dial in. So an inbound peer is heeded only for itself, and only if it had a caveat while the node caught up,
 //!    and only for the stamps that the node was catching up on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -47,6 +47,31 @@ pub(super) struct Caveats {
     alive_from: Slice,
 }
 
+/// All that counts of what peers have said, and the same but for the word of each one that is to be told.
+///
+/// In a heal nearly all have a caveat. Going through them anew for each peer would take time by the square of the links.
+pub(in crate::repair) struct Inherited {
+    all: Caveat,
+    without: BTreeMap<NodeKey, Caveat>,
+}
+
+impl Inherited {
+    /// Of the `words` of those peers, which have one for each link, and of the `rest`.
+    fn new(rest: Caveat, words: impl Iterator<Item = (NodeKey, Caveat)>) -> Self {
+        let mut without = BTreeMap::new();
+        words.for_each(|(key, word)| _ = without.entry(key).and_modify(|it| *it = join(*it, word)).or_insert(word));
+        let words = Vec::from_iter(without.values().copied());
+        let (mut all, mut later) = (rest, Caveat::default());
+        for (others, &word) in without.values_mut().zip(&words) {
+            (*others, all) = (all, join(all, word));
+        }
+        for (others, &word) in without.values_mut().zip(&words).rev() {
+            (*others, later) = (join(*others, later), join(later, word));
+        }
+        Self { all, without }
+    }
+}
+
 impl Exchange {
     pub fn new(peer: &Peer) -> Self {
         let told = peer.features.has(Features::CAVEAT).then(Caveat::default);
@@ -75,9 +100,9 @@ impl Readiness {
     }
 
     /// The same of the node, if this peer has yet to be told of it. What it has said itself is left out.
-    pub fn caveat_news_for(&mut self, link: LinkId) -> Option<Caveat> {
+    pub fn caveat_news_for(&mut self, link: LinkId, inherited: &Inherited) -> Option<Caveat> {
         let key = self.witnesses.get(&link)?.identity.key;
-        let Caveat(mut ranges) = self.inherited(Some(key));
+        let Caveat(mut ranges) = *inherited.without.get(&key).unwrap_or(&inherited.all);
         ranges.rotate_right(1);
         ranges[0] = self.caveats.own;
         let told = self.witnesses.get_mut(&link)?.caveats.told.as_mut()?;
@@ -87,7 +112,7 @@ impl Readiness {
     /// The stamps that are unproven by the word of peers.
     pub(super) fn unproven_by_word(&self) -> Option<SliceRange> {
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        hull(self.inherited(None).0.into_iter().flatten().map(|range| range.within(stamps)))
+        hull(self.inherited(|_| false).all.0.into_iter().flatten().map(|range| range.within(stamps)))
     }
 
     /// Must come before a lapse can end.
@@ -114,19 +139,30 @@ impl Readiness {
         }
     }
 
-    /// All that counts, but for the word of one peer.
-    fn inherited(&self, except: Option<NodeKey>) -> Caveat {
+    /// For telling one peer.
+    pub fn inherited_for(&self, link: LinkId) -> Inherited {
+        let key = self.witnesses.get(&link).map(|it| it.identity.key);
+        self.inherited(|it| Some(it) == key)
+    }
+
+    /// For telling all.
+    pub fn inherited_for_all(&self) -> Inherited {
+        self.inherited(|_| true)
+    }
+
+    fn inherited(&self, is_told: impl Fn(NodeKey) -> bool + Copy) -> Inherited {
         if self.is_vouched_without_caveat() {
-            return Caveat::default();
+            return Inherited::new(Caveat::default(), std::iter::empty());
         }
         let is_unanimous = self.have_all_outbound_caveats();
-        let linked =
-            self.witnesses.values().filter(|it| !it.caveats.heard.is_empty() && Some(it.identity.key) != except);
-        let all = linked.map(|it| heeded(it, is_unanimous)).chain(self.caveats.left.iter().map(|&(_, it)| it));
-        let is_alive = |range: &SliceRange| range.end > self.caveats.alive_from;
-        all.fold(Caveat::default(), |one, other| {
-            Caveat(std::array::from_fn(|at| hull(one.0[at].into_iter().chain(other.0[at].filter(is_alive)))))
-        })
+        let alive = |Caveat(ranges)| Caveat(ranges.map(|it| it.filter(|range| range.end > self.caveats.alive_from)));
+        let words = |are_told| {
+            let linked = self.witnesses.values().filter(|it| !it.caveats.heard.is_empty());
+            let linked = linked.filter(move |it| is_told(it.identity.key) == are_told);
+            linked.map(move |it| (it.identity.key, alive(heeded(it, is_unanimous))))
+        };
+        let others = words(false).map(|(_, it)| it).chain(self.caveats.left.iter().map(|&(_, it)| alive(it)));
+        Inherited::new(others.fold(Caveat::default(), join), words(true))
     }
 
     fn is_vouched_without_caveat(&self) -> bool {
@@ -138,6 +174,10 @@ impl Readiness {
     }
 }
 
+fn join(one: Caveat, other: Caveat) -> Caveat {
+    Caveat(std::array::from_fn(|at| hull(one.0[at].into_iter().chain(other.0[at]))))
+}
+
 /// What counts of a peer's caveat while no outbound peer is whole and has none.
 fn heeded(witness: &Witness, is_unanimous: bool) -> Caveat {
     let Exchange { heard, caught_up_to, is_overruled, .. } = witness.caveats;
@@ -145,4 +185,33 @@ fn heeded(witness: &Witness, is_unanimous: bool) -> Caveat {
     let end = if witness.is_outbound() { SliceRange::END_MAX } else { caught_up_to.unwrap_or(Slice(0)) };
     let stamps = SliceRange { start: Slice(0), end };
     Caveat(std::array::from_fn(|at| hull(heard.0[at].filter(|_| counts(at)).map(|range| range.within(stamps)))))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn any_caveat(random: &mut impl Rng) -> Caveat {
+        Caveat(std::array::from_fn(|_| {
+            let (start, width) = (random.random_range(0..50), random.random_range(1..50));
+            random.random_bool(0.4).then_some(SliceRange { start: Slice(start), end: Slice(start + width) })
+        }))
+    }
+
+    #[test]
+    fn each_peer_is_told_all_words_but_its_own() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        for links in (0..12).cycle().take(600) {
+            let mut any_word = |_| (NodeKey([random.random_range(0..8); 32]), any_caveat(random));
+            let (words, rest) = (Vec::from_iter((0..links).map(&mut any_word)), any_word(0).1);
+            let Inherited { all, without } = Inherited::new(rest, words.iter().copied());
+            for key in (0..=8).map(|byte| NodeKey([byte; 32])) {
+                let others = words.iter().filter(|(of, _)| *of != key).map(|&(_, word)| word);
+                assert_eq!(*without.get(&key).unwrap_or(&all), others.fold(rest, join));
+            }
+        }
+    }
 }

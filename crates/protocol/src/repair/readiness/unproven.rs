@@ -82,6 +82,16 @@ impl Description {
         self.0.values().filter(move |&&(range, _)| wanted(range)).map(|&(_, part)| part)
     }
 
+    /// Those of them that begin before `end`. If the description has more than `parts_max`, they are given as one range,
+    /// which no fingerprint proves.
+    pub fn in_brief(&self, end: Slice, parts_max: usize, wanted: impl Fn(SliceRange) -> bool) -> Vec<Unproven> {
+        let parts = self.parts(wanted).filter(|it| it.range.start < end);
+        if self.0.len() <= parts_max {
+            return parts.collect();
+        }
+        hull(parts.map(|it| it.range)).map(Unproven::all_of).into_iter().collect()
+    }
+
     fn last_in(&self, range: SliceRange) -> Option<(SliceRange, Unproven)> {
         self.0.range(..range.end).next_back().map(|(_, &last)| last).filter(|(it, _)| it.end > range.start)
     }
@@ -230,5 +240,20 @@ mod tests {
         assert_eq!(text(&description), text(&partly_replaced()));
         description.note_live(SALT, query(0, 4), &Parts::Slices(vec![slice; 4]));
         assert_eq!(text(&description), ["0?1?5?1?1?2?9", "1?2?5?1?1?2?9"]);
+    }
+
+    #[test]
+    fn a_description_that_is_too_long_is_given_as_one_range_around_all_that_is_wanted() {
+        let mut description = partly_replaced();
+        [30, 50, 20, 40].into_iter().for_each(|slice| description.note_slice(SALT, Slice(slice), THEIRS));
+        let brief = |end, parts_max, starts: &[u64]| {
+            let parts = description.in_brief(Slice(end), parts_max, |range| starts.contains(&range.start.0));
+            Vec::from_iter(parts.iter().map(Unproven::to_string))
+        };
+        assert_eq!(brief(80, 5, &[20, 40]), ["20?21?5?1?1?2?9", "40?41?5?1?1?2?9"]);
+        assert_eq!(brief(80, 4, &[20, 40]), ["20?41"]);
+        assert_eq!(brief(40, 0, &[20, 30, 40]), ["20?31"]);
+        assert_eq!(brief(80, 0, &[0]), ["0?16"]);
+        assert!(brief(80, 0, &[]).is_empty());
     }
 }
