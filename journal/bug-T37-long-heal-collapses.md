@@ -32,6 +32,8 @@
 - **Measured** in one overloaded network of 60 nodes and 32 outbound links, half of them with the fix, at 2,000 tx/s after a cut of 45 s. The three took 27% of the thread without it, and 9% with it.
   Listeners with it pulled about twice as much, and nodes that only dial about the same. That network was still `busy`. The status then read only the two ends of a description, which [T33's fix](bug-T33-unproven-for-a-lifetime.md) no longer allows.
   Two whole runs of 26 nodes, with 18 links, showed no gain: 46 s with it and 41 s without, and no `busy`. The machine's speed varied by a factor of two.
+  **Nor did 40 nodes with 18 links gain:** with it and without, they had not healed when the run ended, and 65% of the answers were `busy`. Those builds had no LTO, and took half as much time again.
+  With LTO, such a run of `7837c82` had 38% `busy` and did not heal, and one of `4d7d72a` healed in 45 s with none.
 - **Test.** `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` fails without the first. `if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back`,
   `a_description_that_is_too_long_is_given_as_one_range_around_all_that_is_wanted` and `each_peer_is_told_all_words_but_its_own` guard the answers. No test measures the time of the other two.
 - **Cost.** If such a node crashes, and one of those peers never comes back, the whole range [stays unproven](bug-T33-unproven-for-a-lifetime.md) until it expires. A new debt can wait a tick, 0.1 s, before it is saved, as it always could behind a busy disk.
