@@ -1,16 +1,16 @@
 # T35: a visit lets a former outbound liar keep a node from being whole
 
-- **State:** fixed for a pause, an absence, a stop and `--outbound 0`, and open in the cases below. It came with the fix of [T33](bug-T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost.
+- **State:** open, except with `--outbound 0`. It came with the fix of [T33](bug-T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost.
 - **How it showed:** In a story. A node with one slot visits a debtor that describes and never delivers, and is paused for 1 s.
   It was unready for 35 s, and 40 minutes later still not whole. With the debtor out of reach it was whole after 0.4 s.
   A stop during such a visit had no all-clear after 5 s, though the honest peer held the payment. With `--outbound 0` the node visited too, and that alone made it unready for 35 s.
 - **Cause:** A visited peer counts as an outbound one for readiness and for the handover. So the liar can do all that it could in a slot, and leaves a new debt each time.
-- **Fix:** With `--outbound 0` nobody is visited. In a handover a visited peer counts as an inbound one. And if another outbound peer is whole, a visit that is not delivering ends just before a lapse,
-  and none begins during a pause or a catch-up (`readiness/visit.rs`). The node is then where it is between any two visits: what was unproven stays so, and the debtor is visited again.
-- **Test:** `a_node_that_is_to_make_no_outbound_link_visits_nobody`; `a_pause_during_a_visit_is_soon_over` and the three after it.
-- **Still open:** A visit goes on if it is delivering, if no other outbound peer is whole, while the node is full or lags, and once a catch-up has timed out. It may then be the way to the only holder, and to disbelieve it could deny what that has.
-  A ban ends the visits. `a_node_that_visits_a_liar_while_it_is_full_is_whole_once_it_has_room` is expected to fail.
-- **Cost:** A node that is restarted with `--outbound 0` keeps its unproven stamps until the debtor dials it, or they expire. A lapse puts off an honest debtor's visit until the node has caught up.
+- **Fix:** With `--outbound 0` nobody is visited. To disbelieve a visited peer would deny what only an honest one holds. A ban ends the visits.
+- **Test:** `a_node_that_is_to_make_no_outbound_link_visits_nobody`. `a_pause_during_a_visit_is_soon_over` is expected to fail.
+- **Cost:** A node that is restarted with `--outbound 0` keeps its unproven stamps until the debtor dials it, or they expire.
+- **Failed attempt, undone:** A visit that was not delivering ended just before a lapse, if another outbound peer was whole, and a stop counted a visited peer as an inbound one. That cured the story.
+  But in 27 of 54 stories with an honest debtor, the node then denied what only that held after a pause or damage, where it had not: for 3 to 7 s, or to the end if the debtor then died.
+  One is kept (`what_only_an_honest_peer_that_is_being_visited_holds_is_not_denied_after_a_pause`). The part for the stop went too, since its all-clear no longer asked a peer that may be the only honest one.
 
 ## A visit was mistaken for the link in a slot
 
