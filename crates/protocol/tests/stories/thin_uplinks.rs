@@ -1,8 +1,7 @@
 //! A node whose uplink turns too thin says `busy` in time, and one whose uplink is sound does not.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Echo, Report};
-use tidewire_protocol::{Busy, Config, Input, Message, Verdict};
+use tidewire_protocol::{Busy, Config, Input, Message, Room, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::network::Network;
@@ -87,19 +86,43 @@ fn the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path() {
     }
 }
 
-#[test]
-fn a_peer_that_says_what_a_full_one_would_does_not_lift_the_window() {
+/// Offers a node so many payments of a size in each twentieth of so many seconds, and returns those that it has accepted.
+fn offer_sized(network: &mut Network, node: usize, (count, size): (usize, usize), duration: usize) -> Vec<Transaction> {
+    let mut accepted = Vec::new();
+    for _ in 0..20 * duration {
+        for _ in 0..count {
+            let payload = [&network.transaction().id().hash[..], &vec![0; size - 42]].concat();
+            let payment = Transaction::new(network.now_ms(), &[], &payload).unwrap();
+            let ticket = network.submit(node, &payment);
+            accepted.extend((network.verdict(ticket) == Some(Verdict::Held)).then_some(payment));
+        }
+        network.run_for(milliseconds(50));
+    }
+    accepted
+}
+
+/// A node with one peer, Alice, and a line that has just turned thin under such a load.
+fn behind_a_line(line: u32, load: (usize, usize)) -> (Network, usize) {
     let mut network = Network::mesh(1, |_, config| config.discovers = false);
     let thin = network.join(dialler(), &[ALICE]);
-    network.intercept(ALICE, |_, message| match message {
-        Message::Echo(echo) => Some(Message::Echo(Echo { report: Report { slots_taken: Report::NO_SLOTS }, ..echo })),
-        other => Some(other),
-    });
     network.run_for(seconds(5));
-    network.limit_uplink(thin, 30_000);
-    let accepted = network.offer(thin, 1000, seconds(30));
-    network.run_for(seconds(3));
-    assert!(accepted.len() < 15_000 && network.holds_all(ALICE, &accepted), "{} were accepted", accepted.len());
+    offer_sized(&mut network, thin, load, 5);
+    network.limit_uplink(thin, line);
+    (network, thin)
+}
+
+/// Lifting the window while Alice is full would leave it lifted.
+#[test]
+fn a_node_still_says_busy_once_its_peer_has_room_again() {
+    let load = (50, 400);
+    let (mut network, thin) = behind_a_line(125_000, load);
+    for (room, duration) in [(Room::Plenty, 10), (Room::Full, 30), (Room::Plenty, 20)] {
+        network.pool(ALICE).room = room;
+        offer_sized(&mut network, thin, load, duration);
+    }
+    let accepted = offer_sized(&mut network, thin, load, 10);
+    network.run_for(seconds(10));
+    assert!(!accepted.is_empty() && network.holds_all(ALICE, &accepted), "{} were accepted", accepted.len());
 }
 
 /// How many of 30 s of submissions a node with six peers blames on its uplink, once something has been done to them or to it.
