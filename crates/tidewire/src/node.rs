@@ -22,6 +22,8 @@ const STOP_SECONDS: u32 = 5;
 /// A disk that is merely slow still gets 10 s more, in such steps, to save what peers have sent and shown.
 const OVERTIME_STEP: Duration = Duration::from_millis(250);
 const OVERTIME_STEPS_MAX: u32 = 40;
+/// The log gets a second beyond that.
+const WARNING_STEPS: u32 = 4;
 
 // Every setting is declared here and nowhere else. Its variable, its key in a file and its documentation follow.
 /// A node's settings.
@@ -217,7 +219,8 @@ fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Recei
         runtime.block_on(stop);
         let _ = tell.send(());
         (0..STOP_SECONDS).for_each(|_| std::thread::sleep(Duration::from_secs(1)));
-        for _ in 0..OVERTIME_STEPS_MAX {
+        let mut overtime = 0..OVERTIME_STEPS_MAX;
+        for _ in overtime.by_ref() {
             std::thread::sleep(OVERTIME_STEP);
             if unsaved.get().is_some_and(Unsaved::is_empty) {
                 break;
@@ -229,7 +232,8 @@ fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Recei
             warn!("gave up waiting for the disk; start the node again before you remove its pool");
             warned.send(())
         });
-        let _ = warning.recv_timeout(OVERTIME_STEP);
+        // A stop with no warning could pass for one that has handed everything on, so a slow log gets the time that is left.
+        let _ = overtime.chain(0..WARNING_STEPS).any(|_| warning.recv_timeout(OVERTIME_STEP).is_ok());
         std::process::exit(0)
     };
     std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)

@@ -140,6 +140,21 @@ fn so_does_one_whose_log_hangs() {
     assert_eq!(node.stop(), Some(0));
 }
 
+/// A stop with no warning could be taken for one that has handed everything on.
+#[test]
+fn one_whose_log_is_only_slow_does_not_end_before_it_has_warned() {
+    let (mut node, (reader, mut log)) = (Node::absent("--seed {ip}:1"), std::io::pipe().unwrap());
+    node.restart_logging_to(log.try_clone().unwrap());
+    assert_eq!(shell(&node.api(), "echo payment | tidewire submit").0, 0);
+    std::thread::spawn(move || log.write_all(&vec![0; 2 << 20]));
+    let reading = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(7));
+        std::io::read_to_string(reader).unwrap()
+    });
+    assert_eq!(node.stop(), Some(0));
+    assert!(reading.join().unwrap().contains("before you remove its pool"), "there is no warning");
+}
+
 #[tokio::test]
 async fn nodes_whose_folders_were_copied_from_one_are_different_peers() {
     let (listener, original) = Node::pair();
