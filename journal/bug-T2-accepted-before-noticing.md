@@ -13,3 +13,4 @@
 - **The run of 25.5 s** was of `f97a773`: a listener with six peers, linked both ways, whose line fell to 1 Mbit/s under a load of 3.2. The machine was so crowded that the clients stalled, and then sent 2,200 payments in the first second of the thin line.
   The node accepted 3,800 in the 3 s before it said `busy`, which are 12 s of that line for a single copy. Those were the late ones, and nearly all of their time went before the first hop.
   Eight of its twelve links were closed and made again within 6 s. What it accepted once the backlog had left took under 5 s. The same seed took 8.4 s with four cores to itself.
+- **Nodes that only dial** show it too, if they are offered many times their line. In stories at 13 times a line of 30 kB/s, the slowest took 14.5 s with one peer, whether or not that had a slot left, and over 70 s with three.

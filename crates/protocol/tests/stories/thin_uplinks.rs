@@ -125,6 +125,27 @@ fn a_node_still_says_busy_once_its_peer_has_room_again() {
     assert!(!accepted.is_empty() && network.holds_all(ALICE, &accepted), "{} were accepted", accepted.len());
 }
 
+/// A known issue, as is the next: `journal/bug-T46-thin-uplink-never-noticed.md`.
+#[test]
+#[should_panic(expected = "it refuses nothing")]
+fn and_if_that_peer_was_full_before_the_load_began() {
+    let (mut network, thin) = behind_a_line(30_000, (0, 400));
+    for (room, count, duration) in [(Room::Full, 0, 10), (Room::Full, 50, 20), (Room::Plenty, 50, 20)] {
+        network.pool(ALICE).room = room;
+        offer_sized(&mut network, thin, (count, 400), duration);
+    }
+    assert!(offer_sized(&mut network, thin, (50, 400), 5).len() < 5000, "it refuses nothing");
+}
+
+#[test]
+#[should_panic(expected = "it refuses nothing")]
+fn and_if_each_payment_takes_its_line_seconds() {
+    let load = (1, 60_000);
+    let (mut network, thin) = behind_a_line(20_000, load);
+    offer_sized(&mut network, thin, load, 30);
+    assert!(offer_sized(&mut network, thin, load, 5).len() < 100, "it refuses nothing");
+}
+
 /// How many of 30 s of submissions a node with six peers blames on its uplink, once something has been done to them or to it.
 fn refused(harm: impl Fn(&mut Network, usize, u32)) -> usize {
     let mut network = Network::mesh(6, |_, _| {});
