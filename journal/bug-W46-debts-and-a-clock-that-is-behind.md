@@ -7,4 +7,4 @@
 - **Tests:** `protocol: a_debtor_is_not_covered_by_a_clock_that_is_behind` and `what_is_shown_to_a_node_whose_clock_is_behind_is_owed_too`.
 - **Cost:** None that was seen. Such a node is not ready anyway.
 - **Attacked:** With some 2,500 random stories of clocks up to 30 h out, restarts, new keys, pauses, cuts and a debtor that comes and goes. A clock behind by more than a `ttl` showed [W53](bug-W53-clock-behind-by-more-than-a-ttl.md).
-  A debt can still end if half or more of the node's peers have wrong clocks too, so that they do not refute its own.
+  A debt can still end if half or more of the node's peers have wrong clocks too, so that they do not refute its own: [W59](bug-W59-debts-among-wrong-clocks.md).

@@ -7,4 +7,4 @@
 - **Test:** `node: nor_do_restarts_keep_it_from_believing_that_clock_after_a_lifetime`.
 - **Cost:** If the clock is stepped after a reboot and before the time is next saved, which takes up to 30 s, a further restart hides by that clock, as the reboot itself would have.
 - **Attacked:** By reading, which showed [W52](bug-W52-slow-stop-passes-for-a-step.md). Then on lone real nodes with a `ttl` of 10 s, with random stops, kills and steps forward for 70 s. Nothing was served beyond a further lifetime.
-  Two steps showed [W54](bug-W54-second-step-ahead.md). The cost above also showed once, for a step that came within a moment of a new folder's first payment, before any time was saved.
+  Two steps showed [W54](bug-W54-second-step-ahead.md). The cost above also showed once, for a step that came within a moment of a new folder's first payment, before any time was saved: [W58](bug-W58-step-after-the-first-payment.md).

@@ -757,3 +757,9 @@ Read a second time, with the next one: each is as strict.
 | Change | Why it is as strict |
 |---|---|
 | A round ends only once the takers' `debts.txt` is empty | It only adds a check. One run waited 30 s in vain for digests. By its logs, the takers had been killed 8 ms after the round before, and were then unsure of that round's stamps, whose holder the balancer no longer led to |
+
+## With the fix for W54
+
+| Change | Why it is as strict |
+|---|---|
+| In `time_file.rs`, `assert_damage_confirms_no_wrong_clock` and `a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead` also give `record_expiry` the wall clock | That is used only when no time of hiding is given, and both give one. The steps and assertions are the same. Checked by someone who did not write it |

@@ -3,25 +3,27 @@
 //! The node accepts by each of them. So when the record of that time has grown too old to count, the next run must hide by
 //! the earliest that is not, or a second step would take what was accepted after the first.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tidewire_transaction::Lifetime;
 
 use crate::downtime::Uptime;
-use crate::small_file;
-use crate::time_file::age_max_ms;
+use crate::small_file::{self, Reserved};
+use crate::time_file::{UPTIME_FILE, age_max_ms};
 
 const SETTINGS_MAX: usize = 64;
+/// For a dozen of them, on a full disk.
+const ROOM: usize = 1024;
 
 /// A line for each, oldest first, with the last reading by it.
 #[derive(Clone)]
 pub(crate) struct StepsFile {
-    path: PathBuf,
+    file: Reserved,
     lifetime: Lifetime,
 }
 
 impl StepsFile {
     pub fn new(data_dir: &Path, lifetime: &Lifetime) -> Self {
-        Self { path: data_dir.join("clock-steps"), lifetime: *lifetime }
+        Self { file: Reserved::new(data_dir.join("clock-steps"), ROOM), lifetime: *lifetime }
     }
 
     /// Each reading, and how long it is since.
@@ -39,15 +41,22 @@ impl StepsFile {
         let kept = text.split_inclusive('\n').filter(|line| uptime.parse(line).is_some_and(counts));
         let text = kept.take(SETTINGS_MAX - 1).collect::<String>() + &uptime.line(wall_ms);
         // If that fails, the next run only knows less.
-        let _ = small_file::replace(&self.path, &text);
+        let _ = self.file.save(&text);
     }
 
     /// Hiding goes by the wall clock again.
     pub fn clear(&self) {
-        let _ = std::fs::remove_file(&self.path);
+        let _ = self.file.remove();
     }
 
+    /// The last time that the node believed stands in for damaged lines. Hiding is never behind that, so it denies nothing.
     fn text(&self) -> String {
-        small_file::read(&self.path).ok().flatten().unwrap_or_default()
+        let Some(text) = small_file::read(&self.file.path).unwrap_or(Some(String::new())) else { return String::new() };
+        let intact: String = small_file::intact_lines(&text).map(small_file::line_with_checksum).collect();
+        if !intact.is_empty() && intact == text.trim_end_matches(' ') {
+            return intact;
+        }
+        let believed = small_file::read(&self.file.path.with_file_name(UPTIME_FILE)).ok().flatten().unwrap_or_default();
+        small_file::intact_lines(&believed).take(1).map(small_file::line_with_checksum).collect::<String>() + &intact
     }
 }

@@ -13,7 +13,7 @@ use crate::small_file;
 use crate::steps_file::StepsFile;
 
 /// Beside `time`, since earlier releases read that.
-const UPTIME_FILE: &str = "uptime";
+pub(crate) const UPTIME_FILE: &str = "uptime";
 /// The same for the time that hiding went by. After a reboot that is ahead of `time`, until peers have confirmed it.
 const EXPIRY_FILE: &str = "expiry";
 /// No working clock runs fast by a thousandth.
@@ -55,9 +55,8 @@ impl TimeFile {
         });
         // Hiding is never behind the time, so to go by that instead denies nothing.
         let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { UPTIME_FILE } else { EXPIRY_FILE };
-        let expiry = saved_ms.and_then(|_| recorded(expiry_file));
         let steps = StepsFile::new(data_dir, lifetime);
-        let earlier = expiry.into_iter().chain(saved_ms.into_iter().flat_map(|_| steps.load()));
+        let earlier = recorded(expiry_file).into_iter().chain(steps.load());
         let expiry_ms = earlier.filter_map(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime)).min();
         let wrong_clock = RefutationFile::load(data_dir);
         let (lag_max_ms, expiry_at) = (lag_max_ms(lifetime), Instant::now());
@@ -72,6 +71,17 @@ impl TimeFile {
             steps,
             saved_ms,
             saving: None,
+        }
+    }
+
+    /// The pool is empty. If no time is on record either, hiding begins from this one.
+    ///
+    /// That is saved at once, since the clock may be set ahead, or the node killed, between the first payment and the next save.
+    pub fn begin(&mut self, wall_ms: u64) {
+        if self.time_ms.is_none() {
+            self.expiry_ms = None;
+            self.steps.clear();
+            Uptime::now().inspect(|uptime| uptime.save(&self.path.with_file_name(EXPIRY_FILE), wall_ms));
         }
     }
 
@@ -276,6 +286,39 @@ mod tests {
         }
         let expiry_ms = TimeFile::load(folder.path(), &lifetime, now_ms + 3_600_000).expiry_ms;
         assert!(expiry_ms.is_some_and(|ms| (now_ms..now_ms + 600_000).contains(&ms)), "{expiry_ms:?}");
+    }
+
+    /// A run in which the clock is so many hours ahead of what hiding goes by. The file `expiry` is as good as too old.
+    fn run_ahead(folder: &Path, hours: u64) {
+        let mut file = TimeFile::load(folder, &Lifetime::default(), NOW_MS);
+        file.time_ms = Some(NOW_MS);
+        file.record_expiry(None, NOW_MS + hours * HOUR_MS);
+        file.saver()();
+    }
+
+    /// How many hours ahead the setting is that a start hides by, after a further step.
+    fn hides_by(folder: &Path) -> Option<u64> {
+        TimeFile::load(folder, &Lifetime::default(), NOW_MS + 9 * HOUR_MS).expiry_ms.map(|ms| (ms - NOW_MS) / HOUR_MS)
+    }
+
+    #[test]
+    fn nor_does_it_after_damage_to_the_record_of_the_steps() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, path) = (folder.path(), folder.path().join("clock-steps"));
+        (1..3).for_each(|hours| run_ahead(folder, hours));
+        assert_eq!(hides_by(folder), Some(1));
+        small_file::with_each_damage(&path, || assert_eq!(hides_by(folder), Some(0)));
+        std::fs::write(path, "").unwrap();
+        run_ahead(folder, 2);
+        assert_eq!(hides_by(folder), Some(0));
+    }
+
+    #[test]
+    fn nor_if_no_file_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir(folder.path().join("clock-steps.new")).unwrap();
+        (1..3).for_each(|hours| run_ahead(folder.path(), hours));
+        assert_eq!(hides_by(folder.path()), Some(1));
     }
 
     #[test]

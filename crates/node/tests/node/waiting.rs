@@ -184,6 +184,23 @@ fn a_lone_node_whose_uptime_shows_that_its_clock_was_set_ahead_hides_nothing() {
     }
 }
 
+/// The folder is put back as it was before the payment, but for the pool, as a kill at that moment leaves it.
+#[test]
+fn nor_if_that_came_before_the_time_of_its_first_payment_was_saved() {
+    let (node, held) = (TestNode::start(|config| config.listen = None), payment(100));
+    let files = ["time", "uptime", "expiry"].map(|name| node.config.data_dir.join(name));
+    let before = files.each_ref().map(|path| std::fs::read(path).ok());
+    node.accept(&held);
+    let faults = node.faults.clone();
+    let node = node.restart(|_| {
+        faults.clock_ahead_ms.store(DAY_MS, SeqCst);
+        for (path, bytes) in files.iter().zip(before) {
+            bytes.map_or_else(|| std::fs::remove_file(path), |bytes| std::fs::write(path, bytes)).unwrap();
+        }
+    });
+    assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 200);
+}
+
 #[test]
 fn nor_does_it_revive_what_it_hid_after_a_reboot() {
     let (node, expired) = (TestNode::start(|config| config.listen = None), payment(100));

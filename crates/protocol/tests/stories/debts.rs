@@ -151,6 +151,36 @@ fn so_is_what_a_peer_may_hold_while_that_clock_is_behind_by_more_than_a_ttl() {
     }
 }
 
+/// Carol is new, and her clock is ten minutes behind. Bob's is wrong by so much.
+fn assert_owed_beside_a_clock_that_is_out_by(error_ms: i64) {
+    let mut network = apart();
+    let hers = network.load(&[ALICE], 10, seconds(10));
+    for (node, error_ms) in [(BOB, error_ms), (CAROL, -HOUR_MS / 6)] {
+        *network.pool(node) = MemoryPool::default();
+        network.set_clock_error(node, error_ms);
+        network.restart(node);
+    }
+    network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(5));
+    network.cut_off([ALICE]);
+    network.run_for(seconds(30));
+    [BOB, CAROL].into_iter().for_each(|node| network.set_clock_error(node, 0));
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn a_new_node_keeps_a_debt_if_its_peers_refute_its_clock() {
+    assert_owed_beside_a_clock_that_is_out_by(0);
+}
+
+/// A known issue: `journal/bug-W59-debts-among-wrong-clocks.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn and_if_half_of_them_are_as_wrong() {
+    assert_owed_beside_a_clock_that_is_out_by(-HOUR_MS / 6);
+}
+
 #[test]
 fn a_debtor_that_dials_in_with_a_new_key_before_it_is_dialled_has_yet_to_be_covered() {
     let mut network = apart();
