@@ -17,3 +17,5 @@
 - **Test:** `a_partial_listing_gives_what_has_come_back_first_though_another_parent_is_still_lost` fails without it.
 - **Cost:** A look-up for each parent, and up to 30 MB, in those listings alone. One that resumes from such a cursor may repeat a parent.
 - **Left:** A parent that comes back, or can be read again, only after its child has been listed. And any beyond 262,144 at a time, which bounds a listing's memory.
+- **Attacked:** In 960 listings of randomly damaged stores, 527 of them with such parents, no line was late, doubled or skipped, nor did a resumed one skip any. Through the API they were doubled, without end: [H38](bug-H38-partial-listing-never-ends.md).
+  The 30 MB are for each listing, and do not count against the memory for readers.

@@ -20,6 +20,7 @@ pub(crate) struct LateParents {
     given: BTreeSet<Position>,
     /// A search in depth, which may take many steps. One with a position has had its parents pushed.
     stack: Vec<(TransactionId, Option<Position>)>,
+    has_given_any: bool,
 }
 
 /// What is left of one step.
@@ -33,6 +34,10 @@ impl Budget {
 }
 
 impl LateParents {
+    pub fn has_given_any(&self) -> bool {
+        self.has_given_any
+    }
+
     /// Whether the record that the stream has reached has been given already.
     pub fn pass(&mut self, position: Position) -> bool {
         self.given.remove(&position)
@@ -60,6 +65,7 @@ impl LateParents {
             (budget.reads, budget.bytes) = (budget.reads - 1, budget.bytes.saturating_sub(transaction.size()));
             if entered.is_some() {
                 self.given.insert(position);
+                self.has_given_any = true;
                 give(transaction);
             } else {
                 self.stack.push((id, Some(position)));
