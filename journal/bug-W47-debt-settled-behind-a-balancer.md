@@ -21,6 +21,9 @@
   - One that is back with an empty folder, at an address that has led to several. `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail.
   - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
   - One that is back with an empty folder, if a step of either clock makes that seem older.
+- **Attacked:** In 140 stories a debtor with its own address was wiped. The debt stayed in 16 with a step of a clock, as above, and in 4 with a pause: [T47](bug-T47-wiped-during-a-pause.md).
+  A restored debtor settled its debt, and so did one that delivered as 0.1.0 or under another name. A running clone, the debtor's name from another address and a second Folder settled nothing.
+  A liar at the debtor's own address does settle it, with that name, a new folder, or no Folder at all.
 
 ## Still open
 
