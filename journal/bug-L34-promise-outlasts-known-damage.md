@@ -8,3 +8,4 @@
 - **Test:** `a_promise_is_retracted_though_the_disk_is_too_full_for_the_damage_to_be_mended` and `so_it_is_if_a_read_fails` fail without it, as does the case `all_clear_from_a_peer_that_is_slow_to_mend`. The large pool was tried by hand, before and after.
 - **Cost:** A stop warns if a peer that it waits for cannot read a part of its pool. Nothing changes on the wire.
 - **What is left:** What is found within a tick and a link's delay of the all-clear, or later, is [L24](bug-L24-promise-of-unread-damage.md).
+- **Attacked:** On real nodes, a peer promised again after a read that failed once, 7 s without reads, a flipped bit and a file cut short. During a stop, one outage or six in a row still ended in a true all-clear, and one that lasted in a warning.

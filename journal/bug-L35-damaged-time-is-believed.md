@@ -10,3 +10,5 @@
 - **Tests:** The case `damaged_time_confirms_a_wrong_clock`. `damage_to_the_time_confirms_no_wrong_clock`, the two after it and `a_damaged_refutation_is_not_believed` flip every bit.
 - **Cost:** 32 bytes in `time`. With a damaged `uptime` a node knows as little of its downtime as after a reboot, and with a damaged `wrong-clock` it trusts its clock until it has a peer.
   A `time` that 0.1.0 wrote has no checksum, and is believed until it has been replaced, which takes room on the disk.
+- **Attacked:** In 48 runs of a real node, these files were cut short, zeroed, flipped or removed, or the disk was full, mostly with the clock three hours wrong. In twelve, 0.1.0 ran on the folder too. Nothing was lost, and each release read the other's `time`.
+  With the clock ahead, and before the fix for [W58](bug-W58-step-after-the-first-payment.md), the node answered 404, as after a reboot, if `time` or `expiry` was removed, if both `time` and `uptime` were damaged, or if a full disk had left no room to add those files to a folder of 0.1.0.

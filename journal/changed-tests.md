@@ -763,3 +763,13 @@ Read a second time, with the next one: each is as strict.
 | Change | Why it is as strict |
 |---|---|
 | In `time_file.rs`, `assert_damage_confirms_no_wrong_clock` and `a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead` also give `record_expiry` the wall clock | That is used only when no time of hiding is given, and both give one. The steps and assertions are the same. Checked by someone who did not write it |
+## A second reading of the changes for W47's restarts, N32's models and the wiped node's repeat
+
+By somebody who had changed none of them. The fixes for L34, L35 and W51 changed no existing test, but for taking `damaged_time_confirms_a_wrong_clock` off the list of open cases.
+
+| Change | Verdict |
+|---|---|
+| `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` | **Not as strict.** The test was not wrong: the fix broke what it demands, to end a wrong answer. Its body is unchanged, it still runs, and the README has it under T33 |
+| The helpers of `balanced_debts.rs`, and the fuzzers' Folder | As strict. No older step, assertion or draw is gone |
+| N32's two models | As strict. They have the stall, the stamps and the message of the expected failures that they replaced, and ask the new rule what those asked the old |
+| The wiped node's repeat, and the harness's `repeat` | Stricter than just before, and the other caller still has no excuse. The 800 ms are the node's own limit. It remains one excuse weaker than 0.1.0's |
