@@ -9,7 +9,9 @@
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
 //! a peer with room begins such a crossing, so they cost nothing where all are full.
 //!
-//! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys.
+//! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys. Nothing
+//! crosses back to it, so a taker that such peers kept busy could give nothing. Hence they take turns apart, one at a time,
+//! and the others get a round in between.
 //!
 //! A peer is in one crossing or passage, and is asked one thing at a time. So one that is slow, or does not read, is sent no more until it has answered.
 
@@ -61,6 +63,9 @@ pub(super) struct Ferry {
     awaited: BTreeMap<LinkId, Awaited>,
     last_turn: Option<LinkId>,
     due_at: Instant,
+    /// The same for peers of an older release.
+    last_older_turn: Option<LinkId>,
+    older_due_at: Instant,
 }
 
 #[derive(PartialEq, Eq)]
@@ -96,16 +101,47 @@ impl Ferry {
             self.crossings.retain(|crossing| !self.extended.keys().any(|&link| crossing.involves(link)));
         }
         self.tick_passages(context, links, is_pulled_from);
-        if now < self.due_at || self.crossings.len() >= CROSSINGS_MAX || !context.may_upload(Class::Repair) {
-            return;
+        let can_begin = |ferry: &Self, context: &mut Context| {
+            ferry.crossings.len() < CROSSINGS_MAX && context.may_upload(Class::Repair)
+        };
+        let peers = |is_able| {
+            links.iter().filter(move |(_, peer)| peer.features.has(Features::FERRY) == is_able).map(|(link, _)| link)
+        };
+        if now >= self.due_at && can_begin(self, context) {
+            self.due_at = now + INTERVAL_MIN.max(ROUND / peers(true).count().max(1) as u32);
+            if let Some(giver) = self.next_free(peers(true), self.last_turn) {
+                self.last_turn = Some(giver);
+                self.begin(context, links, giver, &zones);
+            }
         }
-        self.due_at = now + INTERVAL_MIN.max(ROUND / links.iter().count().max(1) as u32);
-        let free = links.iter().map(|(link, _)| link).filter(|&link| self.is_free(link));
-        let Some(giver) = free.min_by_key(|&link| (Some(link) <= self.last_turn, link)) else { return };
-        self.last_turn = Some(giver);
+        if !is_full || self.crossings.iter().any(|crossing| crossing.is_one_way) {
+            self.older_due_at = now + ROUND;
+        }
+        if now >= self.older_due_at
+            && can_begin(self, context)
+            && let Some(giver) = self.next_free(peers(false), self.last_older_turn)
+            && self.begin(context, links, giver, &zones)
+        {
+            self.last_older_turn = Some(giver);
+        }
+    }
+
+    /// Whose turn it is among these.
+    fn next_free(&self, peers: impl Iterator<Item = LinkId>, last: Option<LinkId>) -> Option<LinkId> {
+        peers.filter(|&link| self.is_free(link)).min_by_key(|&link| (Some(link) <= last, link))
+    }
+
+    /// Returns whether a taker was free.
+    fn begin(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        giver: LinkId,
+        zones: impl Fn(&Context, [LinkId; 2]) -> Vec<Query>,
+    ) -> bool {
         let has_room = !self.refusing.contains(&giver);
         let others = others(links, giver).filter(|&link| self.is_free(link)).collect();
-        let Some(taker) = self.draw(context, others, has_room) else { return };
+        let Some(taker) = self.draw(context, others, has_room) else { return false };
         let zones = zones(context, [giver, taker]);
         if has_room && self.can_extend(links, taker) {
             self.extend(context, taker, HOPS_MAX);
@@ -116,6 +152,7 @@ impl Ferry {
         }
         self.crossings.push(crossing);
         self.take_step(context, self.crossings.len() - 1, step);
+        true
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
