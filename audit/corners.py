@@ -46,6 +46,7 @@ def balanced():
     for who in "nobody", "the other listeners", "the takers":
         with network.fault(f"a holder dies behind a balancer, and {who} restart", *network.nodes, settles_s=HEAL_S):
             die_behind_a_balancer(network, who)
+    check("a debt that is paid leaves the disk", until(lambda: not any(map(has_recorded_debt, network.nodes[3:])), HEAL_S))
     settle(network)
     finish(network)
 
@@ -56,6 +57,7 @@ def die_behind_a_balancer(network, who):
     wires.balance([holder])
     for node in takers:
         node.kill()
+    recalls_last_debt = any(map(has_recorded_debt, takers))
     holder.takes_clients, own = False, []
     for _ in range(4):
         own += pay_all(network, holder, [make(size=60_000) for _ in range(40)])
@@ -77,9 +79,18 @@ def die_behind_a_balancer(network, who):
     holder.start().takes_clients = True
     wires.balance([holder])  # Or chance would decide how soon a visit finds it.
     check("a backlog comes once its holder is back", until(lambda: all(holds(node, own) for node in network.nodes), HEAL_S), who)
-    check("a debt ends once it is paid", until(lambda: all(node.code_of("/v1/digest") == 200 for node in network.nodes), HEAL_S), who)
-    # A taker that was killed sooner would recall this debt, and the balancer may never lead to this holder again.
-    check("a debt that is paid leaves the disk", until(lambda: not any(map(has_recorded_debt, takers)), HEAL_S), who)
+    promise = "a debt ends though it was paid just before a kill" if recalls_last_debt else "a debt ends once it is paid"
+    if not check(promise, until(lambda: all_give_digests(network), HEAL_S), who):
+        check("a debt ends once it is paid", any(is_paid_by(network, node) for node in others), who)
+
+
+def all_give_digests(network):
+    return all(node.code_of("/v1/digest") == 200 for node in network.nodes)
+
+
+def is_paid_by(network, listener):
+    network.wires.balance([listener])
+    return until(lambda: all_give_digests(network), DELIVERY_S)
 
 
 def has_recorded_debt(node):

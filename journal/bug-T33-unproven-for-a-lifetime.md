@@ -47,6 +47,15 @@ With the six listeners, that ended when the listeners came back. These tables ar
 - Comparing the peer that left with one that stayed. Each link has its own salt, and while late stamps are in flight no two answers are of the same set.
 - The peer's word that others hold all that it does. Those may have been cut off together with it, and in a large network the node knows none of them.
 
+## Killed just after a debt was paid
+
+`nor_should_it_be_if_that_comes_at_once` is expected to fail.
+
+- **How it showed:** In the audit's `balanced`. Then two real nodes were killed on their first digest, and both had the debt on their disks. They refused digests for all of 40 s while the balancer led elsewhere, and for 3 s more once it led to the debtor.
+  With a balancer that led to all three listeners, it took 16 s.
+- **Cause:** `debts.txt` is written every half second, and in the background. The next run recalls the debt, and cannot know that it was paid.
+- **Not tried:** To write at once would only narrow that. To close it, a node would have to go on refusing until the write is synced, and so for as long as its disk hangs.
+
 ## Guessing the subset
 
 - **Cause:** Only the very same fingerprint proved a range, so one late stamp that came after the peer's answer left it unproven.

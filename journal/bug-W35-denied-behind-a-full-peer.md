@@ -42,7 +42,7 @@
 - **Fix:** The full node sends it a split in place of each survey, and then the order as a pull. It answers under its link's secret salt, so only counts are compared. There is no crossing back.
 - **Test:** `nor_if_one_on_the_way_is_of_an_older_release` failed without it. `so_do_the_chains_of_an_older_release_…` has a load.
 - **Cost:** No new message. Peers of 0.1.0 take turns too, each with a split and a survey. One that is cut off and lacks much has an order made for it in vain each time: four nodes spent 11 to 50 kB/s in all, against 3 to 8.
-- **Attacked:** A crowd of older peers showed [N36](bug-N36-older-peers-keep-a-taker-busy.md), whose fix makes this slower. Two real nodes of 0.1.0 behind a full one took 15,737 payments, and all crossed: chains, large ones, late stamps, and through three kills and a pause. Neither logged a breach.
+- **Attacked:** A crowd of older peers showed [N36](bug-N36-older-peers-keep-a-taker-busy.md), whose fix makes this slower. Two real nodes of 0.1.0 behind a full one took 15,737 payments, and all crossed: chains, large ones, late stamps, and through three kills and a pause. Neither logged a breach, and `hostile_network` passed 94 more seeds.
   In stories, up to 12 liars posed as 0.1.0, and stalled or sent orphans. The full node kept none, and a taker at most 8.5 MB, as from newer liars.
 - **Where it fails:** Counts do not show what a holder has in a slice in which the taker has as many or more. With a minute of load on both sides, and two minutes to cross:
 

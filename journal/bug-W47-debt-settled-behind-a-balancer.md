@@ -24,6 +24,8 @@
 - **Attacked:** In 140 stories a debtor with its own address was wiped. The debt stayed in 16 with a step of a clock, as above, and in 4 with a pause: [T47](bug-T47-wiped-during-a-pause.md).
   A restored debtor settled its debt, and so did one that delivered as 0.1.0 or under another name. A running clone, the debtor's name from another address and a second Folder settled nothing.
   A liar at the debtor's own address does settle it, with that name, a new folder, or no Folder at all.
+  In 256 more the node, the debtor and the other listener each had Uptime, Folder, both or neither. No link was closed for a breach, and no debt was left.
+  A denial came only where the node had no Folder, or neither listener had.
 
 ## Still open
 

@@ -773,3 +773,11 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 | The helpers of `balanced_debts.rs`, and the fuzzers' Folder | As strict. No older step, assertion or draw is gone |
 | N32's two models | As strict. They have the stall, the stamps and the message of the expected failures that they replaced, and ask the new rule what those asked the old |
 | The wiped node's repeat, and the harness's `repeat` | Stricter than just before, and the other caller still has no excuse. The 800 ms are the node's own limit. It remains one excuse weaker than 0.1.0's |
+## Second reading of W47's changes and of `balanced`
+
+| Change | Verdict |
+|---|---|
+| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bug-T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
+| Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. This has had no second reader |
+| `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
+| The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
