@@ -7,3 +7,5 @@
 - **Fix:** A copy beside a link or a pipe is not read, and is removed once the key has been. A copy that stands in for `bans.txt` is left as it is.
 - **Tests:** `a_key_that_a_link_has_replaced_leaves_no_copy_and_never_comes_back` and `the_copy_of_the_bans_is_left_alone_while_it_is_the_only_sound_one`.
 - **Cost:** None.
+- **Attacked:** `tidewire key` never gave the old key once its file had been replaced by a pipe, a folder, a link to nothing or a link to zeros. The last three are refused, and leave the copy where it is.
+  A real node with a bad `bans.txt` was killed 120 times within 60 ms of its launch. It started after every third kill, and had every ban.

@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed, but for a writer of which Linux does not tell, and one that comes back to append: see "Still open".
+- **State:** fixed, but for a writer of which Linux does not tell, and corners of one that comes back to append: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -17,10 +17,14 @@
   Where there are no leases, a file gives up nothing but its intact records. The tests are `nor_if_the_file_system_has_no_holes`, `nor_if_it_is_written_over_other_bytes_than_zeros`, `nor_if_it_is_written_in_many_places_at_once`,
   `nor_if_it_does_not_tell_whether_a_file_is_open`, `no_hole_is_punched_where_a_copy_may_be_about_to_write` and `unless_somebody_has_the_file_open_and_may_yet_mend_it`.
   It costs one `unsafe` call, and room: a file that anybody has open [for writing](bug-N35-reader-holds-up-a-repair.md) keeps all of its own, so clients get `busy` sooner. Without leases, damage keeps [more](bug-N33-repair-on-a-full-disk.md).
+- **A copy that appends:** One that closed the file, and later opened it by name to append the rest, added that to the mended segment, at other offsets than its checksums are for. The case `copy_goes_on_by_appending` lost 500 of 1,000, and 667 with two pauses.
+  But a record's header has its origin, so no shift need be guessed. A file that goes on after its index is now put in quarantine and not sealed, and there a record also counts if it is intact by its origin. The one in which the copy paused is joined from the two files.
+  The tests are `the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it` and the next. It costs one more reading of a file in quarantine, if another of the same segment is set aside.
+  That case now loses none. Nor did real nodes with three pauses: stopped or killed at each, with a full pool, a chain, payments of 20 kB, or a file that stayed open.
 - **Still open:** A lease does not show a writer on another machine that holds nothing open here, as with a pool that is exported by NFS 3. Such a copy is judged by its bytes, as before: `nor_if_it_has_no_holes_and_hides_the_writer` is expected to fail.
   And where there are no leases, an older form of a segment that is written over a mended one can lose what it writes just as the records there are punched out. Both were only reasoned or simulated. Renaming a file into place is always safe.
-  A copy that closes the file, and later opens it by name to append the rest, adds that to the mended segment. Its records then lie at other offsets than their checksums are for. A real node lost 500 of 1,000 so, also before the leases, and none if the rest was written at its own offsets or the copy began anew.
-  `the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it` is expected to fail. No fix was tried: the store would have to guess the shift, or leave the segment unmended for a writer who may never come.
+  What is appended is still lost if the segment had been compacted or mended before it was copied, since its records then do not say which offsets their checksums are for: `and_so_it_should_if_the_segment_had_been_rewritten_before` is expected to fail.
+  By reading, so is a record that lies in three pieces, or whose first piece cannot be read or was removed for its room. And a copy that resumes from the length of the mended file skips whatever lies before that.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
 - **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.

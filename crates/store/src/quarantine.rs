@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tidewire_transaction::{Slice, TransactionId};
 
 use crate::File;
+use crate::appended::split_records;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
 use crate::partial::{Fingerprint, Term, count_room, size_of};
@@ -48,7 +49,7 @@ struct Pass {
     is_over: bool,
     /// From before it began.
     fingerprint: Option<Fingerprint>,
-    /// How many records it has found.
+    /// How many records it has found in their places.
     count: u32,
     /// What the last step gave to the owner.
     offered: Vec<TransactionId>,
@@ -113,7 +114,7 @@ impl Quarantine {
             let is_under_way = self.report(shared);
             let next = self.files.iter_mut().find(|file| !file.pass.is_over);
             match next {
-                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared),
+                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(folder, shared),
                 _ => return is_under_way,
             }
         }
@@ -145,28 +146,29 @@ impl Quarantined {
         size_of(&*self.file).is_ok_and(|size| size > self.size)
     }
 
-    fn step(&mut self, shared: &Shared) {
+    fn step(&mut self, folder: &Folder, shared: &Shared) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
+        let mut records = Vec::new();
         if pass.offset == 0 {
             pass.fingerprint = Fingerprint::of(&*self.file, self.size);
+            records = split_records(folder, &self.name, &*self.file, self.checksum);
         }
         if pass.offset >= self.size {
             return self.end_pass();
         }
-        let (mut records, step_end) = (Vec::new(), pass.offset + STEP_BYTES);
+        let step_end = pass.offset + STEP_BYTES;
         let scanner = Scanner::new(&*self.file, self.checksum, pass.offset..self.size);
         let mut scanner = scanner.reading_around(&mut pass.unreadable);
         while scanner.offset() < step_end
-            && let Some((_, record)) = scanner.next()
+            && let Some((record, is_in_place)) = scanner.next_anywhere()
         {
-            pass.count += 1;
-            match record.transaction.id().slice() {
-                slice if slice < floor => _ = pass.hidden.insert(slice),
-                _ => records.push(record),
-            }
+            pass.count += u32::from(is_in_place);
+            records.push(record);
         }
         pass.offset = scanner.offset();
+        let slice_of = |record: &Record| record.transaction.id().slice();
+        pass.hidden.extend(records.extract_if(.., |record| slice_of(record) < floor).map(|record| slice_of(&record)));
 
         let ids = |records: &[Record]| records.iter().map(|record| *record.transaction.id()).collect::<Vec<_>>();
         let mut is_held = shared.read_back(&ids(&records)).into_iter();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewire_transaction::Slice;
 
 use super::{Compactor, may_be_copied_in};
+use crate::appended::goes_on_after_an_index;
 use crate::dropped::Dropped;
 use crate::folder::Folder;
 use crate::hollow::has_blank_sector;
@@ -176,12 +177,14 @@ fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32, was: Optio
     has_hole || may_be_copied_in(folder, segment) || was.is_some_and(is_unread)
 }
 
-/// `None` if the file has a record that a scan of the segment would not reach, or cannot be read.
+/// `None` if the file has a record that a scan of the segment would not reach, has been [appended](crate::appended) to,
+/// or cannot be read.
 fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
     let (file, end) = (&**segment.file(), segment.records_end());
     let fingerprint = Fingerprint::of(file, size_of(file).ok()?)?;
     let last_offset = end.saturating_sub(RECORD_SIZE_MAX as u32).min(fingerprint.size);
     let mut records = Scanner::new(file, segment.checksum(), last_offset..fingerprint.size);
     let has_gained = records.any(|(offset, record)| offset + record.size() > end);
-    (!has_gained && records.check().is_ok()).then_some(fingerprint)
+    let was_appended_to = goes_on_after_an_index(file, segment.checksum(), end..fingerprint.size).ok()?;
+    (!has_gained && !was_appended_to && records.check().is_ok()).then_some(fingerprint)
 }

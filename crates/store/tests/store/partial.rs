@@ -46,6 +46,12 @@ impl Copying {
         self.file.write(part.start as u64, &self.whole[part]).unwrap();
     }
 
+    /// As `>>` does.
+    fn append(&self, part: Range<usize>) {
+        let file = self.disk.open(&self.name).or_else(|_| self.disk.create(&self.name)).unwrap();
+        file.write(file.size().unwrap(), &self.whole[part.start..part.end.min(self.whole.len())]).unwrap();
+    }
+
     /// Has the store read all that is there, and do what it ever would about the file.
     fn pause(&self, store: &mut Store) {
         eventually("the store has dealt with it", || {
@@ -214,7 +220,6 @@ fn no_loss_of_power_takes_what_a_partial_file_held() {
 
 /// By then the name is that of the mended segment, which has another length.
 #[test]
-#[should_panic(expected = "only 50 are left")]
 fn the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it() {
     let copy = Copying::begin(true, false);
     copy.write(0..HALF);
@@ -222,6 +227,47 @@ fn the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it() {
     copy.pause(&mut store);
     let file = copy.disk.open(&copy.name).unwrap();
     file.write(file.size().unwrap(), &copy.whole[HALF..]).unwrap();
+    copy.assert_arrives(&mut store);
+}
+
+#[test]
+fn also_if_it_does_so_twice_or_while_the_store_is_closed_wherever_it_has_paused() {
+    for case in 0..8 {
+        let [is_sealed, is_struck, is_closed] = [1, 2, 4].map(|bit| case & bit > 0);
+        for [first, second] in [[10, 4_096], [8_192, HALF], [50 * RECORD_SIZE, 100 * RECORD_SIZE - 1]] {
+            let copy = Copying::begin(is_sealed, is_struck);
+            copy.write(0..first);
+            let mut store = open(&copy.disk, START_MS);
+            for part in [first..second, second..usize::MAX] {
+                copy.pause(&mut store);
+                if is_closed {
+                    drop(store);
+                    copy.append(part);
+                    store = open(&copy.disk, START_MS);
+                } else {
+                    copy.append(part);
+                }
+            }
+            copy.assert_arrives(&mut store);
+        }
+    }
+}
+
+/// Its records no longer lie at their origins, so nothing in one says which offset its checksum is for.
+#[test]
+#[should_panic(expected = "only 50 are left")]
+fn and_so_it_should_if_the_segment_had_been_rewritten_before() {
+    let mut copy = Copying::begin(true, false);
+    copy.write(0..usize::MAX);
+    let first = admitted(&open(&copy.disk, START_MS), None).remove(0);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= 1);
+    copy.pause(&mut open(&copy.disk, START_MS));
+    copy.held.retain(|transaction| *transaction != first);
+    copy.whole = copy.disk.bytes(&copy.name);
+    copy.disk.tamper(&copy.name, |bytes| bytes.truncate(HALF));
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    copy.append(HALF..usize::MAX);
     copy.assert_arrives(&mut store);
 }
 
