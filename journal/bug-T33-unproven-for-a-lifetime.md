@@ -60,15 +60,19 @@ With the six listeners, that ended when the listeners came back. These tables ar
 
 - **Cause:** Only the very same fingerprint proved a range, so one late stamp that came after the peer's answer left it unproven.
 - **Fix:** A node that has been filled looks for the peer's set within its own (`holdings/earlier.rs`, `readiness/prover.rs`). It ranks what it holds in the range, takes as many of the first as the peer had,
-  and tries about 2,000 exchanges among the 64 on each side of that. It does so in three orders: what it had to pull first, as admitted, and by stamp. Only the peer's own count and hash end a debt, as before.
+  and tries 285 exchanges among the 64 on each side of that, or 19 after its first search. It does so in three orders: what it had to pull first, as admitted, and by stamp. Only the peer's own count and hash end a debt, as before.
   And fewer ranges lose their fingerprint: what is left of one that a later answer has partly replaced is proven by all of it, or by the peer's answer for the flood's slices.
 - **Test:** `nor_does_one_that_leaves_for_good_among_late_stamps` and `nor_does_one_that_leaves_some_seconds_into_a_long_catch_up`, with the control `but_one_payment_of_his_own_among_them_is_not_denied`; the tests in `earlier/tests.rs`, `prover.rs` and `unproven.rs`.
-- **Cost:** No message. Up to 2 ms of each tick and about 20 MB while a search runs, by the prices of `work.rs` and not by measurement. A range that cannot be proven keeps its fingerprint in `debts.txt`, about 60 B.
-  A hash has 32 bits, and a range gets nine searches in a run. So one in which the peer did hide a payment of its own passes for proven at most once in 200,000 times, where a slice did once in nine million.
+- **Cost:** No message. While a search ran, a real node with 2.4 million payments and 64 debts used 5 to 9% of a core more, and at most 16 MB more. It stayed ready, and no submission took over 50 ms. Its files were in the page cache. A range that cannot be proven keeps its fingerprint in `debts.txt`, about 60 B.
+  A hash has 32 bits, and a range gets nine searches in a run. So one in which the peer did hide a payment of its own passes for proven at most once in 9.8 million times. A slice gets the older check too, so there it is once in 4.8 million, where it was once in nine.
 - **Left:** A node's first probe leaves before it has seen any late stamp, so the answer is in ranges of up to 262 s. If dozens of late stamps were in flight there, they reach the node in too different an order.
   That mostly ends with its first comparison by sums, a second or two later, but congested lines spoil the order for longer. Nor is a peer found that had gaps, a range of over two million, or one that has begun to expire.
 - **Failed attempts:** Keeping the answers to splits too: at 17% below, 10 nodes were left where 11 had been, and the list of debts would have grown.
   And keeping those to sweeps: in a long catch-up, three runs of six were left where one had been.
+- **Attacked:** A range first had 18,500 tries, so the chance was one in 230,000. In 60 random stories, 113 of 173 nodes refused without the search, 57 with those tries, and 57 with the 437 that it has now. The figures below are from before that cut.
+  In 134 with a hidden payment, restarts, damage and expiry, the same 67 of 401 nodes denied at the same moments with and without the search. Of those, 53 had no link of their own to the holder when it left, and 13 had no debt of it on record 0.4 s later.
+  The last seems to be [W48](bug-W48-backlog-that-comes-by-other-peers.md): it kept nothing of the one answer that covered the payment, which came just as a partition ended. `hostile_network` passed on 77 more seeds.
+  A search also kept all later ranges from their plain comparison, for as long as it took. Those now come first (`what_needs_no_search_does_not_wait_for_one`).
 
 In a story of seven nodes at 290 tx/s, four come back from a wipe, a pause, a cut and a restart, and a listener dies for good 0.1 to 3 s later. Of those 48 nodes, on twelve seeds, so many still refused a minute later:
 

@@ -744,6 +744,7 @@ Read a second time, with the next one: each is as strict.
 |---|---|
 | `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bug-T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
 | `take_away` gives the file's name, and `put_back` is a function | The steps are the same |
+
 ## With the search for T33 and H32
 
 | Change | Why it is as strict |
@@ -781,3 +782,9 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 | Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. This has had no second reader |
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
 | The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
+A second reader found the last two as strict. The first had lost the check that a debt outlasts Bob's restart by 1 s. That is back, at its old moment, for the cases with gaps, which no search may settle.
+
+| Change, with the cut in the search's tries | How strict it is |
+|---|---|
+| `each_choice_has_as_many_as_the_plain_one_and_they_are_few_enough` bounds all nine searches by one in nine million | Stricter: it bounded each by one in two million |
+| `an_earlier_set_is_found_though_some_came_out_of_turn_but_not_if_it_has_one_of_its_own` reverses four on each side, and not six | It asks less, since the search now tries less on purpose, to make a wrong answer rarer. Its check that nothing false is found is the same |

@@ -3,7 +3,7 @@
 //! A hash cannot be taken apart, so the subset has to be guessed. The node ranks what it holds in the [`Order`] in which the
 //! peer may have got it, takes as many of the first as the peer had, and tries some of the last of those in [exchange](CHOICES)
 //! for some of the next. A wrong guess can only make that fail. But the hash has 32 bits, so where the peer did hold something
-//! else, one search in two million finds a match all the same. No third party knows the salt, so none can add to that.
+//! else, each try may match all the same, and so they are few. No third party knows the salt, so none can add to that chance.
 //!
 //! A range may hold millions, so a search does a little at each tick.
 
@@ -22,6 +22,8 @@ use crate::{Key, Pool, Salt, SliceRange, Unreadable};
 const DOUBTFUL: usize = Choice::BITS as usize / 2;
 /// The peer had just the first so many.
 const PLAIN: Choice = (1 << DOUBTFUL) - 1;
+/// The likeliest choices, which are all that a [brief](Search::brief) search tries.
+const BRIEF: usize = 19;
 /// 16 MB of ranks, or the widest range that a probe has at the peak and the usual `ttl`.
 const ENTRIES_MAX: u64 = 1 << 21;
 /// A node of the tree's top level. Its digests take 5 MB.
@@ -32,18 +34,20 @@ const RUNS_MAX: usize = 1 << 16;
 /// One bit for each of the doubtful transactions, in the order of their ranks.
 type Choice = u128;
 
-/// The choices that are tried, the plain one first.
+/// The choices that are tried. Those in which the fewest have overtaken others come first.
 static CHOICES: LazyLock<Vec<Choice>> = LazyLock::new(|| {
     // Transactions in flight overtake each other.
-    let (near, below) = (6, DOUBTFUL - 6);
+    let (near, below) = (4, DOUBTFUL - 4);
     let any = (0..1 << (2 * near)).filter(|bits: &Choice| bits.count_ones() == near);
     let any = any.map(|bits| bits << below | PLAIN >> near);
-    // And one or two may have come by a much quicker way than the rest, or by a much slower one.
+    // One may have come by a much quicker way than the rest, or by a much slower one.
     let one = (0..DOUBTFUL).map(|at| (PLAIN << 1 | 1) ^ 1 << at);
-    let pairs = (DOUBTFUL / 2..DOUBTFUL + 2).flat_map(|at| (DOUBTFUL / 2..at).map(move |other| 1 << at | 1 << other));
-    let early = one.chain(pairs.map(|pair: Choice| (PLAIN << 2 | 3) ^ pair));
-    let mut choices = Vec::from_iter(any.chain(early.flat_map(|choice| [choice, !choice.reverse_bits()])));
-    choices.sort_unstable_by_key(|choice| ((choice ^ PLAIN).count_ones(), *choice));
+    let one = one.flat_map(|choice: Choice| [choice, !choice.reverse_bits()]);
+    // And a pull may have brought a newer one in any two slices of a bucket.
+    let first = DOUBTFUL + 2 - BUCKET as usize;
+    let pairs = (first..DOUBTFUL + 2).flat_map(|at| (first..at).map(move |other| 1 << at | 1 << other));
+    let mut choices = Vec::from_iter(any.chain(one).chain(pairs.map(|pair: Choice| (PLAIN << 2 | 3) ^ pair)));
+    choices.sort_by_cached_key(|&choice| ((0..Choice::BITS).filter(|at| choice >> at & 1 == 1).sum::<u32>(), choice));
     choices.dedup();
     choices
 });
@@ -70,6 +74,7 @@ pub(crate) struct Search {
     salt: Salt,
     theirs: Fingerprint,
     order: Order,
+    choices: &'static [Choice],
     /// What the stage has yet to read.
     rest: SliceRange,
     stage: Stage,
@@ -163,7 +168,12 @@ impl Pulled {
 
 impl Search {
     pub fn new(query: Query, salt: Salt, theirs: Fingerprint, order: Order) -> Self {
-        Self { query, salt, theirs, order, rest: query.range, stage: Stage::Ranking(Vec::new()) }
+        Self { query, salt, theirs, order, choices: &CHOICES, rest: query.range, stage: Stage::Ranking(Vec::new()) }
+    }
+
+    /// The same with far fewer tries.
+    pub fn brief(self) -> Self {
+        Self { choices: &CHOICES[..BRIEF], ..self }
     }
 
     pub fn is_for(&self, query: Query, salt: Salt, theirs: Fingerprint, order: Order) -> bool {
@@ -205,7 +215,7 @@ impl Search {
             }
             (Stage::Reading(cut), None) => {
                 let nodes = Node::covering(range, tree::TOP, &mut cut.leaves);
-                self.stage = Stage::Trying(std::mem::take(cut), nodes, CHOICES.iter());
+                self.stage = Stage::Trying(std::mem::take(cut), nodes, self.choices.iter());
             }
             (Stage::Trying(cut, nodes, choices), _) => {
                 let Some(&choice) = choices.find(|&choice| (choice ^ PLAIN) & !cut.mask == 0) else {

@@ -237,7 +237,9 @@ fn are_whole_after_a_blackout(has_gaps: bool, link: impl FnOnce(&mut Network)) -
     network.cut_off([CAROL]);
     assert!(!network.pool(ALICE).recorded_debts().is_empty(), "nothing is owed");
     network.restart(BOB);
-    network.run_for(seconds(46));
+    network.run_for(seconds(1));
+    assert!(!has_gaps || !network.pool(ALICE).recorded_debts().is_empty(), "it has been forgiven");
+    network.run_for(seconds(45));
     network.is_whole(ALICE) && network.is_whole(BOB)
 }
 

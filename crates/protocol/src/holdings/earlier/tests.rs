@@ -37,7 +37,7 @@ fn query(method: Method, width: u64) -> Query {
 #[test]
 fn each_choice_has_as_many_as_the_plain_one_and_they_are_few_enough() {
     assert!(CHOICES.iter().all(|choice| choice.count_ones() == PLAIN.count_ones()));
-    assert!(CHOICES[0] == PLAIN && CHOICES.len() * 2_000_000 <= 1 << 32);
+    assert!(CHOICES[0] == PLAIN && (CHOICES.len() + 8 * BRIEF) * 9_000_000 <= 1 << 32);
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn an_earlier_set_is_found_though_some_came_out_of_turn_but_not_if_it_has_one_of
             match random.random_range(0..3) {
                 0 => theirs[from..=count].rotate_left(1),
                 1 => theirs[count - 1..=to].rotate_right(1),
-                _ => theirs[count.saturating_sub(6)..size.min(count + 6)].reverse(),
+                _ => theirs[count.saturating_sub(4)..size.min(count + 4)].reverse(),
             }
             theirs.truncate(count);
             assert!(search(query, Order::Admitted, (&ours, &Pulled::default()), &theirs).0, "{query:?}, {size}");

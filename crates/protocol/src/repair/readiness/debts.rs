@@ -208,15 +208,19 @@ impl Debts {
             debt.is_empty() || debt.end <= alive_from
         });
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
+        // A search takes all of the budget, maybe for minutes, so what needs none comes first.
+        self.prove(|it| it.is_met(holdings, &mut turn.budget));
+        self.prove(|it| it.is_outgrown(holdings, turn));
+        self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
+    }
+
+    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
         for debt in self.met.iter_mut().chain(&mut self.list) {
-            let met = debt
-                .unproven
-                .extract_if(.., |it| it.is_met(holdings, &mut turn.budget) || it.is_outgrown(holdings, turn));
-            for (range, count) in met.filter_map(|it| Some((it.range, it.count()?))) {
+            let proven = debt.unproven.extract_if(.., &mut is_proven);
+            for (range, count) in proven.filter_map(|it| Some((it.range, it.count()?))) {
                 debt.outline.retain(|part| !part.is_count(range, count));
             }
         }
-        self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
     }
 
     /// Waits no longer for inbound peers that may only have been behind. A whole peer's word would have ended that, but
@@ -343,6 +347,10 @@ impl FromStr for Debt {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Salt;
+    use crate::repair::readiness::prover::Prover;
+    use crate::testing::*;
+    use crate::wire::{Fingerprint, Method, Query};
 
     #[test]
     fn no_number_of_departures_pushes_out_what_is_unproven_or_lends_it_weight() {
@@ -352,5 +360,22 @@ mod tests {
             assert_eq!(debts.unproven(Slice(900)), Some(SliceRange { start: Slice(0), end: Slice(200) }));
             assert!(debts.met.len() <= DEBTS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
         }
+    }
+
+    #[test]
+    fn what_needs_no_search_does_not_wait_for_one() {
+        let (mut holdings, slices) = (Bench::new(0).holdings, [slice_before(9), slice_before(5)]);
+        slices.iter().flat_map(|&slice| transactions(slice, 100)).for_each(|it| _ = holdings.admit(&it, START_MS));
+        let (salt, [first, last]) = (Salt([1, 2]), slices.map(SliceRange::of_slice));
+        let same = holdings.fingerprint(Query { range: last, method: Method::Sum }, &salt).unwrap();
+        let theirs = [(first, Fingerprint { count: 50, hash: 0 }), (last, same)];
+        let unproven = theirs.map(|(range, theirs)| Unproven::of_slice(salt, range.start, theirs)).to_vec();
+        let (mut debts, mut prover) = (Debts::new(vec![Debt { unproven, ..Debt::forgotten() }]), Prover::default());
+        for _ in 0..2 {
+            let mut turn = prover.turn(at(0), true);
+            turn.budget = 10_000;
+            debts.settle((&mut holdings, &mut turn), std::iter::empty(), (true, true));
+        }
+        assert_eq!(debts.unproven(last.end), Some(first));
     }
 }

@@ -1,6 +1,7 @@
 //! When the node [searches](crate::holdings::Search) what it holds for just what a peer that has gone did.
 //!
 //! Each search may match by chance, and nobody pays for it. So a range gets a few rounds, and only once the node has been filled.
+//! Nearly all that is found is found by the first search, so the others are brief.
 
 use std::time::Duration;
 
@@ -54,7 +55,10 @@ impl Turn<'_> {
         while *may_search && *budget > 0 && attempts.is_due(*now) && holdings.count(query.range) > theirs.count {
             let order = Order::ALL[attempts.count % Order::ALL.len()];
             let search = prover.search.take().filter(|search| search.is_for(query, salt, theirs, order));
-            let mut search = search.unwrap_or_else(|| Search::new(query, salt, theirs, order));
+            let mut search = search.unwrap_or_else(|| {
+                let search = Search::new(query, salt, theirs, order);
+                if attempts.count == 0 { search } else { search.brief() }
+            });
             match search.advance(holdings, &prover.pulled, budget) {
                 Some(true) => return true,
                 Some(false) => attempts.fail(*now),
