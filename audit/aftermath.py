@@ -19,6 +19,13 @@ from twofold import AILMENTS
 
 # No time is promised for becoming whole, and among late stamps each return takes about 35 s: see W1's cost.
 SETTLE_S = 2 * HEAL_S
+# What T33 breaks.
+UNPROVEN = [
+    "a node says not_ready only for a cause",
+    "a node that no fault troubles says what is absent",
+    "once faults are over, every node says what is absent",
+    "once faults are over, every node gives a digest",
+]
 
 
 def latecomer(network, spread_s, size=400):

@@ -1,16 +1,17 @@
 """Stories for corners that known bugs have shown: a load balancer, a slow copy, the small files, and a row of full nodes."""
 
 import contextlib
+import ipaddress
 import json
 import os
 import random
 
-from aftermath import dialling, latecomer, patient_sceptic, pay_all, settle, strike, take_out
+from aftermath import UNPROVEN, dialling, latecomer, patient_sceptic, pay_all, settle, strike, take_out
 from crossed import await_all, finish, retire, take_away, watch
 from history import DELIVERY_S, HEAL_S
 from network import Network
 from node import NO_ANSWER, PEER_PORT, parse_lines
-from record import check, log, now, sleep, spawn, together, until
+from record import check, expect_failure, log, now, sleep, spawn, together, until
 from recovery import holds
 from transactions import make, stamp
 from twofold import AILMENTS
@@ -77,7 +78,7 @@ def die_behind_a_balancer(network, who):
     together(*[(doubt, node, own, 15, f"no other listener settles a debt, if {who} restart") for node in takers])
     wires.slow(holder, False)
     holder.start().takes_clients = True
-    wires.balance([holder])  # Or chance would decide how soon a visit finds it.
+    wires.balance(network.nodes[:3], in_turn=True)  # Or chance would decide how soon a visit finds the holder.
     check("a backlog comes once its holder is back", until(lambda: all(holds(node, own) for node in network.nodes), HEAL_S), who)
     promise = "a debt ends though it was paid just before a kill" if recalls_last_debt else "a debt ends once it is paid"
     if not check(promise, until(lambda: all_give_digests(network), HEAL_S), who):
@@ -222,7 +223,8 @@ def nicked():
     while kinds := {kind for node in victims for kind in small_files(node)} - done:
         done.add(kind := random.choice(sorted(kinds)))
         with network.fault(f"{kind} is damaged", *network.nodes, settles_s=HEAL_S):
-            together(*[(nick, network, node, kind, how) for node, how in zip(victims, random.sample(list(NICKS), 4))])
+            is_clean = len(done) % 3 == 0
+            together(*[(nick, network, node, kind, how, is_clean) for node, how in zip(victims, random.sample(list(NICKS), 4))])
             await_all(network)
     log("summary", f"{len(done)} kinds of file")
     settle(network)
@@ -243,25 +245,35 @@ def small_files(node):
     return files
 
 
-def nick(network, node, kind, how):
+def nick(network, node, kind, how, is_clean):
     ban(node)
     network.wires.isolate(node)
     sleep(1)
     node.takes_clients, story = False, (node, kind, how)
-    node.kill()
+    node.stop() if is_clean else node.kill()
+    looks_edited = False
     if path := small_files(node).get(kind):
         content = path.read_bytes()
         path.write_bytes(NICKS[how](content))
+        looks_edited = kind == "bans.txt" and is_list_of_bans(path.read_bytes())
+        if kind == "debts.txt":
+            expect_failure(UNPROVEN, "T33")
         log("nicked", node.number, kind, how)
     if not check("a node starts after damage to a small file", starts(node), (story, node.said()[-300:])):
         path.write_bytes(content)
         node.start()
     check("damage to a small file loses no OK", holds(node, list(node.confirmed)), story)
     check("a node with no peer is not ready", node.status_of("/readyz") == 503, story)
-    promise = "a ban outlasts damage to " + ("its file" if kind == "bans.txt" else "any other file")
+    promise = "a ban outlasts " + ("damage that leaves its file well formed" if looks_edited else "any other damage")
     check(promise, BANNED in json.dumps(node.json("/v1/admin/bans")), story)
     network.wires.isolate(node, False)
     node.takes_clients = True
+
+
+def is_list_of_bans(content):
+    with contextlib.suppress(ValueError):
+        bans = (line.split(" ") for line in content.decode().removesuffix("\n").split("\n") if content)
+        return all(ipaddress.ip_network(target, strict=False) and until_ms.isdigit() for target, until_ms in bans)
 
 
 def starts(node):

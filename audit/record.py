@@ -19,6 +19,7 @@ class Tally:
     checks: int = 0
     broken: int = 0
     example: str = ""
+    bug: str = ""  # A known issue whose cause this very run has brought about.
 
 
 events, tallies = [], {}
@@ -38,6 +39,11 @@ def check(promise, is_kept, example=""):
             tally.broken += 1
             tally.example = tally.example or str(example)[-600:]
     return is_kept
+
+
+def expect_failure(promises, bug):
+    for promise in promises:
+        tallies.setdefault(promise, Tally()).bug = bug
 
 
 def spawn(function, *arguments):

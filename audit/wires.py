@@ -1,6 +1,7 @@
 """The links between nodes. Each node dials through a SOCKS5 proxy of its own, so both ends of a link are known."""
 
 import contextlib
+import itertools
 import mmap
 import multiprocessing
 import random
@@ -24,6 +25,7 @@ class Wires:
         nodes, self.nodes = list(hosts), {host: node for node, host in hosts.items()}
         self.sides, self.isolated = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
         self.slowed, self.balanced = mmap.mmap(-1, len(nodes)), mmap.mmap(-1, len(nodes))
+        self.in_turn, self.turns = mmap.mmap(-1, 1), {node: itertools.count() for node in nodes}
         self.balance(nodes[:1])
         servers = [socket.create_server((node.ip, PROXY_PORT)) for node in nodes]
         calls = [(self.listen, node, server) for node, server in zip(nodes, servers)]
@@ -44,14 +46,16 @@ class Wires:
         """Limits what it sends on each link."""
         self.slowed[node.number] = is_slow
 
-    def balance(self, listeners):
-        """From now on each dial of BALANCER leads to one of these, at random."""
+    def balance(self, listeners, in_turn=False):
+        """From now on each dial of BALANCER leads to one of these: at random, or for each dialler in turn."""
+        self.in_turn[0] = in_turn
         self.balanced[:] = bytes(node in listeners for node in self.nodes.values())
 
-    def node_at(self, host):
-        if host == BALANCER:
-            return random.choice([node for node in self.nodes.values() if self.balanced[node.number]])
-        return self.nodes[host]
+    def node_at(self, host, dialler):
+        if host != BALANCER:
+            return self.nodes[host]
+        behind = [node for node in self.nodes.values() if self.balanced[node.number]]
+        return behind[next(self.turns[dialler]) % len(behind)] if self.in_turn[0] else random.choice(behind)
 
     def are_apart(self, *ends):
         one, other = (end.number for end in ends)
@@ -64,7 +68,7 @@ class Wires:
     def connect(self, dialler, near):
         with near, contextlib.suppress(OSError, IndexError):
             host, port = read_destination(near)
-            ends = dialler, self.node_at(host)
+            ends = dialler, self.node_at(host, dialler)
             if not until(lambda: not self.are_apart(*ends), 3):
                 return
             with socket.create_connection((ends[1].ip, port)) as far:

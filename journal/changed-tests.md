@@ -745,6 +745,16 @@ Read a second time, with the next one: each is as strict.
 | `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bug-T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
 | `take_away` gives the file's name, and `put_back` is a function | The steps are the same |
 
+Somebody who had written none of these then read them, and three more that had not been listed:
+
+| Change | Verdict | Now |
+|---|---|---|
+| `wiped` expected T44 | Eased. The trial was right, and the node was wrong | T44 is fixed, and the trial is what it was before |
+| `put_back` | As strict: the same rename at the same moments | Kept |
+| At the end of a round, `balanced` led only to the holder that was back | Eased. A random balancer can miss the holder for 30 s by chance, so the trial was wrong. But no taker had to find it among others any more. The one failure was in a variant that also stepped the takers' clocks, and was not traced | It leads each dialler to all three in turn, with the same 30 s |
+| `nicked` judges readiness when a round's faults end, and not while peers go on restarting | The draft was wrong: no time is promised while faults go on. For what is promised it is stricter, since all five must be ready in 30 s after each round. The slowness is real, though: among peers that kept restarting, a node with a whole outbound peer waited up to 29 s with no damage, and over 30 s with it, 3 times in 73. The rewrite had also dropped the clean stops | Kept, and every third round stops cleanly |
+| `nicked` expected T33 in every run | Too wide. No peer leaves for good there, and no recorded run of it met T33 | Only in a run that has damaged `debts.txt`, though then at any node |
+| `nicked` expected H36 after any damage to `bans.txt` | Too wide: it hid a ban that is lost with an illegible file, which is H33 | Only if the damaged file is well formed or empty |
 ## With the search for T33 and H32
 
 | Change | Why it is as strict |
