@@ -1,6 +1,6 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
-- **State:** open. One cause is fixed, which came with the fix of [T7](bug-T7-heal-short-of-processor-time.md), and [most of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after the first, and has not been run since the second.
+- **State:** open. One cause is fixed, which came with the fix of [T7](bug-T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after the first, and has not been run since the second.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **One cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
 - **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
@@ -26,17 +26,17 @@
   2. Each tick's status copied them all, only to find the first and the last: 1 to 7%.
   3. Each tick joined all peers' caveats anew for each peer. With about 60 links, telling peers took 13%.
 - **Fix.** In the same order:
-  1. A node that has been short of processor time in a heal shares 1,024 fingerprints between its links, and saves a longer description as one range. New debtors are then saved together, at the next tick.
+  1. **Undone.** A node that had been short of processor time saved long descriptions as one range, and new debtors at the next tick. That caused [T48](bug-T48-brief-debts-prove-nothing.md) and [W60](bug-W60-new-debt-saved-a-tick-late.md).
   2. The status reads them in place.
   3. The caveats are joined once a tick. Neither this nor the second changes any answer or message.
-- **Measured** in one overloaded network of 60 nodes and 32 outbound links, half of them with the fix, at 2,000 tx/s after a cut of 45 s. The three took 27% of the thread without it, and 9% with it.
+- **Measured,** with all three, in one overloaded network of 60 nodes and 32 outbound links, half of them with the fix, at 2,000 tx/s after a cut of 45 s. The three took 27% of the thread without it, and 9% with it.
   Listeners with it pulled about twice as much, and nodes that only dial about the same. That network was still `busy`. The status then read only the two ends of a description, which [T33's fix](bug-T33-unproven-for-a-lifetime.md) no longer allows.
   Two whole runs of 26 nodes, with 18 links, showed no gain: 46 s with it and 41 s without, and no `busy`. The machine's speed varied by a factor of two.
   **Nor did 40 nodes with 18 links gain:** with it and without, they had not healed when the run ended, and 65% of the answers were `busy`. Those builds had no LTO, and took half as much time again.
   With LTO, such a run of `7837c82` had 38% `busy` and did not heal, and one of `4d7d72a` healed in 45 s with none.
-- **Test.** `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` fails without the first. `if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back`,
-  `a_description_that_is_too_long_is_given_as_one_range_around_all_that_is_wanted` and `each_peer_is_told_all_words_but_its_own` guard the answers. No test measures the time of the other two.
-- **Cost.** If such a node crashes, and one of those peers never comes back, the whole range [stays unproven](bug-T33-unproven-for-a-lifetime.md) until it expires. A new debt can wait a tick, 0.1 s, before it is saved, as it always could behind a busy disk.
+- **Test.** `if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back`,
+  `a_description_that_is_too_long_is_given_as_one_range_around_all_that_is_wanted` and `each_peer_is_told_all_words_but_its_own` guard the answers. No test measures the time.
+- **Attacked:** With restarts in the middle of a heal, which showed those two bugs. In 94 stories of debts and caveats, and 12 random heals, each caveat and status was also worked out in the old way, and none differed.
 
 ## Still open
 

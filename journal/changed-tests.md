@@ -798,3 +798,9 @@ A second reader found the last two as strict. The first had lost the check that 
 |---|---|
 | `each_choice_has_as_many_as_the_plain_one_and_they_are_few_enough` bounds all nine searches by one in nine million | Stricter: it bounded each by one in two million |
 | `an_earlier_set_is_found_though_some_came_out_of_turn_but_not_if_it_has_one_of_its_own` reverses four on each side, and not six | It asks less, since the search now tries less on purpose, to make a wrong answer rarer. Its check that nothing false is found is the same |
+
+## Undoing a part of the work on T37
+
+| Change | Why it is as strict |
+|---|---|
+| `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` is removed | It demanded the brief debts that caused [T48](bug-T48-brief-debts-prove-nothing.md), and checked no answer. Two new stories check the answers in such a heal |

@@ -228,6 +228,21 @@ mod tests {
         assert_damage_confirms_no_wrong_clock(EXPIRY_FILE);
     }
 
+    /// After a reboot, hiding goes by the wall clock, while the time lags until peers confirm that.
+    #[test]
+    #[should_panic(expected = "W61")]
+    fn damage_to_that_brings_back_nothing_that_was_hidden() {
+        let (folder, wall_ms) = (tempfile::tempdir().unwrap(), NOW_MS + HOUR_MS);
+        let mut file = TimeFile::load(folder.path(), &Lifetime::default(), wall_ms);
+        file.time_ms = Some(NOW_MS);
+        file.record_expiry(Some(wall_ms), wall_ms);
+        file.saver()();
+        let hides_by = || TimeFile::load(folder.path(), &Lifetime::default(), wall_ms).expiry_ms;
+        assert_eq!(hides_by(), None);
+        std::fs::write(folder.path().join(EXPIRY_FILE), "").unwrap();
+        assert_eq!(hides_by(), None, "W61: hiding has moved back");
+    }
+
     #[test]
     fn this_release_and_the_first_read_each_others_time_even_on_a_full_disk() {
         let folder = tempfile::tempdir().unwrap();

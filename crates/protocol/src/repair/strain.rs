@@ -87,11 +87,6 @@ impl Strain {
         self.was_short_of_time = self.signs.is_some();
     }
 
-    /// Whether it has had to since the signs began. That ends once there have been none for [`CALM_MIN`].
-    pub fn was_short_of_time(&self) -> bool {
-        self.was_short_of_time
-    }
-
     pub fn is_strained(&self, now: Instant) -> bool {
         self.is_sparing(now) && self.signs.is_some_and(|(_, last)| now - last < STRAINED_FOR)
     }

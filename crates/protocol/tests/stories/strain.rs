@@ -1,10 +1,11 @@
 //! Sweeps wait for a heal that strains a node. A stranger can imitate one, so that wait must fit into a heal's time.
 
 use rand::{Rng, SeedableRng};
-use tidewire_protocol::{Config, Pool};
+use tidewire_protocol::Config;
 use tidewire_transaction::Transaction;
 
 use crate::fairness::Feeder;
+use crate::interceptors::is_delivery;
 use crate::network::Network;
 use crate::unproven::run_without_404;
 use crate::{milliseconds, seconds};
@@ -71,15 +72,6 @@ fn in_the_middle_of_a_heal() -> (Network, usize, Vec<Transaction>) {
     (network, dialler, missed)
 }
 
-/// Its debts are written out twice a second. They have about 160 unproven ranges, and 670 if none are joined.
-#[test]
-fn a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described() {
-    let (mut network, dialler, _) = in_the_middle_of_a_heal();
-    let debts = Vec::from_iter(network.pool(dialler).recorded_debts().iter().map(|debt| debt.to_string()));
-    let ranges = debts.iter().flat_map(|debt| debt.split(' ')).filter(|word| word.contains('?')).count();
-    assert!(debts.len() >= PEERS && ranges < 400, "{ranges} ranges in {} debts", debts.len());
-}
-
 #[test]
 fn if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back() {
     let (mut network, dialler, missed) = in_the_middle_of_a_heal();
@@ -94,4 +86,40 @@ fn if_it_then_crashes_it_denies_nothing_and_is_whole_once_they_are_back() {
     run_without_404(&mut network, dialler, &missed, 30);
     assert!(network.holds_all(dialler, &missed) && network.is_whole(dialler));
     assert!(network.status(dialler).unproven_ms.is_empty());
+}
+
+#[test]
+fn if_some_of_them_never_come_back_it_proves_what_they_had_described() {
+    let (mut network, dialler, missed) = in_the_middle_of_a_heal();
+    network.cut_off(0..PEERS / 2);
+    network.ration(dialler, milliseconds(0));
+    network.limit_downlink(dialler, 10_000_000);
+    network.restart(dialler);
+    run_without_404(&mut network, dialler, &missed, 60);
+    assert!(network.holds_all(dialler, &missed) && network.is_whole(dialler));
+    let unproven_ms = network.status(dialler).unproven_ms;
+    assert!(unproven_ms.is_empty(), "{unproven_ms:?}");
+}
+
+#[test]
+fn a_node_that_was_short_of_time_and_stops_just_after_a_peer_has_shown_more_does_not_deny_that() {
+    let mut network = Network::mesh(LISTENERS.len(), |_, config| config.outbound = 4);
+    let dialler = network.join(Config { discovers: false, outbound: 9, ..Config::default() }, &LISTENERS);
+    let holder = network.join(Config { listens: true, ..Config::default() }, &[]);
+    let hers = network.load(&[holder], 2, seconds(5));
+    network.cut_off([dialler]);
+    network.load(&LISTENERS, 400, seconds(20));
+    network.limit_downlink(dialler, 80_000);
+    network.ration(dialler, milliseconds(200));
+    network.heal();
+    network.run_for(seconds(8));
+    network.ration(dialler, milliseconds(0));
+    network.limit_downlink(dialler, 10_000_000);
+    network.intercept(holder, |_, it| (!is_delivery(&it)).then_some(it));
+    network.introduce(dialler, holder);
+    // The first echo comes after 0.5 s, and the next tick after 0.6 s.
+    network.run_for(milliseconds(550));
+    network.cut_off([holder]);
+    network.restart(dialler);
+    run_without_404(&mut network, dialler, &hers, 60);
 }
