@@ -6,7 +6,7 @@
   A lower last field in `uptime` does the same. A damaged `expiry`, with the clock ahead, makes a lone node answer 404 for what it accepted, but deletes nothing.
   And a lower `time`, with the clock behind, makes it accept by that clock.
 - **Cause:** These files had no checksum, so any number that parsed was taken for a time that the node had reason to believe. That refutes a right clock, or confirms a wrong one.
-- **Fix:** Each record has a checksum, in `wrong-clock` too. In `time` it is written in spaces and tabs, which 0.1.0 ignores. Within one boot, `uptime` stands in for a damaged `time` or `expiry`. Otherwise a damaged record counts as missing.
+- **Fix:** Each record has a checksum, in `wrong-clock` too. In `time` it is written in spaces and tabs, which 0.1.0 ignores. Within one boot, `uptime` stands in for a damaged `time`, and [a copy](bug-W61-damage-revives-after-a-reboot.md) for a damaged `expiry`. Otherwise a damaged record counts as missing.
 - **Tests:** The case `damaged_time_confirms_a_wrong_clock`. `damage_to_the_time_confirms_no_wrong_clock`, the two after it and `a_damaged_refutation_is_not_believed` flip every bit.
 - **Cost:** 32 bytes in `time`. With a damaged `uptime` a node knows as little of its downtime as after a reboot, and with a damaged `wrong-clock` it trusts its clock until it has a peer.
   A `time` that 0.1.0 wrote has no checksum, and is believed until it has been replaced, which takes room on the disk.

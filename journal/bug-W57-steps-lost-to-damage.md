@@ -3,6 +3,6 @@
 - **State:** fixed. It was what [W54](bug-W54-second-step-ahead.md) had left, and has been shown only in unit tests.
 - **How it showed:** One bit of `clock-steps` was flipped, or no file could be made. The next start then hid by a later setting of the clock than one by which it had accepted.
 - **Cause:** A damaged line was passed over, and the file was only ever saved by way of a draft.
-- **Fix:** The last time that the node believed stands in for damaged lines, as it does for a damaged `expiry`. The file has a spare, as `debts.txt` has.
+- **Fix:** The last time that the node believed stands in for damaged lines. The file has a spare, as `debts.txt` has.
 - **Tests:** `node: nor_does_it_after_damage_to_the_record_of_the_steps` and `nor_if_no_file_can_be_made`. Each fails without its part.
 - **Cost:** A spare of 1 KiB. After such damage a lone node can serve what has expired by its stepped clock for up to a lifetime more.

@@ -1,9 +1,10 @@
 # W61: a damaged `expiry` brings back what expired during a reboot
 
-- **State:** open.
+- **State:** fixed. The fix of [L35](bug-L35-damaged-time-is-believed.md) had caused it.
 - **How it showed:** A node of three lost power every few seconds, and its peers never had time to confirm its clock. After one such loss it listed payments that had expired some 15 s before.
   That loss was imitated, so the machine kept its boot ID, and `expiry` is not synced. Its files were not kept. After a real loss of power no such record counts.
 - **Shown again** on a lone real node with a `ttl` of 4 s. It was down for 8 s and lost its records of the uptime, as in a reboot, and then answered 404. Restarted with `expiry` emptied, it answered 200. With that file intact, 404.
-- **Cause:** The last time that the node believed stands in for a damaged `expiry`. After a reboot that lags by the downtime, which then looks like a step of the clock.
-- **Why it is open:** Going by the wall clock instead would deny payments after a real step, which is worse. A second copy of the file has not been tried.
-- **Test:** `node: damage_to_that_brings_back_nothing_that_was_hidden` is expected to fail.
+- **Cause:** The last time that the node believed stood in for a damaged `expiry`. After a reboot that lags by the downtime, which then looks like a step of the clock.
+- **Fix:** The file has a second copy, and only that stands in for it.
+- **Test:** `node: damage_to_that_brings_back_nothing_that_was_hidden` fails without it.
+- **Cost:** One more unsynced write at each save. If both are damaged, the node hides by its wall clock, as it does after a reboot.

@@ -16,6 +16,8 @@ use crate::steps_file::StepsFile;
 pub(crate) const UPTIME_FILE: &str = "uptime";
 /// The same for the time that hiding went by. After a reboot that is ahead of `time`, until peers have confirmed it.
 const EXPIRY_FILE: &str = "expiry";
+/// For when that is damaged. The time cannot stand in for it: that may lag, which would bring back what has expired.
+const EXPIRY_COPY: &str = "expiry.tidewire-copy";
 /// No working clock runs fast by a thousandth.
 const DRIFT_DIVISOR: u64 = 1000;
 
@@ -53,8 +55,7 @@ impl TimeFile {
             let downtime_ms = Uptime::now().and_then(|uptime| uptime.since(&data_dir.join(UPTIME_FILE), saved_ms));
             downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
-        // Hiding is never behind the time, so to go by that instead denies nothing.
-        let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { UPTIME_FILE } else { EXPIRY_FILE };
+        let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { EXPIRY_COPY } else { EXPIRY_FILE };
         let steps = StepsFile::new(data_dir, lifetime);
         let earlier = recorded(expiry_file).into_iter().chain(steps.load());
         let expiry_ms = earlier.filter_map(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime)).min();
@@ -81,7 +82,7 @@ impl TimeFile {
         if self.time_ms.is_none() {
             self.expiry_ms = None;
             self.steps.clear();
-            Uptime::now().inspect(|uptime| uptime.save(&self.path.with_file_name(EXPIRY_FILE), wall_ms));
+            Uptime::now().inspect(|uptime| save_expiry(&self.path, uptime, wall_ms));
         }
     }
 
@@ -121,7 +122,7 @@ impl TimeFile {
         move || {
             let Some(time_ms) = time_ms else { return };
             if let Some((uptime, expiry_ms)) = expiry {
-                uptime.save(&path.with_file_name(EXPIRY_FILE), expiry_ms);
+                save_expiry(&path, &uptime, expiry_ms);
                 steps.clear();
             }
             step.inspect(|(uptime, wall_ms)| steps.note(uptime, *wall_ms));
@@ -174,6 +175,12 @@ fn with_checksum(time_ms: u64) -> String {
     let line = without_checksum(time_ms);
     let checksum = format!("{:032b}", crc32fast::hash(line.as_bytes()));
     line + &checksum.replace('0', " ").replace('1', "\t")
+}
+
+fn save_expiry(time_path: &Path, uptime: &Uptime, expiry_ms: u64) {
+    for name in [EXPIRY_COPY, EXPIRY_FILE] {
+        uptime.save(&time_path.with_file_name(name), expiry_ms);
+    }
 }
 
 fn save(path: &Path, time_ms: u64) {
@@ -230,7 +237,6 @@ mod tests {
 
     /// After a reboot, hiding goes by the wall clock, while the time lags until peers confirm that.
     #[test]
-    #[should_panic(expected = "W61")]
     fn damage_to_that_brings_back_nothing_that_was_hidden() {
         let (folder, wall_ms) = (tempfile::tempdir().unwrap(), NOW_MS + HOUR_MS);
         let mut file = TimeFile::load(folder.path(), &Lifetime::default(), wall_ms);
