@@ -121,7 +121,8 @@ class Node:
         """Cuts each file of a dead node back to what had been synced."""
         for path in self.files():
             synced = int(os.getxattr(path, "user.synced")) if "user.synced" in os.listxattr(path) else 0
-            os.truncate(path, min(path.stat().st_size, synced))
+            if synced < path.stat().st_size:  # A loss of power does not make a whole file seem new.
+                os.truncate(path, synced)
 
     def spoil(self, *bodies):
         """Flips one bit of each."""

@@ -32,3 +32,6 @@
   That a record is synced elsewhere before it is punched out was only read.
 - **The leases, attacked:** That found [N35](bug-N35-reader-holds-up-a-repair.md) and the copy that appends. Real nodes with full pools lost nothing of a paused copy over other bytes, on ext4 and overlayfs, nor of one through a mapping whose descriptor was closed.
   A node without privileges mended every segment while another process opened its files without a break, and no `open` took over 20 ms.
+- **The copy that appends, attacked:** In 36 runs of real nodes, with stops and kills, what was appended was the rest, the rest with flipped bits or a gap, an overlap, two copies, another pool's segment, a payload that holds one,
+  or the rest of a segment of 0.1.0. In four it went to the wrong segment. Nothing was listed twice or that had not been accepted, and every intact record that reached its own segment was served.
+  Eight sound folders, half of them written by 0.1.0 in turn, had nothing set aside. 384 fresh seeds of each of the store's two searches for faults passed. Failing reads during an append were not tried.

@@ -14,3 +14,5 @@
 | 1, 2 or 8 | 8 | 100 | 9 to 11 s | 16 to 18 s |
 | 1 | 30 | 100 | 11 s | 34 s |
 | 2 | 1 | 3,000 | 13 s | 26 s |
+**Attacked:** In 12 stories with one or six older peers, one of them was paused, silent but for KeepAlives, behind a line of 1 kB/s or restarted every 3 s, or the ferry restarted.
+The lone newer node's payment got out within 10 s, and that of a further, lone older one within 17 s. No real nodes were run, and the fix was not taken out.

@@ -9,6 +9,8 @@
 - **Cost:** Such a stop can leave an older address book and time, and what was never confirmed may be written but not synced. A crash leaves the same.
 - **Attacked:** At first the log got only 0.25 s. With one that stalled for 7 s, a node that held the only copy of a payment then ended with status 0 and no warning. Now the log gets all the time that is left (`one_whose_log_is_only_slow_does_not_end_before_it_has_warned`).
   `and_should_do_so_in_time` passed 60 times of 60, thirty at once on three cores with 45 busy loops and two writers that synced.
+- **Attacked again:** 18 real nodes were stopped under load, half of them with a peer, while their syncs, renames or writes took 0.5 to 60 s. Each ended with status 0 within 15 s, some in the middle of a save, and started again with all that it had accepted.
+  None held a payment whose client had no answer, and each all-clear was true. In 15 more the log stalled, and the disk too in ten. The warning came after stalls of up to 15 s. With a longer one the node ended after 16 s with neither warning nor all-clear.
 
 ## Still open
 

@@ -7,3 +7,6 @@
 - **Test:** `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` fails without it.
 - **Cost:** The debtor's last answer but one counts, so W47's open case begins that much earlier.
 - **What is left:** A link whose greeting waited through the pause counts as alive at its end. That was seen only by reading, and would be [T33](bug-T33-unproven-for-a-lifetime.md).
+- **Attacked:** In 270 stories with pauses of 0.5 to 20 s, slow resumptions and second pauses, no debt stayed. Without the fix 76 did, and its test fails.
+  Its cost is real, and is a wrong answer. Where another listener behind a balancer was wiped up to 8 s before the debtor left, and the node's clock was stepped ahead one to eight times in between, it denied in 47 stories of 198, and in 33 without the fix.
+  With pauses in place of the steps it denied in none. With eight steps in a row, W47's open case begins up to 5 s before the first.

@@ -34,3 +34,4 @@ That is all that the node sees of a listener with an address of its own after a 
 
 Two listeners of 0.1.0 are not told apart, unless a newer one has shown that the address is shared. Nor are two that were cloned from one folder, once one of them or the node has restarted: remove `secret` from a clone.
 Seeds that each lead to one listener avoid all of it.
+A folder's age goes by when `secret` was made or last written. So one whose `secret` has been touched or written again seems new too, once its listener restarts. The audit's imitated loss of power did that by mistake, and both takers of `balanced` then denied a backlog.

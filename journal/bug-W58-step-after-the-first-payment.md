@@ -6,3 +6,4 @@
 - **Fix:** A start with an empty pool and no time on record writes `expiry` at once. That file now counts even without `time`, unless the pool is empty.
 - **Test:** `node: nor_if_that_came_before_the_time_of_its_first_payment_was_saved`, which gets a 404 without it.
 - **Cost:** One small write at such a start, which is not synced.
+- **Attacked:** 40 new real nodes had their clocks set three hours ahead within 0.2 s of their first payment, or after a stop or kill just then. Each served it in two more runs. The same without the fix was not run.

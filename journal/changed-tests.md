@@ -789,7 +789,7 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 | Change | Verdict |
 |---|---|
 | A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bug-T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
-| Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. This has had no second reader |
+| Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. A second reading is [below](#a-second-reading-of-balanced-and-two-reverts) |
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
 | The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
 A second reader found the last two as strict. The first had lost the check that a debt outlasts Bob's restart by 1 s. That is back, at its old moment, for the cases with gaps, which no search may settle.
@@ -804,3 +804,17 @@ A second reader found the last two as strict. The first had lost the check that 
 | Change | Why it is as strict |
 |---|---|
 | `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` is removed | It demanded the brief debts that caused [T48](bug-T48-brief-debts-prove-nothing.md), and checked no answer. Two new stories check the answers in such a heal |
+
+## A second reading of `balanced`, and two reverts
+
+| Change | Verdict |
+|---|---|
+| `balanced` prints T33 where a taker was killed with a debt on its disk | The timing is the old one, and no check of an answer is eased. **The excuse is wider than T33:** in such a round any node may refuse digests, for any cause, for 50 s in place of 30. Beyond that it counts. It was used in one run. Since the balancer leads to each listener in turn, it was not needed in four |
+| Undoing the fix for [T35](bug-T35-visits-to-a-liar.md) put `should_panic` back on `a_pause_during_a_visit_is_soon_over` | **Weaker than with that fix**, and as before it: the test is right, and the bug is open again. The stories that came with the fix went with it, and a new one shows the denial that it caused |
+| Undoing the fix for [T40](bug-T40-busy-beside-a-peer-that-fills.md) put it back on `a_node_whose_only_peer_fills_during_a_burst_soon_accepts_again` | The same. Its new story demands `busy` behind a thin line |
+
+## The audit's loss of power
+
+| Change | Why it is as strict |
+|---|---|
+| `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bug-W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
