@@ -818,3 +818,10 @@ A second reader found the last two as strict. The first had lost the check that 
 | Change | Why it is as strict |
 |---|---|
 | `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bug-W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
+
+## With the undoing of T47's fix
+
+| Change | Why, and whether it is as strict |
+|---|---|
+| `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` is expected to fail | [T47](bug-T47-wiped-during-a-pause.md) is open again. What it demands is unchanged |
+| The audit's `lose_power` no longer truncates a file that is wholly synced | Read by someone else: it leaves the same bytes as before, and only the file's time differs, which a real loss of power does not change |

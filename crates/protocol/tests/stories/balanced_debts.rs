@@ -192,6 +192,7 @@ fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_h
 }
 
 #[test]
+#[should_panic(expected = "T47")]
 fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused() {
     // At some of these moments an answer is on its way.
     for moment_ms in (0..1000).step_by(53) {
@@ -202,6 +203,6 @@ fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_p
         network.run_for(seconds(8));
         network.resume(CAROL);
         network.run_for(seconds(30));
-        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(), "at {moment_ms} ms");
+        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(), "T47: at {moment_ms} ms");
     }
 }

@@ -2,15 +2,11 @@
 
 use std::net::IpAddr;
 use std::time::Duration;
-use tidewire_transaction::Slice;
 
 use super::Readiness;
 use super::identity::Moment;
 use crate::wire::{Folder, Pseudonym};
 use crate::{Instant, LinkId};
-
-/// A folder's age is given in seconds, so a smaller error in a time hardly matters.
-const LEAP_MIN_MS: u64 = 1000;
 
 impl Readiness {
     /// A peer has said what it calls itself. It may be one that owes something.
@@ -41,19 +37,8 @@ impl Readiness {
 
     /// A peer has answered a question that was sent then.
     pub fn was_alive(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
-        // Timers stand still in a pause. To count back across one would have the peer alive at its end.
-        if Some(asked_at) <= self.leapt_at {
-            return;
-        }
         let moment = self.moment(now).back_to(asked_at);
         self.witnesses.entry(link).and_modify(|witness| witness.identity.note_alive(moment));
-    }
-
-    /// The flood's slices are about to end at `present`.
-    pub(super) fn note_leap(&mut self, now: Instant, present: Slice) {
-        if present.start_ms().saturating_sub(self.present.start_ms()) >= LEAP_MIN_MS {
-            self.leapt_at = Some(now);
-        }
     }
 
     pub(super) fn moment(&self, now: Instant) -> Moment {
