@@ -28,7 +28,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | Kind | Bugs |
 |---|---|
 | A payment is lost, or confirmed falsely | [L1](bug-L1-read-outage.md), [L2](bug-L2-removed-segment.md), [L3](bug-L3-ok-for-a-lost-member.md), [L4](bug-L4-ancestor-not-synced.md), [L5](bug-L5-stopping-together.md), [L6](bug-L6-handover-by-a-wrong-clock.md), [L7](bug-L7-submit-exits-0.md), [L8](bug-L8-long-line.md), [L9](bug-L9-longer-ttl.md), **[L10](bug-L10-one-wrong-clock.md)**, [L11](bug-L11-procedures.md), [L12](bug-L12-bridge-parent-ahead.md), [L13](bug-L13-dropped-for-a-removed-copy.md), [L14](bug-L14-quarantine-expired-by-a-clock-step.md), **[L15](bug-L15-removed-while-being-copied-back.md)**, [L16](bug-L16-clock-set-back-during-a-downtime.md), [L17](bug-L17-full-disk-leaves-the-manifest-behind.md), [L18](bug-L18-all-clear-overlooks-a-returned-file.md), [L19](bug-L19-bridge-misses-a-restart.md), [L20](bug-L20-bridge-and-a-wrong-clock.md), [L21](bug-L21-all-clear-overlooks-a-replaced-file.md), [L22](bug-L22-segments-of-another-pool.md), [L23](bug-L23-all-clear-overlooks-other-files.md), **[L24](bug-L24-promise-of-unread-damage.md)**, [L25](bug-L25-promise-by-a-clock-that-is-ahead.md), [L26](bug-L26-repeat-during-a-handover.md), [L27](bug-L27-bridge-and-damage.md), [L28](bug-L28-promise-before-the-news-of-a-loss.md), [L29](bug-L29-full-pool-destroys-a-backup.md), [L30](bug-L30-own-segment-taken-for-anothers.md), [L31](bug-L31-slow-answer-hides-a-restart.md), [L32](bug-L32-copy-that-pauses-often.md), [L33](bug-L33-promise-stood-after-damage.md), [L34](bug-L34-promise-outlasts-known-damage.md), [L35](bug-L35-damaged-time-is-believed.md), [L36](bug-L36-kill-while-saving-the-time.md) |
-| A wrong answer | [W1](bug-W1-denials-while-behind.md), [W2](bug-W2-short-pause-and-suspend.md), [W3](bug-W3-silent-cut.md), [W4](bug-W4-what-was-shown-was-forgotten.md), [W5](bug-W5-wiped-node-vouches.md), [W6](bug-W6-slow-source.md), [W7](bug-W7-ready-without-proof.md), [W8](bug-W8-first-node-afresh.md), [W9](bug-W9-refuted-clock-forgotten.md), [W10](bug-W10-child-before-parent.md), **[W11](bug-W11-stranger-revives.md)**, [W12](bug-W12-false-receipt.md), [W13](bug-W13-hidden-by-key.md), [W14](bug-W14-cursor-from-a-clone.md), [W15](bug-W15-from-ms.md), [W16](bug-W16-returned-file.md), [W17](bug-W17-broken-listing-over-http-1-0.md), [W18](bug-W18-get-not-held.md), [W19](bug-W19-second-envelope-invalid.md), [W20](bug-W20-false-alarms.md), [W21](bug-W21-config-passes-bad-settings.md), [W22](bug-W22-failed-start-hides-a-loss.md), [W23](bug-W23-full-node-forgets.md), [W24](bug-W24-clock-behind-denies.md), [W25](bug-W25-page-after-a-wait.md), [W26](bug-W26-repeat-beside-a-failed-sync.md), [W27](bug-W27-clock-set-back-revives.md), [W28](bug-W28-future-start-is-forgotten.md), [W29](bug-W29-repaired-records-are-denied.md), [W30](bug-W30-more-damage-before-the-repair.md), [W31](bug-W31-from-ms-and-a-later-setback.md), [W32](bug-W32-wrapped-anew-for-a-wrong-clock.md), [W33](bug-W33-debts-met-by-others.md), [W34](bug-W34-stream-steps-over-what-comes-back.md), **[W35](bug-W35-denied-behind-a-full-peer.md)**, [W36](bug-W36-covered-before-it-was-shown.md), [W37](bug-W37-no-more-for-a-key.md), [W38](bug-W38-returned-file-passes-for-the-newest.md), [W39](bug-W39-time-within-damage.md), **[W40](bug-W40-backlog-among-shared-payments.md)**, [W41](bug-W41-no-parent-missing.md), [W42](bug-W42-debtor-dials-in-first.md), [W43](bug-W43-debts-expire-by-a-wrong-clock.md), [W44](bug-W44-clock-set-ahead-during-a-downtime.md), [W45](bug-W45-unknown-parameter-of-the-description.md), [W46](bug-W46-debts-and-a-clock-that-is-behind.md), **[W47](bug-W47-debt-settled-behind-a-balancer.md)**, **[W48](bug-W48-backlog-that-comes-by-other-peers.md)**, [W49](bug-W49-late-after-a-small-step.md), [W50](bug-W50-restarts-keep-a-step-in-doubt.md), **[W51](bug-W51-partial-listing-gives-an-orphan.md)**, [W52](bug-W52-slow-stop-passes-for-a-step.md), [W53](bug-W53-clock-behind-by-more-than-a-ttl.md), [W54](bug-W54-second-step-ahead.md), [W55](bug-W55-wrapped-anew-though-still-good.md), **[W56](bug-W56-backlog-behind-a-peer.md)**, [W57](bug-W57-steps-lost-to-damage.md), [W58](bug-W58-step-after-the-first-payment.md), **[W59](bug-W59-debts-among-wrong-clocks.md)**, [W60](bug-W60-new-debt-saved-a-tick-late.md), [W61](bug-W61-damage-revives-after-a-reboot.md) |
+| A wrong answer | [W1](bug-W1-denials-while-behind.md), [W2](bug-W2-short-pause-and-suspend.md), [W3](bug-W3-silent-cut.md), [W4](bug-W4-what-was-shown-was-forgotten.md), [W5](bug-W5-wiped-node-vouches.md), [W6](bug-W6-slow-source.md), [W7](bug-W7-ready-without-proof.md), [W8](bug-W8-first-node-afresh.md), [W9](bug-W9-refuted-clock-forgotten.md), [W10](bug-W10-child-before-parent.md), **[W11](bug-W11-stranger-revives.md)**, [W12](bug-W12-false-receipt.md), [W13](bug-W13-hidden-by-key.md), [W14](bug-W14-cursor-from-a-clone.md), [W15](bug-W15-from-ms.md), [W16](bug-W16-returned-file.md), [W17](bug-W17-broken-listing-over-http-1-0.md), [W18](bug-W18-get-not-held.md), [W19](bug-W19-second-envelope-invalid.md), [W20](bug-W20-false-alarms.md), [W21](bug-W21-config-passes-bad-settings.md), [W22](bug-W22-failed-start-hides-a-loss.md), [W23](bug-W23-full-node-forgets.md), [W24](bug-W24-clock-behind-denies.md), [W25](bug-W25-page-after-a-wait.md), [W26](bug-W26-repeat-beside-a-failed-sync.md), [W27](bug-W27-clock-set-back-revives.md), [W28](bug-W28-future-start-is-forgotten.md), [W29](bug-W29-repaired-records-are-denied.md), [W30](bug-W30-more-damage-before-the-repair.md), [W31](bug-W31-from-ms-and-a-later-setback.md), [W32](bug-W32-wrapped-anew-for-a-wrong-clock.md), [W33](bug-W33-debts-met-by-others.md), [W34](bug-W34-stream-steps-over-what-comes-back.md), **[W35](bug-W35-denied-behind-a-full-peer.md)**, [W36](bug-W36-covered-before-it-was-shown.md), [W37](bug-W37-no-more-for-a-key.md), [W38](bug-W38-returned-file-passes-for-the-newest.md), [W39](bug-W39-time-within-damage.md), **[W40](bug-W40-backlog-among-shared-payments.md)**, [W41](bug-W41-no-parent-missing.md), [W42](bug-W42-debtor-dials-in-first.md), [W43](bug-W43-debts-expire-by-a-wrong-clock.md), [W44](bug-W44-clock-set-ahead-during-a-downtime.md), [W45](bug-W45-unknown-parameter-of-the-description.md), [W46](bug-W46-debts-and-a-clock-that-is-behind.md), **[W47](bug-W47-debt-settled-behind-a-balancer.md)**, **[W48](bug-W48-backlog-that-comes-by-other-peers.md)**, [W49](bug-W49-late-after-a-small-step.md), [W50](bug-W50-restarts-keep-a-step-in-doubt.md), **[W51](bug-W51-partial-listing-gives-an-orphan.md)**, [W52](bug-W52-slow-stop-passes-for-a-step.md), [W53](bug-W53-clock-behind-by-more-than-a-ttl.md), [W54](bug-W54-second-step-ahead.md), [W55](bug-W55-wrapped-anew-though-still-good.md), **[W56](bug-W56-backlog-behind-a-peer.md)**, [W57](bug-W57-steps-lost-to-damage.md), [W58](bug-W58-step-after-the-first-payment.md), **[W59](bug-W59-debts-among-wrong-clocks.md)**, [W60](bug-W60-new-debt-saved-a-tick-late.md), [W61](bug-W61-damage-revives-after-a-reboot.md), [W62](bug-W62-damaged-steps-revive-after-a-reboot.md), **[W63](bug-W63-both-records-of-hiding-damaged.md)** |
 | A payment does not arrive | [N1](bug-N1-heal-starved-by-chains.md), [N2](bug-N2-new-node-chases-expiry.md), [N3](bug-N3-chain-under-one-stamp.md), [N4](bug-N4-lost-parent-silences-a-node.md), [N5](bug-N5-full-node-keeps-its-payments.md), [N6](bug-N6-partition-within-netgroups.md), [N7](bug-N7-slow-name-server.md), [N8](bug-N8-seed-that-led-to-itself.md), [N9](bug-N9-old-stamps-hide-a-backlog.md), [N10](bug-N10-four-strangers-starve-a-dialler.md), [N11](bug-N11-thin-backlog-heals-late.md), [N12](bug-N12-large-transactions-on-a-thin-line.md), [N13](bug-N13-stuck-behind.md), [N14](bug-N14-orphan-in-a-large-slice.md), [N15](bug-N15-late-stamps-hide-a-withheld-payment.md), **[N16](bug-N16-newcomer-among-full-pools.md)**, [N17](bug-N17-pairs-behind-a-balancer.md), [N18](bug-N18-slow-clock-holds-up-a-heal.md), [N19](bug-N19-comparisons-fill-the-upload-cap.md), [N20](bug-N20-live-link-taken-for-dead.md), [N21](bug-N21-run-of-orphans-holds-up-the-rest.md), [N22](bug-N22-lost-parent-holds-up-the-rest.md), [N23](bug-N23-bridge-full-batch.md), [N24](bug-N24-bridge-waits-for-a-whole-listing.md), [N25](bug-N25-stamps-ahead-hold-up-a-heal.md), **[N26](bug-N26-thin-uplink-between-peers.md)**, [N27](bug-N27-orphan-of-a-hidden-parent.md), [N28](bug-N28-bridge-and-small-clock-steps.md), [N29](bug-N29-bridge-and-a-lost-parent.md), [N30](bug-N30-strangers-use-up-the-room-for-answers.md), [N31](bug-N31-backlog-hides-its-parent.md), **[N32](bug-N32-bridge-and-recurring-damage.md)**, **[N33](bug-N33-repair-on-a-full-disk.md)**, [N34](bug-N34-strangers-take-all-passages.md), [N35](bug-N35-reader-holds-up-a-repair.md), [N36](bug-N36-older-peers-keep-a-taker-busy.md) |
 | A crash, a hang or a hole | [H1](bug-H1-duration-aborts-the-node.md), [H2](bug-H2-reload-ends-the-node.md), [H3](bug-H3-orphans-hang-the-relay.md), [H4](bug-H4-false-alarm.md), [H5](bug-H5-stranger-keeps-a-node-unready.md), [H6](bug-H6-heavy-messages.md), [H7](bug-H7-dial-backs.md), [H8](bug-H8-rehashing.md), [H9](bug-H9-deaf-strangers.md), [H10](bug-H10-digests-take-memory.md), [H11](bug-H11-uploads-livelock.md), [H12](bug-H12-gone-waiters-keep-seats.md), [H13](bug-H13-strangers-lock-out-submitters.md), [H14](bug-H14-submissions-unanswered.md), [H15](bug-H15-sync-peers-not-replaced.md), [H16](bug-H16-full-disk-at-start.md), [H17](bug-H17-follower-hangs.md), [H18](bug-H18-bridge-half-open.md), [H19](bug-H19-second-sponsor.md), [H20](bug-H20-stream-outlives-its-token.md), [H21](bug-H21-slow-rule.md), [H22](bug-H22-all-wait-for-a-holder.md), [H23](bug-H23-no-start-where-overwriting-fails.md), [H24](bug-H24-stop-on-a-full-disk.md), [H25](bug-H25-wrong-clock-lifts-bans.md), [H26](bug-H26-one-full-peer-unsettles-the-rest.md), [H27](bug-H27-slow-syncs-drag-out-a-stop.md), [H28](bug-H28-reads-that-hang.md), [H29](bug-H29-stop-while-the-disk-hangs.md), [H30](bug-H30-liars-use-the-ferry.md), [H31](bug-H31-salvage-aborts-a-node-with-debts.md), **[H32](bug-H32-all-wait-for-a-peer-that-was-behind.md)**, **[H33](bug-H33-damaged-bans-stop-the-start.md)**, [H34](bug-H34-uncontested-word-keeps-nodes-unready.md), **[H35](bug-H35-claim-passes-for-a-delivery.md)**, **[H36](bug-H36-damaged-ban-is-lifted.md)**, [H37](bug-H37-second-copies-outlive-their-files.md), [H38](bug-H38-partial-listing-never-ends.md) |
 | Late, needlessly `busy`, or too many bytes | [T1](bug-T1-thin-uplink-never-busy.md), **[T2](bug-T2-accepted-before-noticing.md)**, **[T3](bug-T3-busy-with-an-idle-uplink.md)**, **[T4](bug-T4-overload-cycle.md)**, [T5](bug-T5-heal-from-few-holders.md), [T6](bug-T6-long-cut.md), **[T7](bug-T7-heal-short-of-processor-time.md)**, **[T8](bug-T8-growth-from-8-links-to-32.md)**, **[T9](bug-T9-other-broken-promises.md)**, [T10](bug-T10-eased-tests-of-admission.md), **[T11](bug-T11-slow-after-failed-reads.md)**, **[T12](bug-T12-overload-cpu-is-later.md)**, **[T13](bug-T13-one-netgroup-is-outvoted.md)**, [T14](bug-T14-two-copies-to-one-peer.md), [T15](bug-T15-bridge-small-batch.md), [T16](bug-T16-tail-of-a-backlog-comes-many-times.md), [T17](bug-T17-long-paths-pass-for-overload.md), [T18](bug-T18-child-grows-old-while-it-waits.md), **[T20](bug-T20-only-outbound-peer-falls-silent.md)**, **[T21](bug-T21-comparisons-exceed-the-cap.md)**, **[T22](bug-T22-siege-behind-a-thin-uplink.md)**, [T23](bug-T23-late-behind-its-own-queue.md), **[T24](bug-T24-busy-though-no-honest-peer-hears.md)**, **[T25](bug-T25-a-burst-on-cold-links.md)**, **[T26](bug-T26-strangers-splits-take-a-core.md)**, **[T27](bug-T27-clock-ahead-is-ready-late.md)**, [T28](bug-T28-stamp-beyond-a-short-ttl.md), **[T29](bug-T29-siege-while-short-of-time.md)**, [T30](bug-T30-waiter-misses-what-comes-back.md), [T31](bug-T31-capped-bodies-pass-for-dropped.md), **[T32](bug-T32-one-link-behind-a-balancer.md)**, **[T33](bug-T33-unproven-for-a-lifetime.md)**, **[T34](bug-T34-ferry-unsettles-sound-peers.md)**, **[T35](bug-T35-visits-to-a-liar.md)**, [T36](bug-T36-all-listeners-drained.md), **[T37](bug-T37-long-heal-collapses.md)**, **[T38](bug-T38-stop-on-a-hung-disk-is-late.md)**, [T39](bug-T39-caveats-that-stay.md), **[T40](bug-T40-busy-beside-a-peer-that-fills.md)**, **[T41](bug-T41-debts-beside-a-full-pool.md)**, [T42](bug-T42-jittery-lines-pass-for-a-long-heal.md), **[T43](bug-T43-strangers-dilute-the-crossings.md)**, [T44](bug-T44-ready-a-moment-before-it-denies.md), **[T45](bug-T45-bursts-among-very-short-ids.md)**, **[T46](bug-T46-thin-uplink-never-noticed.md)**, **[T47](bug-T47-wiped-during-a-pause.md)**, [T48](bug-T48-brief-debts-prove-nothing.md) |

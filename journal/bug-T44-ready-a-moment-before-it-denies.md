@@ -9,3 +9,5 @@
 - **Test:** `nodes_that_catch_up_together_are_not_ready_while_their_word_that_they_were_unfed_fades`, `a_peer_that_goes_on_saying_so_puts_off_readiness_by_two_seconds_and_no_more`, and `wiped`.
 - **Cost:** A node whose outbound peers really are all unfed, or all say so, is ready 2 s later after a catch-up. Not so after one that has timed out.
 - **Left:** On long paths the number may take over 2 s to fade. The node is then ready and unfed for the rest, as one behind a full peer is.
+- **Attacked:** In 90 stories of 40 s, a liar said Unfed always, at random or by turns, also while it raised and dropped its doubt or kept restarting. Each was compared with the same story without that word. None made the node flap more.
+  As a stranger, or as one of two outbound peers, it changed nothing. As the only peer it cost up to 2 s for each catch-up. So one that restarts every 5.4 s now keeps the node unready throughout, which one that restarts every 3.7 s does without lying.

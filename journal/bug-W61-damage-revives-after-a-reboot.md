@@ -8,3 +8,6 @@
 - **Fix:** The file has a second copy, and only that stands in for it.
 - **Test:** `node: damage_to_that_brings_back_nothing_that_was_hidden` fails without it.
 - **Cost:** One more unsynced write at each save. If both are damaged, the node hides by its wall clock, as it does after a reboot.
+- **Rerun:** The five trials of crashes, clocks and expiry, with the seed that had shown it, broke no promise in one run, nor in one more with the fix of W62. Their timing is not the same from run to run.
+- **Attacked:** In 62 runs of a lone real node, with and without an imitated reboot, and with the clock set ahead while it ran, while it was down, or not at all. Either file or both were emptied, torn or some seconds stale, or `uptime`, `time` or `clock-steps` was torn.
+  53 gave the right answers, the case above among them. One showed [W62](bug-W62-damaged-steps-revive-after-a-reboot.md), and eight [W63](bug-W63-both-records-of-hiding-damaged.md).

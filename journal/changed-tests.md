@@ -825,3 +825,15 @@ A second reader found the last two as strict. The first had lost the check that 
 |---|---|
 | `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` is expected to fail | [T47](bug-T47-wiped-during-a-pause.md) is open again. What it demands is unchanged |
 | The audit's `lose_power` no longer truncates a file that is wholly synced | Read by someone else: it leaves the same bytes as before, and only the file's time differs, which a real loss of power does not change |
+## A second reading of the cut in the search, of that removal, and of the audit's narrower excuses
+
+By somebody who had changed none of them.
+
+| Change | Verdict |
+|---|---|
+| `each_choice_has_as_many_as_the_plain_one_and_they_are_few_enough` | Stricter. The nine searches that it counts are those that the prover makes: one in full, and eight brief ones |
+| `an_earlier_set_is_found_though_some_came_out_of_turn_but_not_if_it_has_one_of_its_own` | **Not as strict**, as its entry says. The test was not wrong: the search was made to find less, so that it is wrong less often. Sets that five or six on each side have overtaken are left to T33. The check that nothing false is found is the same |
+| `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` is removed | It came with the change that was undone, and rightly goes with it. But **nothing as strict replaces it**: no test now bounds the debts that a crowded heal writes out. That cost is part of T37, which is open |
+| `wiped` | Stricter: no excuse is left, and `recovery.py` is byte for byte what it was before T44 was found |
+| `balanced` | Stricter than leading only to the holder: the same 30 s, and a taker must find it among three. It is easier than a random balancer, which could fail it by chance. Read, and not run again |
+| `nicked` | Stricter: both excuses are narrower, and the clean stops are back. But every run damages every kind of file, so T33 is still excused wherever a victim has a `debts.txt`, and then for the whole run. One run of this form took 175 s, broke no promise and did not need that excuse. It met H36 once, with a file that was cut short |

@@ -35,6 +35,11 @@ impl Uptime {
         (device("uptime") == device(".")).then_some(Self { boot_id, ms })
     }
 
+    /// The reading of so long before.
+    pub fn before(self, ms: u64) -> Self {
+        Self { ms: self.ms.saturating_sub(ms), ..self }
+    }
+
     /// Records that the node had reached this time by then. If that fails, the next run only knows less.
     ///
     /// It is not synced, since it is of no use after a loss of power.

@@ -8,7 +8,7 @@ use tidewire_transaction::Lifetime;
 
 use crate::downtime::Uptime;
 use crate::small_file::{self, Reserved};
-use crate::time_file::{UPTIME_FILE, age_max_ms};
+use crate::time_file::{UPTIME_FILE, age_max_ms, recorded_expiry};
 
 const SETTINGS_MAX: usize = 64;
 /// For a dozen of them, on a full disk.
@@ -49,14 +49,21 @@ impl StepsFile {
         let _ = self.file.remove();
     }
 
-    /// The last time that the node believed stands in for damaged lines. Hiding is never behind that, so it denies nothing.
     fn text(&self) -> String {
         let Some(text) = small_file::read(&self.file.path).unwrap_or(Some(String::new())) else { return String::new() };
         let intact: String = small_file::intact_lines(&text).map(small_file::line_with_checksum).collect();
         if !intact.is_empty() && intact == text.trim_end_matches(' ') {
             return intact;
         }
-        let believed = small_file::read(&self.file.path.with_file_name(UPTIME_FILE)).ok().flatten().unwrap_or_default();
-        small_file::intact_lines(&believed).take(1).map(small_file::line_with_checksum).collect::<String>() + &intact
+        self.stand_in().unwrap_or_default() + &intact
+    }
+
+    /// For damaged lines: the last time that the node believed, or what hiding had come to by then if that is later, as
+    /// after a reboot. No step is behind either, so it denies nothing.
+    fn stand_in(&self) -> Option<String> {
+        let (uptime, data_dir) = (Uptime::now()?, self.file.path.parent()?);
+        let (believed_ms, age_ms) = uptime.read(&data_dir.join(UPTIME_FILE))?;
+        let hidden_ms = recorded_expiry(data_dir).map_or(0, |(ms, age)| ms.saturating_add(age).saturating_sub(age_ms));
+        Some(uptime.before(age_ms).line(believed_ms.max(hidden_ms)))
     }
 }

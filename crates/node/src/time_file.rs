@@ -55,9 +55,8 @@ impl TimeFile {
             let downtime_ms = Uptime::now().and_then(|uptime| uptime.since(&data_dir.join(UPTIME_FILE), saved_ms));
             downtime_ms.map_or(saved_ms, |downtime_ms| after_downtime(saved_ms, downtime_ms, wall_ms, lifetime))
         });
-        let expiry_file = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { EXPIRY_COPY } else { EXPIRY_FILE };
         let steps = StepsFile::new(data_dir, lifetime);
-        let earlier = recorded(expiry_file).into_iter().chain(steps.load());
+        let earlier = recorded_expiry(data_dir).into_iter().chain(steps.load());
         let expiry_ms = earlier.filter_map(|(then_ms, age_ms)| if_set_ahead(then_ms, age_ms, wall_ms, lifetime)).min();
         let wrong_clock = RefutationFile::load(data_dir);
         let (lag_max_ms, expiry_at) = (lag_max_ms(lifetime), Instant::now());
@@ -177,6 +176,12 @@ fn with_checksum(time_ms: u64) -> String {
     line + &checksum.replace('0', " ").replace('1', "\t")
 }
 
+/// The time that hiding last went by, and how long it is since.
+pub(crate) fn recorded_expiry(data_dir: &Path) -> Option<(u64, u64)> {
+    let name = if downtime::is_damaged(&data_dir.join(EXPIRY_FILE)) { EXPIRY_COPY } else { EXPIRY_FILE };
+    Uptime::now()?.read(&data_dir.join(name))
+}
+
 fn save_expiry(time_path: &Path, uptime: &Uptime, expiry_ms: u64) {
     for name in [EXPIRY_COPY, EXPIRY_FILE] {
         uptime.save(&time_path.with_file_name(name), expiry_ms);
@@ -247,6 +252,36 @@ mod tests {
         assert_eq!(hides_by(), None);
         std::fs::write(folder.path().join(EXPIRY_FILE), "").unwrap();
         assert_eq!(hides_by(), None, "W61: hiding has moved back");
+    }
+
+    #[test]
+    #[should_panic(expected = "W63")]
+    fn damage_to_both_its_copies_hides_nothing_that_was_accepted_before_a_step() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS);
+        file.time_ms = Some(NOW_MS);
+        file.record_expiry(Some(NOW_MS), NOW_MS);
+        file.saver()();
+        assert_eq!(hides_by(folder.path()), Some(0));
+        [EXPIRY_FILE, EXPIRY_COPY].into_iter().for_each(|name| std::fs::write(folder.path().join(name), "").unwrap());
+        assert_eq!(hides_by(folder.path()), Some(0), "W63: hiding goes by the clock that is ahead");
+    }
+
+    /// The time lags by an hour, as after a reboot, and then the clock is set ahead.
+    #[test]
+    fn damage_to_the_record_of_the_steps_brings_back_nothing_that_was_hidden_before_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::load(folder.path(), &Lifetime::default(), NOW_MS);
+        file.time_ms = Some(NOW_MS);
+        let hidden_ms = NOW_MS + HOUR_MS + 60_000;
+        file.record_expiry(Some(hidden_ms), hidden_ms);
+        file.saver()();
+        run_ahead(folder.path(), 3);
+        assert_eq!(hides_by(folder.path()), Some(1));
+        std::fs::write(folder.path().join("clock-steps"), "").unwrap();
+        assert_eq!(hides_by(folder.path()), Some(1), "hiding has moved back");
+        run_ahead(folder.path(), 3);
+        assert_eq!(hides_by(folder.path()), Some(1), "the next run has moved it back");
     }
 
     #[test]
