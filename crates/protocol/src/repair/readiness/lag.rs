@@ -150,6 +150,11 @@ impl Lag {
         now < self.delivering_until
     }
 
+    /// Whether it has lately sent old stamps in either way.
+    pub fn is_sending_old(&self, now: Instant) -> bool {
+        self.is_delivering(now) || now < self.flooding_until
+    }
+
     /// Whether it has shown something that is overdue, and has lately sent old stamps by the flood.
     pub fn is_flooding(&self) -> bool {
         self.is_flooding
