@@ -724,6 +724,7 @@ Read a second time, with the next one: each is as strict.
 | Change | Why it is as strict |
 |---|---|
 | `assert_starts_with_a_flipped_bit` bans through the API, and restarts the node in place of running it for 20 s | It flips the same two bits, one of which now lies behind the checksum. It demanded only that the status was not 1, and now also the payment and the ban |
+
 ## With the fix for W47's restarts
 
 | Change | Why |
@@ -731,6 +732,7 @@ Read a second time, with the next one: each is as strict.
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail | Its body is the same, and it is **weaker**: that is the fix's cost. Behind an address that has led to several, to settle so is to deny in `nor_one_with_a_new_folder_once_the_address_has_led_to_several`. Two new stories demand that a wipe settles with a lasting key, and at an address of its own |
 | The set-up and the end of the stories in `balanced_debts.rs` are now helpers | The steps and assertions are the same |
 | Both fuzzers also send Folder | In `hostile_network` it comes on top. In `arbitrary_messages` it is one more of 118 draws, and 1,950/118 is still more than 1,800/110 |
+
 ## N32's models and the wiped node's repeat, made stricter
 
 | Change | How strict it is |
@@ -755,6 +757,7 @@ Somebody who had written none of these then read them, and three more that had n
 | `nicked` judges readiness when a round's faults end, and not while peers go on restarting | The draft was wrong: no time is promised while faults go on. For what is promised it is stricter, since all five must be ready in 30 s after each round. The slowness is real, though: among peers that kept restarting, a node with a whole outbound peer waited up to 29 s with no damage, and over 30 s with it, 3 times in 73. The rewrite had also dropped the clean stops | Kept, and every third round stops cleanly |
 | `nicked` expected T33 in every run | Too wide. No peer leaves for good there, and no recorded run of it met T33 | Only in a run that has damaged `debts.txt`, though then at any node |
 | `nicked` expected H36 after any damage to `bans.txt` | Too wide: it hid a ban that is lost with an illegible file, which is H33 | Only if the damaged file is well formed or empty |
+
 ## With the search for T33 and H32
 
 | Change | Why it is as strict |
@@ -774,6 +777,7 @@ Somebody who had written none of these then read them, and three more that had n
 | Change | Why it is as strict |
 |---|---|
 | In `time_file.rs`, `assert_damage_confirms_no_wrong_clock` and `a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead` also give `record_expiry` the wall clock | That is used only when no time of hiding is given, and both give one. The steps and assertions are the same. Checked by someone who did not write it |
+
 ## A second reading of the changes for W47's restarts, N32's models and the wiped node's repeat
 
 By somebody who had changed none of them. The fixes for L34, L35 and W51 changed no existing test, but for taking `damaged_time_confirms_a_wrong_clock` off the list of open cases.
@@ -784,6 +788,7 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 | The helpers of `balanced_debts.rs`, and the fuzzers' Folder | As strict. No older step, assertion or draw is gone |
 | N32's two models | As strict. They have the stall, the stamps and the message of the expected failures that they replaced, and ask the new rule what those asked the old |
 | The wiped node's repeat, and the harness's `repeat` | Stricter than just before, and the other caller still has no excuse. The 800 ms are the node's own limit. It remains one excuse weaker than 0.1.0's |
+
 ## Second reading of W47's changes and of `balanced`
 
 | Change | Verdict |
@@ -825,6 +830,7 @@ A second reader found the last two as strict. The first had lost the check that 
 |---|---|
 | `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` is expected to fail | [T47](bug-T47-wiped-during-a-pause.md) is open again. What it demands is unchanged |
 | The audit's `lose_power` no longer truncates a file that is wholly synced | Read by someone else: it leaves the same bytes as before, and only the file's time differs, which a real loss of power does not change |
+
 ## A second reading of the cut in the search, of that removal, and of the audit's narrower excuses
 
 By somebody who had changed none of them.
