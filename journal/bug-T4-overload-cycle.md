@@ -62,3 +62,8 @@ Real nodes were run on two cores, side by side with the same build without the r
   That came in bursts during the 35 s after two had restarted, one of them wiped, and in the 5 s after a heal. Those two also said that they were short of processor time, and the same seed passed with four cores to itself.
   So it is counted here, and not as [T25](bug-T25-a-burst-on-cold-links.md), where processors have room. The record does not show which rule raised the alarms.
 - **Strangers,** by reading only: no claim of theirs enters the rule. They can bring it about only with [work](bug-T26-strangers-splits-take-a-core.md) that really starves a node, and one node raises no alarm.
+
+## One starved node, after the last fixes
+
+Two runs of seven missed the 15 s, with 17.3 and 37.9 s at p99, and so did two of five at `7837c82`. Everything arrived. In the first, the node reopened while it was still starved.
+In the second it had 0.018 of a core. The late payments were accepted in the first 4 s, before it said `busy`, and some left only when it had time again. Why later ones overtook them was not traced.
