@@ -58,6 +58,11 @@ An overload was run beside `f97a773`, with `--nodes 30 --outbound 8 --seconds 20
 | Never accepted | 18, 27, 23% | 25, 29, 30% |
 | Failed `complete` | Seeds 1 and 2 | Seed 1, where the first report was of a digest smaller than the list read after it |
 
+## The last fixes
+
+`7837c82` beside `a518355`, with `--nodes 60 --outbound 8 --seconds 12`, on 20 cores while others were in use. Medians of three runs each, in turn, which all passed:
+overhead was 4.89 B before and 4.77 after, p99 0.93 and 0.95 s, CPU 9.9 and 10.3 µs, and memory 36.7 and 36.9 MiB. The ranges of the last three overlap.
+
 ## Answers
 
 The other cost is time in which a node [answers 503](bug-W1-denials-while-behind.md), where it used to deny. After a peer has died for good, that can last [until expiry](bug-T33-unproven-for-a-lifetime.md).
