@@ -14,3 +14,11 @@
 - **Cost:** Such a node, if it really is ahead, accepts payments whose children no other node takes until their stamp has come.
 - **Failed attempts:** Never being `busy` while most outbound links agree passes the expected failure, and fails its other history.
 - **Attacked:** only by reading, which found no hole.
+- **Since [L37](bug-L37-paused-machine.md) to [L40](bug-L40-cut-leaves-a-wrong-peer.md)** it is wider, as the cost of those fixes. A stranger beside an outbound peer has no say any more. But these make a node with a right clock unready and `busy`:
+  - Half of its outbound votes. It hears the same if it shares a wrong clock with the other half. So one wrong clock can stop a network of three.
+  - Whoever a cut leaves it with, however many had confirmed its clock before. It hears the same if its machine has been paused.
+  - Half of its inbound peers, by saying that it is later, if it has no outbound one.
+
+  It stays so after outbound ones have left, until over half as many votes as it had then confirm its clock, or for a lifetime. If half say only that it is somewhat earlier, it is unready, but accepts.
+  These tests are therefore expected to fail too, and each has a sibling that passes: `it_takes_most_outbound_peers_to_refute_a_clock_and_all_inbound_ones_count_as_one`,
+  `a_confirmed_clock_is_refuted_only_by_a_majority_of_those_who_confirmed_it`, `the_links_into_one_netgroup_share_one_vote`, and five of the stories in `clocks.rs`.

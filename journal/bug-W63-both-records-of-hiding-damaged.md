@@ -6,4 +6,4 @@
 - **Cause:** Nothing else records the time that hiding went by. So the node hides by its wall clock, as it does after a reboot.
 - **Tried:** The last time that the node believed used to stand in. That was W61: after a reboot it lags, and the files that are left do not tell that from a step. It brought back what had expired with one damaged file and a right clock, where this takes two and a wrong one.
   Recording in a third place whether the time lags has not been tried.
-- **Test:** `node: damage_to_both_its_copies_hides_nothing_that_was_accepted_before_a_step` is expected to fail.
+- **Test:** `node: nor_does_damage_to_both` is expected to fail.

@@ -5,6 +5,18 @@
   lose a transaction. Peers cannot move the time beyond those two, so even if all of them lie, a right clock expires nothing early.
 - **The number.** The node that is ahead now keeps all 248, and the one that is behind refuses all 200.
 
+## One range of times
+
+The rules below had the node *decide* whose clock was right, and then act as if it were sure. Each remembered something else for some other time:
+votes for a clock, the last count, a probation, and three files. [L37](bug-L37-paused-machine.md) and a dozen more bugs lay in the gaps between them.
+
+One rule has replaced them, and needs no such decision. **The node keeps the range of times for which it has credible evidence, and each action goes by the end that is safe for it.**
+It deletes, and passes over a parent, by the earliest. It accepts only what lasts by the latest too, and denies nothing while they disagree.
+Evidence against a clock counts until it is withdrawn, outvoted or a lifetime old. Evidence for it counts only while its source still says so. [The API](../docs/api.md#time) has the details.
+
+A time is credible if half of the votes stand for it, since a node that shares an error with one of its two peers hears just what a right node with one wrong peer does.
+That costs [needless `busy`](bug-T13-one-netgroup-is-outvoted.md) and [late expiry](bug-W106-expiry-waits-for-wrong-peers.md). It also ends what is said below, under "Who votes", of ties and of clocks that were once confirmed.
+
 ## What was wrong
 
 The old clock had three rules, each made for one failure. A jump forward was ignored for a lifetime. After a start nothing was

@@ -20,7 +20,9 @@ fn blames_the_clock(answer: &Answer) -> bool {
 /// Stops it, and leaves it unable to tell a step of its clock from a downtime.
 fn reboot(node: &mut Node) {
     node.kill();
-    let _ = std::fs::remove_file(node.folder().join("expiry"));
+    for name in ["uptime", "expiry", "expiry.tidewire-copy"] {
+        let _ = std::fs::remove_file(node.folder().join(name));
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,105 @@
+//! What time the peers that are present say it is.
+//!
+//! Each outbound peer has a vote, but those that were drawn from one netgroup share theirs. Anyone can open inbound links,
+//! so all of those share one. That counts only if there is no other, except that it can keep a clock from being confirmed.
+
+use std::collections::BTreeMap;
+
+use super::{Offset, Tolerance};
+use crate::address::Netgroup;
+use crate::{Instant, LinkId};
+
+/// Whose vote a peer's word goes into.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Voter {
+    /// An outbound peer that the operator chose.
+    Chosen(LinkId),
+    /// One that the node drew from its address book.
+    Drawn(Netgroup),
+    Inbound,
+}
+
+/// Where some clocks lie. The two ends differ only if the clocks are evenly divided.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Estimate {
+    /// Most have reached this time, and half have not passed it.
+    pub earliest: Offset,
+    /// Half have reached this time, and most have not passed it.
+    pub latest: Offset,
+}
+
+impl Estimate {
+    pub fn of(mut clocks: Vec<Offset>) -> Option<Self> {
+        clocks.sort_unstable();
+        Some(Self { earliest: clocks[clocks.len().checked_sub(1)? / 2], latest: clocks[clocks.len() / 2] })
+    }
+
+    fn ends(self) -> [Offset; 2] {
+        [self.earliest, self.latest]
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Votes {
+    readings: BTreeMap<LinkId, Reading>,
+}
+
+struct Reading {
+    voter: Voter,
+    clock: Offset,
+    heard_at: Instant,
+}
+
+impl Votes {
+    pub fn heard(&mut self, now: Instant, link: LinkId, voter: Voter, clock: Offset) {
+        self.readings.insert(link, Reading { voter, clock, heard_at: now });
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.readings.remove(&link);
+    }
+
+    pub fn last_heard(&self, link: LinkId) -> Option<(Offset, Instant)> {
+        self.readings.get(&link).map(|reading| (reading.clock, reading.heard_at))
+    }
+
+    /// Two clocks for each outbound vote, so that a netgroup which is evenly divided gives half a vote to each side.
+    pub fn outbound_halves(&self) -> Vec<Offset> {
+        let mut voters = BTreeMap::<_, Vec<_>>::new();
+        self.outbound().for_each(|reading| voters.entry(reading.voter).or_default().push(reading.clock));
+        voters.into_values().filter_map(Estimate::of).flat_map(Estimate::ends).collect()
+    }
+
+    /// The inbound peers' clocks. An earlier time is not credible once one of them confirms the wall clock, since it would
+    /// bring back what has expired. A later one still is, since a peer that shares the node's error confirms it too.
+    pub fn credible_inbound(&self, wall: Offset, tolerance: Tolerance) -> Vec<Offset> {
+        let confirming = self.inbound().filter(|&clock| tolerance.agrees(wall, clock)).min();
+        self.inbound().map(|clock| clock.max(confirming.unwrap_or(Offset::MIN))).collect()
+    }
+
+    /// What it takes to confirm a clock: most outbound votes, with the inbound one and without. That says only what every
+    /// inbound peer says, so strangers cannot outnumber an honest peer.
+    pub fn confirmed(&self) -> Option<Estimate> {
+        let outbound = self.outbound_halves();
+        let inbound: Vec<_> = self.inbound().min().into_iter().chain(self.inbound().max()).collect();
+        let with = |clock: Option<&Offset>| {
+            Estimate::of(outbound.iter().chain(clock).chain(clock).copied().collect::<Vec<_>>())
+        };
+        let (low, high) = (with(inbound.first())?, with(inbound.last())?);
+        let alone = with(None).unwrap_or(low);
+        Some(Estimate { earliest: low.earliest.min(alone.earliest), latest: high.latest.max(alone.latest) })
+    }
+
+    /// The clocks of the outbound peers, each with when it was read.
+    pub fn outbound_clocks(&self) -> impl Iterator<Item = (Offset, Instant)> {
+        self.outbound().map(|reading| (reading.clock, reading.heard_at))
+    }
+
+    fn outbound(&self) -> impl Iterator<Item = &Reading> {
+        self.readings.values().filter(|reading| reading.voter != Voter::Inbound)
+    }
+
+    fn inbound(&self) -> impl Iterator<Item = Offset> {
+        self.readings.values().filter(|reading| reading.voter == Voter::Inbound).map(|reading| reading.clock)
+    }
+}

@@ -1,0 +1,9 @@
+# W106: while most of its peers say that it is earlier, a node serves and keeps what has expired
+
+- **State:** open, since no fix is possible.
+- **Found by:** the fix of [L45](bug-L45-fast-clock-deletes.md), whose cost it is.
+- **How it showed:** A node with a right clock has only peers that are behind, or lie. Its expiry stands still until they are outvoted, their time has caught up, or they have been gone for a lifetime. It is not ready meanwhile, and revives nothing that it was about to delete.
+- **Cause:** It hears and reads just the same if both of its own clocks gain, or were ahead from the start, and those peers are right. Then it may neither hide nor delete.
+- **Fix:** None is possible, since the two histories demand opposite answers, and keeping comes first. A 503 for such payments would withhold a living payment from its payee in the second.
+- **Test:** `protocol: whatever_all_peers_say_a_right_clock_expires_on_time` is expected to fail. `whatever_all_peers_say_a_right_clock_expires_nothing_early_and_revives_nothing` and `half_of_them_keep_in_view_nothing_that_has_expired` show the limits.
+- **Cost:** None.
