@@ -198,6 +198,7 @@ pub struct Tap {
     gate: Arc<Mutex<()>>,
     is_at_gate: Arc<AtomicBool>,
     last_hello: Arc<Mutex<Option<Hello>>>,
+    ticks: Arc<AtomicU64>,
 }
 
 impl Tap {
@@ -206,6 +207,11 @@ impl Tap {
         let gate = self.gate.lock().unwrap();
         eventually("the relay has stalled", || self.is_at_gate.load(SeqCst));
         gate
+    }
+
+    /// The protocol is given one for each snapshot of the node, beside those of its timer.
+    pub fn ticks(&self) -> u64 {
+        self.ticks.load(SeqCst)
     }
 
     pub fn last_hello(&self) -> Hello {
@@ -224,6 +230,7 @@ impl Interceptor for Tapped {
         let gate = self.tap.gate.lock();
         self.tap.is_at_gate.store(false, SeqCst);
         drop(gate);
+        self.tap.ticks.fetch_add(matches!(input, Input::Tick).into(), SeqCst);
         if let Input::Received { message: Message::Hello(hello), .. } = &input {
             *self.tap.last_hello.lock().unwrap() = Some(Hello::clone(hello));
         }

@@ -166,8 +166,33 @@ fn batches_that_wait_for_parents_leave_room_for_other_submitters() {
         assert!(!answer.contains("too many submissions are under way"));
         client
     });
-    // The protocol still judges the children of batches that were cut short.
     parents.iter().for_each(|parent| node.accept(parent));
+}
+
+#[test]
+fn a_network_of_one_says_that_it_has_caught_up() {
+    let node = TestNode::start(|config| config.listen = None);
+    assert_eq!(node.get_when_ready("/readyz").0, 200);
+    assert_eq!(node.json("GET", "/v1/status", b"")["caught_up"], true);
+}
+
+#[test]
+fn large_early_children_give_way_to_a_small_one() {
+    let (node, absent) = (TestNode::start(|_| {}), payment(8));
+    let child_of = |parent: &Transaction, size| {
+        Transaction::new(parent.id().created_ms, &[*parent.id()], &payment(size).bytes()[..size]).unwrap()
+    };
+    let mut clients = Vec::new();
+    for _ in 0..12 {
+        let batch: Vec<_> = (0..60).flat_map(|_| framed(&child_of(&absent, 65_000))).collect();
+        clients.push(node.begin("POST", "/v1/batches", batch.len()));
+        clients.last().unwrap().write_all(&batch).unwrap();
+        for parent in [(); 3].map(|()| payment(100)) {
+            let pair = [framed(&child_of(&parent, 100)), framed(&parent)].concat();
+            let answer = node.json("POST", "/v1/batches", &pair).to_string();
+            assert!(!answer.contains("too many submissions are waiting for their parents"), "{answer}");
+        }
+    }
 }
 
 #[test]

@@ -46,6 +46,20 @@ fn a_node_whose_relay_stands_still_says_so_when_asked_how_it_is() {
 }
 
 #[test]
+fn all_who_are_waiting_to_hear_whether_a_node_is_ready_share_one_answer() {
+    let _room = room_for_a_crowd();
+    let tap = Tap::default();
+    let node = TestNode::start_tapped(&tap, |_| {});
+    let stall = tap.stall();
+    let askers: Vec<_> = (0..500).map(|_| node.begin("GET", "/readyz", 0)).collect();
+    assert_eq!(node.request("GET", "/healthz", b"").0, 200);
+    let before = tap.ticks();
+    drop(stall);
+    assert!(askers.into_iter().all(|asker| answer(asker).is_some()));
+    assert!(tap.ticks() - before < 250, "it was inspected {} times", tap.ticks() - before);
+}
+
+#[test]
 fn every_client_in_a_storm_gets_an_answer() {
     let _room = room_for_a_crowd();
     let tap = Tap::default();

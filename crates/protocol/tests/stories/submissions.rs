@@ -1,5 +1,6 @@
+use std::time::Duration;
 use tidewire_protocol::wire::Features;
-use tidewire_protocol::{Busy, Room, Traffic, Verdict};
+use tidewire_protocol::{Busy, Room, Ticket, Traffic, Verdict};
 use tidewire_transaction::{Invalid, Transaction};
 
 use crate::network::Network;
@@ -108,6 +109,69 @@ fn children_that_wait_take_only_so_much_memory() {
     let tickets: Vec<_> = (0..500).map(|serial| network.submit(ALICE, &large(serial))).collect();
     assert_eq!(network.verdict(tickets[300]), None);
     assert_eq!(network.verdict(tickets[499]), Some(Verdict::Busy(Busy::TooManyWaiting)));
+}
+
+#[test]
+fn a_child_that_is_sent_again_has_a_whole_wait_of_its_own() {
+    let mut network = Network::line(1);
+    let parent = network.transaction();
+    let child = network.child_of(&[&parent]);
+    let first = network.submit(ALICE, &child);
+    network.run_for(seconds(7));
+    let second = network.submit(ALICE, &child);
+    network.run_for(seconds(7));
+    assert_eq!(network.verdict(first), Some(Verdict::MissingParents(vec![*parent.id()])));
+    network.accept(ALICE, &parent);
+    assert_eq!(network.verdict(second), Some(Verdict::Held));
+}
+
+/// Alice is given 8,000 children of the same 64 parents, of which she holds the first 32. It returns the rest.
+fn crowd_the_waiting_room(network: &mut Network) -> (Vec<Transaction>, Vec<Ticket>) {
+    let mut parents: Vec<_> = (0..64).map(|_| network.transaction()).collect();
+    parents.sort_by_key(|parent| *parent.id());
+    let children: Vec<_> = (0..8000).map(|_| network.child_of(&Vec::from_iter(&parents))).collect();
+    parents.drain(..32).for_each(|parent| network.accept(ALICE, &parent));
+    (parents, children.iter().map(|child| network.submit(ALICE, child)).collect())
+}
+
+/// The most parents that Alice looks up in any twentieth of a second.
+fn most_lookups(network: &mut Network, duration: Duration) -> u64 {
+    let step = |_| {
+        let before = network.pool(ALICE).lookups;
+        network.run_for(milliseconds(50));
+        (network.pool(ALICE).lookups - before) as u64
+    };
+    (0..duration.as_millis() / 50).map(step).max().unwrap()
+}
+
+#[test]
+fn parents_that_many_early_children_share_cannot_stop_the_node() {
+    let mut network = Network::line(1);
+    let (parents, tickets) = crowd_the_waiting_room(&mut network);
+    let before = network.pool(ALICE).lookups;
+    parents.iter().rev().for_each(|parent| network.accept(ALICE, parent));
+    assert!(network.pool(ALICE).lookups - before < 100_000);
+    assert!(most_lookups(&mut network, seconds(8)) < 100_000);
+    assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
+}
+
+#[test]
+fn children_whose_parents_come_at_the_last_moment_are_accepted_though_their_turn_was_put_off() {
+    let mut network = Network::line(1);
+    let (parents, tickets) = crowd_the_waiting_room(&mut network);
+    network.run_for(milliseconds(7900));
+    parents.iter().for_each(|parent| network.accept(ALICE, parent));
+    network.run_for(seconds(2));
+    assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
+}
+
+#[test]
+fn many_early_children_are_handed_back_in_time_and_not_all_in_one_step() {
+    let mut network = Network::line(1);
+    let (parents, tickets) = crowd_the_waiting_room(&mut network);
+    assert!(most_lookups(&mut network, milliseconds(9500)) < 100_000);
+    let verdict = Some(Verdict::MissingParents(parents.iter().map(|parent| *parent.id()).collect()));
+    assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == verdict));
 }
 
 /// Alice has a new transaction, and Bob has asked for it but not got it yet.

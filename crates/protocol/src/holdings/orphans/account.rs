@@ -15,6 +15,7 @@ pub(super) struct Account {
     pub slices: Tally,
     /// The bytes from it that have been admitted, up to the greatest share.
     pub earned: usize,
+    pub has_departed: bool,
     /// None of its orphans has had a later parent, since it last had none.
     pub newest_awaited: Slice,
     /// How much more of what is new from it may be orphans, before that is taken to hold nothing else.

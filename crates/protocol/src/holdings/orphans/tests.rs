@@ -51,3 +51,14 @@ fn strangers_have_one_overdraft_between_them_and_push_out_nothing_that_was_earne
     assert!(orphans.size() - earned <= OVERDRAFT_MAX + 3 * SHARE_MIN, "{} B", orphans.size());
     assert_eq!(count_from(&orphans, 0), SHARE_MAX / CHILD_SIZE);
 }
+
+#[test]
+fn only_so_many_peers_that_have_left_keep_their_orphans_and_the_smallest_go_first() {
+    let mut orphans = Orphans::default();
+    for link in 0..4 * DEPARTED_MAX as u64 {
+        orphans.credit(LinkId(link), SHARE_MIN);
+        fill(&mut orphans, link, if link == 300 { 3 * CHILD_SIZE } else { CHILD_SIZE });
+        orphans.link_down(LinkId(link));
+    }
+    assert_eq!((orphans.accounts.len(), count_from(&orphans, 300)), (DEPARTED_MAX, 3));
+}

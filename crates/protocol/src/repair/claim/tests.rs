@@ -49,6 +49,17 @@ fn a_large_slice_gets_larger_sketches_for_as_long_as_those_are_much_cheaper_than
     assert_eq!(sizes, [8, 64, 256]);
 }
 
+/// Orphans count as held, so a slice that is not stuffed can seem to have any size.
+#[test]
+fn no_sketch_is_larger_than_a_message_may_have() {
+    let mut claim = claim_of(0..1);
+    for (failed, held, gap) in (0..4).flat_map(|it| (0..22 * 22).map(move |at| (it, 1 << (at / 22), 1 << (at % 22)))) {
+        claim.failed_sketches = failed;
+        let capacity = claim.capacity(Prospect::Surplus(gap), held).unwrap_or(0);
+        assert!(capacity <= Description::PARTS_MAX * Description::SYNDROMES_MAX, "{capacity} for {gap} among {held}");
+    }
+}
+
 #[test]
 fn a_refusal_is_tried_once_more_and_later() {
     let mut claim = claim_of(0..1);
