@@ -40,6 +40,8 @@ struct Account {
     suspensions: u32,
     suspended_until: Instant,
     receipts: Vec<Receipt>,
+    /// Something that it pushed was not kept, since it last asked for a receipt. A push may be several messages.
+    has_dropped: bool,
     acked_at: Instant,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
@@ -82,6 +84,14 @@ impl Credit {
             let pending = &mut self.links.entry(link).or_default().receipts;
             pending.extend(receipts.take(crate::wire::SHORT_IDS_MAX - pending.len()));
         }
+    }
+
+    /// A part of a push has been kept, or not. Its receipt is given only if all before it were kept too.
+    pub fn confirm_push(&mut self, link: LinkId, receipt: Option<Receipt>, is_kept: bool) {
+        let account = self.links.entry(link).or_default();
+        account.has_dropped |= !is_kept;
+        let receipt = receipt.filter(|_| !std::mem::take(&mut account.has_dropped));
+        self.confirm(link, receipt);
     }
 
     /// Sends the acks that are due. `room` is what a peer may have in flight, and is nothing if it is not to push.

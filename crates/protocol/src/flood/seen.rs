@@ -106,6 +106,15 @@ impl Seen {
         SeenIndex(number)
     }
 
+    /// No short ID leads to this record any more.
+    pub fn disown(&mut self, SeenIndex(number): SeenIndex) {
+        let Some(record) = self.records.get(self.index_of(number)) else { return };
+        let hash = self.hasher.hash_one(self.naming.tag(record.long_id));
+        let row =
+            self.tables.get_mut(&record.slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
+        row.into_iter().for_each(|row| _ = row.remove());
+    }
+
     /// The long ID of what a peer most likely means by a short ID, and whether the peer has named or pushed that before.
     /// It counts as having it from now on.
     pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<(u64, bool)> {

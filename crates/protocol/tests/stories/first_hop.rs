@@ -2,6 +2,7 @@
 
 use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Config, Event, Room, Traffic};
+use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
 use crate::network::Network;
@@ -194,4 +195,34 @@ fn a_peer_with_a_link_each_way_is_sent_one_copy() {
     network.run_for(seconds(1));
     network.assert_everywhere(&transactions);
     assert_eq!(network.duplicates(), 0);
+}
+
+/// Bob pushes three large payments to Alice over a slow line, in as many messages. She has no room for the first.
+#[test]
+fn a_push_of_which_a_part_was_dropped_gets_no_receipt() {
+    let mut network = Network::line(2);
+    network.run_for(seconds(5));
+    network.limit_uplink(BOB, 200_000);
+    let now_ms = network.now_ms();
+    let payments = [1, 2, 3].map(|serial| Transaction::new(now_ms, &[], &[serial; 65_000]).unwrap());
+    network.pool(ALICE).room = Room::Full;
+    payments.iter().for_each(|payment| network.accept(BOB, payment));
+    network.run_for(milliseconds(600));
+    network.pool(ALICE).room = Room::Plenty;
+    network.run_for(milliseconds(900));
+    assert!(!network.holds(ALICE, &payments[0]) && network.holds(ALICE, &payments[2]));
+    assert_eq!(network.status(BOB).unbroadcast, 3);
+}
+
+#[test]
+fn a_peer_that_cannot_read_its_disk_gives_no_receipt_for_what_it_drops() {
+    for features in [Features::ALL, NO_PUSH] {
+        let mut network = Network::line_with(2, |_, config| config.features = features);
+        network.run_for(seconds(5));
+        network.pool(ALICE).can_look_up = false;
+        let payment = network.transaction();
+        network.accept(BOB, &payment);
+        network.run_for(seconds(1));
+        assert!(!network.holds(ALICE, &payment) && network.status(BOB).unbroadcast == 1, "{features:?}");
+    }
 }
