@@ -106,7 +106,7 @@ async fn swallow(api: &Api, stream: &mut TcpStream) {
 }
 
 async fn wait_as_a_stranger(api: &Api) {
-    let _turn = api.strangers_turn.lock().await;
+    let _turn = api.turns.strangers.lock().await;
     yield_now().await;
 }
 
