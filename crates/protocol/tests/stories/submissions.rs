@@ -139,7 +139,7 @@ fn most_lookups(network: &mut Network, duration: Duration) -> u64 {
     let step = |_| {
         let before = network.pool(ALICE).lookups;
         network.run_for(milliseconds(50));
-        (network.pool(ALICE).lookups - before) as u64
+        network.pool(ALICE).lookups - before
     };
     (0..duration.as_millis() / 50).map(step).max().unwrap()
 }
