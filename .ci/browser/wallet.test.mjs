@@ -54,6 +54,15 @@ describe("a wallet in a browser", { concurrency: true }, () => {
     await shows(page, "#sent li", "accepted, but no peer is known to have it");
   });
 
+  it("stamps nothing by a clock that no other confirms", async (test) => {
+    const [origin, node] = [await serveWallet(test), await startNode(test, "--api-allow-origin=*")];
+    const { page } = await openWallet(test, origin, node);
+    await page.clock.setSystemTime(Date.now() + 3 * 3_600_000);
+    await pay(page, "Ada pays Ben 10");
+    await shows(page, "#sent li", "nothing confirms the node's clock");
+    assert.equal((await (await fetch(`${node.url}v1/status`)).json()).transactions, 0);
+  });
+
   it("can neither pay nor read from an origin that is not allowed", async (test) => {
     const [origin, node] = [await serveWallet(test), await startNode(test, "--api-allow-origin=https://wallet.example")];
     const { page } = await openWallet(test, origin, node);

@@ -24,6 +24,7 @@
 mod admin;
 mod admissions;
 mod client;
+mod clock;
 mod endpoint;
 mod network;
 mod replies;
@@ -31,6 +32,7 @@ mod replies;
 pub use admin::Ban;
 pub use admissions::{Admission, Admissions, AdmissionsQuery, Start};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
+pub use clock::{ClockCheck, ClockVerdict, Moment};
 pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};
 pub use tidewire_transaction::{Transaction, TransactionId};

@@ -200,3 +200,46 @@ async fn a_follower_leaves_a_proxy_that_holds_every_stream_back() {
     let mut follower = Network::new([proxy, sound]).follow(FollowOptions::default());
     assert_eq!(next_in_haste(&mut follower).await, [*payment(0).id()]);
 }
+
+fn status(time_ms: u64, clock_ahead_ms: &str) -> Vec<u8> {
+    let rest = r#""caught_up":true,"transactions":0,"peers":{"outbound":1,"inbound":0}"#;
+    reply(200, format!(r#"{{"time_ms":{time_ms},"clock_ahead_ms":{clock_ahead_ms},{rest}}}"#))
+}
+
+fn accept(body: Vec<u8>) -> Vec<u8> {
+    let id = *Transaction::parse(body.into()).unwrap().id();
+    reply(200, format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":9}}"#))
+}
+
+#[tokio::test]
+async fn nothing_is_stamped_by_a_vote_from_before_a_pause() {
+    let count = AtomicUsize::new(0);
+    let resumed = node(move |request, body| match request.contains("/v1/status") {
+        true => status(now_ms() - 10_800_000, if count.fetch_add(1, SeqCst) == 0 { "0" } else { "null" }),
+        false => accept(body),
+    });
+    let outcome = Network::new([resumed.await]).with_patience(Duration::ZERO).submit(&[], b"payment").await;
+    assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.is_empty()), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn nor_by_this_machines_clock_against_the_nodes_peers() {
+    let beside = node(|request, body| match request.contains("/v1/status") {
+        true => status(now_ms(), "-10800000"),
+        false => accept(body),
+    });
+    let outcome = Network::new([beside.await]).with_patience(Duration::ZERO).submit(&[], b"payment").await;
+    assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.is_empty()), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_refused_token_is_not_final_once_a_node_may_have_taken_the_payment() {
+    for (first_status, is_final) in [(401, true), (502, false)] {
+        let count = AtomicUsize::new(0);
+        let node = node(move |_, _| reply(if count.fetch_add(1, SeqCst) == 0 { first_status } else { 401 }, ""));
+        let network = Network::new([node.await]);
+        let outcome = network.submit_transaction(&payment(0)).await;
+        assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { why, .. }) if why.is_final() == is_final));
+        assert!(!network.confirm_relay(&payment(0)).await.unwrap_err().is_final());
+    }
+}

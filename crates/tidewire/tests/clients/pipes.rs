@@ -57,7 +57,7 @@ fn a_closed_pipe_ends_reading_calmly_and_submitting_loudly() {
     assert_eq!(succeed(&node, &get_for_ever), "payment\n");
 
     let (status, _, errors) = shell(&node.api(), "tidewire submit -f lines < <(seq 1000000000) | head -1");
-    assert!(status == 1 && errors.contains("may not be submitted"), "{status}: {errors}");
+    assert!(status == 3 && errors.contains("may not be submitted"), "{status}: {errors}");
 }
 
 #[test]
