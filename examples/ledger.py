@@ -1,28 +1,34 @@
 #!/usr/bin/env python3
 """Books each payment once in SQLite, and takes up where it left off, at any node. Needs only the standard library.
 
-    TIDEWIRE_API=10.0.0.1:7401,https://relay.example examples/ledger.py books.sqlite [--from now] [--no-follow]
+    TIDEWIRE_API=10.0.0.1:7401,https://relay.example examples/ledger.py books.sqlite [--from now] [--no-follow] [--sponsored]
 
 It ends with status 0 only after --no-follow has reached the end of a node that has caught up. It ends with 1 if a node
-finds fault with the request, and with 3 if none has served it for --patience.
+finds fault with the request, and with 3 if none has served it for --patience. It warns if payments may have expired unread.
 """
 
-import argparse, base64, http.client, json, os, pathlib, sqlite3, sys, time, urllib.error, urllib.parse, urllib.request
+import argparse, base64, contextlib, http.client, json, os, pathlib, re, sqlite3, sys, time
+import urllib.error, urllib.parse, urllib.request
 
 NODES = [it if "://" in it else "http://" + it for it in os.environ.get("TIDEWIRE_API", "127.0.0.1:7401").split(",")]
 TOKEN_FILE = os.environ.get("TIDEWIRE_API_TOKEN_FILE")
 HEADERS = {"Authorization": "Bearer " + pathlib.Path(TOKEN_FILE).read_text().strip()} if TOKEN_FILE else {}
+FAILURES = OSError, http.client.HTTPException, ValueError
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("books")
 parser.add_argument("--from", dest="start", help="where new books start: now, or milliseconds since 1970")
 parser.add_argument("--no-follow", action="store_true", help="stop at the end of what the node holds")
+parser.add_argument("--sponsored", action="store_true", help="the payments are those of crates/payments")
 parser.add_argument("--patience", type=float, default=30, metavar="SECONDS")
 flags = parser.parse_args()
 
 books = sqlite3.connect(flags.books)
 # The key is the payment and not the transaction's ID, since a wallet may have wrapped it twice.
 books.execute("CREATE TABLE IF NOT EXISTS payments (payload BLOB PRIMARY KEY, id TEXT)")
+if flags.sponsored:
+    # Signatures cover the stamp, so they differ if a payment is signed again. The payer's key and the serial number do not.
+    books.execute("CREATE UNIQUE INDEX IF NOT EXISTS once ON payments (substr(payload, -192, 32), substr(payload, 41, 8))")
 books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor TEXT)")
 
 
@@ -30,36 +36,32 @@ def get(url):
     try:
         return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=15).read()
     except urllib.error.HTTPError as refusal:
+        # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
+        if refusal.code == 400 and (plainer := re.sub(r"(~[^~&]+)~[^&]*|~~[^&]*", r"\1", url)) != url:
+            return get(plainer)
         # A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node.
         if refusal.code < 500 and refusal.code != 404:
             sys.exit(f"{url.partition('?')[0]}: {refusal.read().decode().strip()}")
         raise
 
 
-def is_ready(node):
-    try:
-        get(f"{node}/readyz")
-        return True
-    except (OSError, http.client.HTTPException):
-        return False
-
-
-def next_page(node):
-    """Fails if the node is down, or has nothing to give and may be the reason for that."""
-    # A page's cursor is good at every node: another one leaves out only what the books are known to have.
-    (cursor,) = books.execute("SELECT cursor FROM place").fetchone() or [None]
-    # New books do not wait for their first page, or they would have no cursor if the node died meanwhile.
-    wait = "5s" if cursor and not flags.no_follow else None
-    query = {"bodies": "true", "after": cursor, "from": flags.start, "wait": wait}
+def read_page(node, **query):
     query = urllib.parse.urlencode({name: value for name, value in query.items() if value})
-    page = json.loads(get(f"{node}/v1/admissions/page?{query}"))
-    if cursor and not page["admissions"] and not page["more"]:
-        if flags.no_follow and page["partial"]:
-            raise OSError("it has not caught up")
-        # A node that is cut off looks the same as a quiet network. It is still better than none.
-        if not flags.no_follow and len(NODES) > 1 and not is_ready(node) and any(map(is_ready, NODES[1:])):
-            raise OSError("it is not ready, and another is")
-    return page
+    return json.loads(get(f"{node}/v1/admissions/page?{query}"))
+
+
+def lack(page):
+    """0 if its node is whole, 1 if that may lack some stamps, and 2 if it is cut off, full or catching up."""
+    return page["partial"] + page.get("behind", page["partial"])
+
+
+def prefer_a_better_node(page):
+    """One that lacks something may still give a part of the traffic, so a full page does not show that all is well."""
+    for node in NODES[1:]:
+        with contextlib.suppress(*FAILURES):
+            if lack(read_page(node, **{"from": "now"})) < lack(page):
+                warn(f"{NODES[0]}: it has not caught up, so {node} is followed")
+                return NODES.insert(0, NODES.pop(NODES.index(node)))
 
 
 def book(page):
@@ -75,19 +77,47 @@ def book(page):
     print(*new, sep="", end="", flush=True)
 
 
-failing_since = None
+def warn(words, said_at={}):
+    if time.monotonic() >= said_at.get(words, -10) + 10:
+        said_at[words] = time.monotonic()
+        print(words, file=sys.stderr)
+
+
+sound_at = look_at = time.monotonic()
+is_at_end, misses, failing_since = False, 0, None
 while True:
+    # A page's cursor is good at every node: another one leaves out only what the books are known to have.
+    (cursor,) = books.execute("SELECT cursor FROM place").fetchone() or [None]
+    # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all that it has.
+    wait = "5s" if is_at_end else None
     try:
-        page = next_page(NODES[0])
-    except (OSError, http.client.HTTPException, ValueError) as error:
-        print(f"{NODES[0]}: {error}", file=sys.stderr)
-        failing_since = failing_since or time.monotonic()
-        if time.monotonic() - failing_since >= flags.patience:
-            sys.exit(3)
+        page = read_page(NODES[0], bodies="true", after=cursor, wait=wait, **{"from": flags.start})
+    except FAILURES as error:
+        warn(f"{NODES[0]}: {error}")
         NODES.append(NODES.pop(0))
-        time.sleep(1)
-        continue
-    failing_since = None
-    book(page)
-    if flags.no_follow and not page["more"] and not page["partial"]:
-        break
+        is_at_end, is_served, misses = False, False, misses + 1
+    else:
+        if page.get("overdue"):
+            warn("WARNING: these books have been over a ttl behind, so payments may have expired unread")
+        book(page)
+        is_at_end = not page["more"] and not page["partial"]
+        if is_at_end and flags.no_follow:
+            break
+        is_fruitless = page["partial"] and not page["admissions"]
+        # A node that lacks something is still better than none, unless the end is wanted.
+        is_served, misses = not (is_fruitless and flags.no_follow), misses + 1 if is_fruitless else 0
+        if lack(page) < 2:
+            sound_at = time.monotonic()
+        elif time.monotonic() - sound_at >= 30:
+            warn(f"WARNING: {NODES[0]} is behind. What it lacks may expire unread")
+        if lack(page) and time.monotonic() >= look_at:
+            began = time.monotonic()
+            prefer_a_better_node(page)
+            # A node that has frozen is slow to ask, and that must not take all the time.
+            look_at = began + 2 + 3 * (time.monotonic() - began)
+    failing_since = None if is_served else failing_since or time.monotonic()
+    if failing_since and time.monotonic() - failing_since >= flags.patience:
+        print("no node that has caught up has served these books in time", file=sys.stderr)
+        sys.exit(3)
+    # The first rests are short, since a load balancer may have a better node for the next request.
+    time.sleep(min(1, 0.02 * misses**2))

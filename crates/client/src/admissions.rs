@@ -34,7 +34,8 @@ pub struct AdmissionsQuery {
     pub sample: Option<u32>,
     /// Keep only the transactions to which the network's rule gives this key, such as a payee's account.
     pub key: Option<Vec<u8>>,
-    /// Have the node say [how far it has come](Admissions::cursor) at the start, and whenever it is quiet for 10 s.
+    /// Have the node say [how far it has come](Admissions::cursor) at the start, and whenever it is quiet for 10 s
+    /// or its [condition](Admissions::condition) changes.
     pub heartbeats: bool,
     /// Be given long cursors that are good at any node.
     pub portable: bool,
@@ -100,6 +101,23 @@ struct Line {
     admitted_at_ms: Option<u64>,
     #[serde(default, deserialize_with = "base64")]
     body: Option<Bytes>,
+    #[serde(default)]
+    behind: bool,
+    #[serde(default)]
+    partial: bool,
+    #[serde(default)]
+    overdue: bool,
+}
+
+/// What a node may lack, from worst to best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// Even the newest transactions, as when it is cut off, full or catching up.
+    Behind,
+    /// Those of some stamps.
+    Partial,
+    /// Nothing, for all that it has said.
+    Whole,
 }
 
 /// An open stream of admissions.
@@ -109,11 +127,23 @@ pub struct Admissions {
     /// The start of a line whose end has not come yet.
     unread: BytesMut,
     cursor: Option<CompactString>,
+    condition: Condition,
+    is_overdue: bool,
 }
 
 impl Admissions {
     pub(crate) fn new(body: Incoming) -> Self {
-        Self { body, unread: BytesMut::new(), cursor: None }
+        Self { body, unread: BytesMut::new(), cursor: None, condition: Condition::Whole, is_overdue: false }
+    }
+
+    /// What the last heartbeat said of the very node that gives this stream. One comes whenever that changes.
+    pub fn condition(&self) -> Condition {
+        self.condition
+    }
+
+    /// Whether a heartbeat has said, since this was last called, that transactions may have expired unread.
+    pub fn take_overdue(&mut self) -> bool {
+        std::mem::take(&mut self.is_overdue)
     }
 
     /// Where to resume after all that has been returned, once anything has.
@@ -135,11 +165,16 @@ impl Admissions {
                 let mut heartbeat = None;
                 for line in serde_json::Deserializer::from_str(lines).into_iter() {
                     heartbeat = match line? {
-                        Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body } => {
+                        Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body, .. } => {
                             admissions.push(Admission { cursor, id, admitted_at_ms, body });
                             None
                         }
-                        Line { cursor, id: None, admitted_at_ms: None, body: None } => Some(cursor),
+                        Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue } => {
+                            let at_best = if partial { Condition::Partial } else { Condition::Whole };
+                            self.condition = if behind { Condition::Behind } else { at_best };
+                            self.is_overdue |= overdue;
+                            Some(cursor)
+                        }
                         _ => return Err(Error::Malformed("a line lacks its ID or its time".into())),
                     };
                 }

@@ -30,7 +30,7 @@ mod network;
 mod replies;
 
 pub use admin::Ban;
-pub use admissions::{Admission, Admissions, AdmissionsQuery, Start};
+pub use admissions::{Admission, Admissions, AdmissionsQuery, Condition, Start};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
 pub use clock::{ClockCheck, ClockVerdict, Moment};
 pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};

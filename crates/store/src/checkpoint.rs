@@ -69,6 +69,16 @@ impl Checkpoint {
         bytes.extend(fingerprints.iter().flatten());
         Ok(Self { end, span, salt, fingerprints, text: BASE64URL_NOPAD.encode(&bytes) })
     }
+
+    /// Whether it was taken before this time, by its own node's clock.
+    pub fn is_older_than(&self, time_ms: u64) -> bool {
+        self.span.end <= Slice::containing(time_ms)
+    }
+
+    /// Whether it surely is of the same pool as this cursor, and no further on.
+    pub fn lies_behind(&self, cursor: Cursor) -> bool {
+        self.end.run == cursor.run && self.end.position <= cursor.position
+    }
 }
 
 impl fmt::Display for Checkpoint {

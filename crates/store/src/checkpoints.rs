@@ -33,6 +33,23 @@ pub struct Passed {
     checkpoint: Option<Arc<Checkpoint>>,
     /// A checkpoint of this pool is better if it ends here or later.
     good_from: u64,
+    renewals: usize,
+}
+
+impl Passed {
+    /// It has none until it has read as far as a pool had got at some moment.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoint.as_deref()
+    }
+
+    /// How often that has given way to another.
+    pub fn renewals(&self) -> usize {
+        self.renewals
+    }
+
+    fn holding(checkpoint: Arc<Checkpoint>, good_from: u64) -> Self {
+        Self { checkpoint: Some(checkpoint), good_from, renewals: 0 }
+    }
 }
 
 impl Checkpoints {
@@ -56,10 +73,19 @@ impl Checkpoints {
         Ok(())
     }
 
+    /// Gives out no more of those that were taken before this time.
+    pub fn forget_before(&self, time_ms: u64) {
+        self.own().oldest_first.retain(|checkpoint| !checkpoint.is_older_than(time_ms));
+    }
+
     /// For a follower that comes back with a cursor of this pool, and a checkpoint of it too. Never waits.
+    ///
+    /// Not if the checkpoint is ahead of the cursor. Then it has come back by way of another pool, and still says what to
+    /// leave out.
     pub fn resume(&self, cursor: Cursor, checkpoint: &Arc<Checkpoint>) -> Option<Passed> {
         let is_own = cursor.belongs_to(&self.shared) && checkpoint.end.belongs_to(&self.shared);
-        is_own.then(|| Passed { checkpoint: Some(checkpoint.clone()), good_from: checkpoint.end.position() })
+        let end = checkpoint.end.position();
+        (is_own && end <= cursor.position()).then(|| Passed::holding(checkpoint.clone(), end))
     }
 
     /// For any other: what it need not be given. It costs as much as [`take`](Self::take), unless it has just been done.
@@ -75,7 +101,7 @@ impl Checkpoints {
                 overlap
             }
         };
-        Ok((Passed { checkpoint: Some(checkpoint), good_from: overlap.end.position() }, overlap))
+        Ok((Passed::holding(checkpoint, overlap.end.position()), overlap))
     }
 
     /// The checkpoint for a follower that has had all that it wants up to this cursor. Never waits.
@@ -91,7 +117,8 @@ impl Checkpoints {
             && self.settled_damage() == Some(damage_found)
             && !cursor.is_outdated(&self.shared)
         {
-            *passed = Passed { good_from: better.end.position(), checkpoint: Some(better) };
+            let renewals = passed.renewals + usize::from(passed.checkpoint.as_ref() != Some(&better));
+            *passed = Passed { good_from: better.end.position(), checkpoint: Some(better), renewals };
         }
         passed.checkpoint.as_deref()
     }

@@ -12,6 +12,8 @@ use crate::shared::Shared;
 /// One step looks at no more records than this, nor, give or take a record, at more bytes.
 pub(crate) const STEP_RECORDS: usize = 2048;
 pub(crate) const STEP_BYTES: usize = 512 * 1024;
+/// So many bytes are read through rather than halved again. A whole record lies in any stretch of that size.
+const BISECT_MIN: u32 = 160 * 1024;
 
 /// A place in the log. It holds nothing back in the store, however slowly it moves.
 #[derive(Clone)]
@@ -126,8 +128,24 @@ impl Walk {
         match &self.bookmark {
             Some((marked, offset)) if marked.as_ptr() == Arc::as_ptr(segment) => (*offset, true),
             _ if self.after.segment() == segment.number() && !segment.is_compacted() => (self.after.origin(), false),
+            _ if self.after.segment() == segment.number() => (self.near_in_compacted(segment), true),
             _ => (0, true),
         }
+    }
+
+    /// Where a visited record begins that is not far from the last such, or else 0. Records stay in the order of their
+    /// origins, and move only towards the start. Where none can be read, the search turns back.
+    fn near_in_compacted(&self, segment: &Segment) -> u32 {
+        let (mut low, mut high) = (0, self.after.origin().min(segment.records_end()));
+        while high.saturating_sub(low) > BISECT_MIN {
+            let middle = low.midpoint(high);
+            let next = segment.scan(middle..middle.saturating_add(BISECT_MIN)).next();
+            match next.filter(|(_, record)| record.position <= self.after) {
+                Some((offset, _)) => low = offset,
+                None => high = middle,
+            }
+        }
+        low
     }
 }
 

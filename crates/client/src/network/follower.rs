@@ -2,6 +2,10 @@
 //!
 //! Its cursors are portable: each also says, in a few hundred bytes, which transactions have been delivered. So any node
 //! can take one over, and gives what the last node never had, however old, with little else.
+//!
+//! A node that is full, behind or cut off may still give a part of the traffic, and behind a load balancer only the stream
+//! itself speaks for the node that gives it. So while its heartbeats say that the node lacks something, the follower tries
+//! a second stream at each address, its own too, and keeps one that is better.
 
 use compact_str::CompactString;
 use std::collections::BTreeSet;
@@ -9,14 +13,15 @@ use std::convert::Infallible;
 use std::fmt;
 use std::pin::Pin;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::Network;
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
-use crate::{Admission, Admissions, AdmissionsQuery, Error, Readiness, Start};
+use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Readiness, Start};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -27,6 +32,12 @@ const QUIET_FOR_KEY: Duration = Duration::from_secs(15);
 /// A node sends a heartbeat every 10 s, so a stream that brings nothing for this long is dead. Asking cannot show that,
 /// since behind a load balancer another node would answer.
 const SILENCE_MAX: Duration = Duration::from_secs(25);
+/// How often a node is asked whether it is ready although it gives lines. Earlier releases do not say so in the stream.
+const ASKING_INTERVAL: Duration = Duration::from_secs(10);
+/// The longer a node has lacked something, and no other has been better, the more seldom one is looked for.
+const LOOKING_INTERVAL_MAX: Duration = Duration::from_secs(20);
+/// A node that is behind for this long is reported as an error, and again after each such time.
+const BEHIND_MAX: Duration = Duration::from_secs(30);
 /// IDs remembered in order to drop repeats: 70 s at 7,000 a second, in about 40 MB.
 const REMEMBERED_MAX: usize = 500_000;
 
@@ -79,6 +90,7 @@ pub struct Follower {
     /// taken, and only makes this `Sync`.
     reading: Mutex<Reading>,
     position: Arc<Mutex<Option<Position>>>,
+    may_have_missed: Arc<AtomicBool>,
 }
 
 /// A [`Reader`] at work on one call of [`Follower::next`].
@@ -92,6 +104,15 @@ struct Reader {
     stream: Option<Admissions>,
     /// When the stream was opened, or last brought a line.
     heard_at: Instant,
+    /// When it last brought an admission, or its node was last judged.
+    quiet_since: Instant,
+    /// When its node is next judged, however much it gives.
+    judge_at: Instant,
+    /// Since when it has said that its node lacks something.
+    lacking_since: Option<Instant>,
+    /// Since when the follower has had only nodes that are behind, without reporting that.
+    behind_since: Option<Instant>,
+    may_have_missed: Arc<AtomicBool>,
     /// All up to here has been delivered.
     position: Arc<Mutex<Option<Position>>>,
     delivered: Delivered,
@@ -106,9 +127,22 @@ impl Network {
         let (follow, heartbeats, portable) = (!stop_at_end, true, true);
         let query = AdmissionsQuery { after: None, from, follow, partial, bodies, sample, key, heartbeats, portable };
         let (network, position, delivered) = (self.clone(), Arc::new(Mutex::new(after)), Delivered::default());
-        let heard_at = Instant::now();
-        let reader = Reader { network, query, node, stream: None, heard_at, position: position.clone(), delivered };
-        Follower { reading: Mutex::new(reader.into_reading()), position }
+        let (now, may_have_missed) = (Instant::now(), Arc::<AtomicBool>::default());
+        let reader = Reader {
+            network,
+            query,
+            node,
+            stream: None,
+            heard_at: now,
+            quiet_since: now,
+            judge_at: now,
+            lacking_since: None,
+            behind_since: None,
+            may_have_missed: may_have_missed.clone(),
+            position: position.clone(),
+            delivered,
+        };
+        Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed }
     }
 }
 
@@ -122,6 +156,12 @@ impl Follower {
         let (reader, outcome) = reading.as_mut().await;
         *reading = reader.into_reading();
         outcome
+    }
+
+    /// Whether a node has said that the follower was over a `ttl` behind, so that transactions may have expired unread.
+    /// That is also logged as an error.
+    pub fn may_have_missed(&self) -> bool {
+        self.may_have_missed.load(Relaxed)
     }
 
     /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
@@ -183,55 +223,137 @@ impl Reader {
         }
     }
 
-    /// What comes from one node within a moment, which may be nothing.
+    /// What comes from one node within a moment, which may be nothing, or else from a better one.
     async fn read(&mut self, number: usize) -> Result<Option<Vec<Arrival>>, Setback> {
         if self.stream.is_none() {
-            let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
-            let client = &self.network.shared.nodes[number].client;
-            (self.stream, self.node) = (Some(within(ANSWER_TIMEOUT, client.admissions(&query)).await?), number);
-            self.heard_at = Instant::now();
+            let stream = within(ANSWER_TIMEOUT, self.open(number)).await?;
+            self.adopt(number, stream);
         }
-        let quiet = if self.query.key.is_some() { QUIET_FOR_KEY } else { QUIET };
         loop {
-            match timeout(quiet, self.read_past_heartbeats()).await {
-                Ok(arrivals) => return arrivals.map_err(Setback::Failed),
-                Err(_) if self.heard_at.elapsed() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
-                Err(_) => self.explain_quiet().await?,
-            }
-            // A stream that has not even begun is no sign of life, or a proxy that holds streams back would never be left.
-            if self.stream.as_ref().and_then(Admissions::cursor).is_some() {
-                return Ok(Some(Vec::new()));
+            let is_due = Instant::now() >= self.judge_at;
+            // A node that lacks something is judged at its own intervals, quiet or not.
+            let quiet_until = self.lacking_since.is_none().then(|| self.quiet_since + self.quiet());
+            let deadline = quiet_until.map_or(self.judge_at, |until| until.min(self.judge_at));
+            let stream = self.stream.as_mut().expect("it has been opened");
+            match if is_due { None } else { timeout_at(deadline, stream.next()).await.ok() } {
+                Some(read) => match read.map_err(Setback::Failed)? {
+                    Some(heartbeat) if heartbeat.is_empty() => _ = self.take(heartbeat)?,
+                    Some(admissions) => return self.take(admissions).map(Some),
+                    None if self.query.follow => return Err(Setback::Failed(ended())),
+                    None => return Ok(None),
+                },
+                None if !is_due && self.heard_at.elapsed() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
+                None => match self.judge().await? {
+                    Some(arrivals) => return Ok(Some(arrivals)),
+                    // A stream that has not even begun is no sign of life, or a proxy that holds streams back would
+                    // never be left.
+                    None if self.stream.as_ref().and_then(Admissions::cursor).is_some() => return Ok(Some(Vec::new())),
+                    None => {}
+                },
             }
         }
     }
 
-    /// A node that is cut off sends heartbeats too, so they do not show that all is well.
-    async fn read_past_heartbeats(&mut self) -> Result<Option<Vec<Arrival>>, Error> {
-        while let Some(stream) = &mut self.stream
-            && let Some(admissions) = stream.next().await?
-        {
-            self.heard_at = Instant::now();
-            let is_heartbeat = admissions.is_empty();
-            let arrivals = self.deliver(admissions)?;
-            if !is_heartbeat {
-                return Ok(Some(arrivals));
-            }
-        }
-        if self.query.follow { Err(Error::Malformed("the stream ended".into())) } else { Ok(None) }
+    fn quiet(&self) -> Duration {
+        if self.query.key.is_some() { QUIET_FOR_KEY } else { QUIET }
     }
 
-    /// A quiet network looks the same as a node that has frozen, is full, or is cut off from its peers.
-    async fn explain_quiet(&self) -> Result<(), Setback> {
-        let followed = &self.network.shared.nodes[self.node];
-        let Readiness::NotReady(reason) = within(ANSWER_TIMEOUT, followed.client.readiness()).await? else {
-            return Ok(());
+    fn open(&self, number: usize) -> impl Future<Output = Result<Admissions, Error>> + use<> {
+        let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
+        let client = self.network.shared.nodes[number].client.clone();
+        async move {
+            match (client.admissions(&query).await, query.after.as_deref().and_then(without_bookmarks)) {
+                (Err(Error::Refused { status: 400, .. }), after @ Some(_)) => {
+                    client.admissions(&AdmissionsQuery { after, ..query }).await
+                }
+                (opened, _) => opened,
+            }
+        }
+    }
+
+    fn adopt(&mut self, number: usize, stream: Admissions) {
+        let now = Instant::now();
+        (self.stream, self.node, self.lacking_since) = (Some(stream), number, None);
+        (self.heard_at, self.quiet_since, self.judge_at) = (now, now, now + ASKING_INTERVAL.max(self.quiet()));
+    }
+
+    /// Moves to a better node if there is one, and returns what that has given.
+    async fn judge(&mut self) -> Result<Option<Vec<Arrival>>, Setback> {
+        let (moved, interval) = match self.lacking_since {
+            Some(since) => (self.leave_for_a_better().await, (since.elapsed() / 8).min(LOOKING_INTERVAL_MAX)),
+            None => (self.leave_if_unready().await?, ASKING_INTERVAL),
         };
-        for (_, other) in self.network.round_from(self.node).skip(1) {
-            if let Ok(Readiness::Ready) = within(ANSWER_TIMEOUT, other.client.readiness()).await {
-                return Err(Setback::NotReady(reason));
+        let Some((number, stream, first)) = moved else {
+            (self.quiet_since, self.judge_at) = (Instant::now(), Instant::now() + interval.max(self.quiet()));
+            return Ok(None);
+        };
+        self.adopt(number, stream);
+        self.take(first).map(Some)
+    }
+
+    /// For a node that has said in its stream that it lacks something.
+    async fn leave_for_a_better(&mut self) -> Option<(usize, Admissions, Vec<Admission>)> {
+        let (network, condition) = (self.network.clone(), self.stream.as_ref()?.condition());
+        let followed = &network.shared.nodes[self.node];
+        for (number, _) in network.round_from(self.node + 1) {
+            let Some((stream, first)) = begin(self.open(number)).await else { continue };
+            if stream.condition() > condition {
+                followed.warn(&Setback::NotReady("it has not caught up, so another is followed".into()));
+                return Some((number, stream, first));
             }
         }
-        Ok(())
+        if self.behind_since.is_some_and(|since| since.elapsed() >= BEHIND_MAX) {
+            let address = followed.client.address();
+            tracing::error!("{address} is behind, and no other node is better. What it lacks may expire unread");
+            self.behind_since = Some(Instant::now());
+        }
+        None
+    }
+
+    /// For any other. A quiet network looks the same as a node that has frozen, or has yet to say that it is cut off.
+    async fn leave_if_unready(&mut self) -> Result<Option<(usize, Admissions, Vec<Admission>)>, Setback> {
+        let (network, is_quiet) = (self.network.clone(), self.heard_at.elapsed() >= QUIET);
+        let followed = &network.shared.nodes[self.node];
+        // Lines show that it has not frozen, and then the answer matters only if there is another node.
+        if !is_quiet && network.shared.nodes.len() == 1 {
+            return Ok(None);
+        }
+        let reason = match within(ANSWER_TIMEOUT, followed.client.readiness()).await {
+            Ok(Readiness::NotReady(reason)) => reason,
+            Err(setback) if is_quiet => return Err(setback),
+            _ => return Ok(None),
+        };
+        for (number, other) in network.round_from(self.node).skip(1) {
+            if let Ok(Readiness::Ready) = within(ANSWER_TIMEOUT, other.client.readiness()).await
+                && let Some((stream, first)) = begin(self.open(number)).await
+            {
+                followed.warn(&Setback::NotReady(reason));
+                return Ok(Some((number, stream, first)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes what the stream has just brought, and what its heartbeats have said.
+    fn take(&mut self, admissions: Vec<Admission>) -> Result<Vec<Arrival>, Setback> {
+        let (now, stream) = (Instant::now(), self.stream.as_mut().expect("it has been read"));
+        if stream.take_overdue() {
+            tracing::error!("this follower has been over a ttl behind, so transactions may have expired unread");
+            self.may_have_missed.store(true, Relaxed);
+        }
+        let (is_lacking, is_behind) = (stream.condition() < Condition::Whole, stream.condition() == Condition::Behind);
+        // A listing is whole or is broken off, unless a part will do.
+        let is_lacking = is_lacking && self.query.follow;
+        if is_lacking && self.lacking_since.is_none() {
+            self.judge_at = now + QUIET;
+        }
+        self.lacking_since = is_lacking.then(|| self.lacking_since.unwrap_or(now));
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        self.heard_at = now;
+        if !admissions.is_empty() {
+            self.quiet_since = now;
+        }
+        self.deliver(admissions).map_err(Setback::Failed)
     }
 
     /// Takes all of these, or none.
@@ -251,6 +373,26 @@ impl Reader {
         arrivals.retain(|arrival| self.delivered.insert(arrival.id));
         Ok(arrivals)
     }
+}
+
+/// A stream, with the first that it brings. If its node lacks anything, that is a heartbeat which says so.
+async fn begin(opening: impl Future<Output = Result<Admissions, Error>>) -> Option<(Admissions, Vec<Admission>)> {
+    let beginning = async {
+        let mut stream = opening.await?;
+        let first = stream.next().await?.ok_or_else(ended)?;
+        Ok((stream, first))
+    };
+    within(ANSWER_TIMEOUT, beginning).await.ok()
+}
+
+fn ended() -> Error {
+    Error::Malformed("the stream ended".into())
+}
+
+/// A cursor as earlier releases take it, if it has places in other nodes' logs. Those begin at its second `~`.
+fn without_bookmarks(cursor: &str) -> Option<String> {
+    let (end, _) = cursor.match_indices('~').nth(1)?;
+    Some(cursor[..end].trim_end_matches('~').into())
 }
 
 /// The latest-stamped IDs that were delivered. If the latest delivered were kept instead, old ones from another node

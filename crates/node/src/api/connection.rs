@@ -120,7 +120,13 @@ impl Connection<'_> {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
         let service = service_fn(|request| self.answer(request));
-        let socket = Borrowed { stream: self.stream, is_known: &self.is_known, blank_reads: 0 };
+        let socket = Borrowed {
+            stream: self.stream,
+            client: &self.client,
+            is_known: &self.is_known,
+            blank_reads: 0,
+            was_full: false,
+        };
         let mut serving = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
@@ -178,9 +184,12 @@ impl Connection<'_> {
 /// A socket that can be watched while hyper uses it. How it ends is left to its owner.
 struct Borrowed<'a> {
     stream: &'a TcpStream,
+    client: &'a Client,
     is_known: &'a AtomicBool,
     /// How many reads in a row have brought nothing but ends of lines from a stranger.
     blank_reads: usize,
+    /// Whether the last write had to wait for the client.
+    was_full: bool,
 }
 
 impl Borrowed<'_> {
@@ -210,12 +219,21 @@ impl AsyncWrite for Borrowed<'_> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
-    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
         loop {
             ready!(self.stream.poll_write_ready(context))?;
             match self.stream.try_write_vectored(parts) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => return Poll::Ready(outcome),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.was_full = true,
+                outcome => {
+                    if std::mem::take(&mut self.was_full) {
+                        self.client.note_reading();
+                    }
+                    return Poll::Ready(outcome);
+                }
             }
         }
     }

@@ -12,6 +12,8 @@
 //!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
 //!   after a short grace. If that frees too little, streams slow down, and [uploads](upload) hear `busy`.
+//! - A chunk of admissions takes only a part of the memory that is free, and a reader's grace runs from when it last took
+//!   something. So readers on slow lines get smaller chunks, and do not have each other hung up on.
 
 #[cfg(test)]
 mod tests;
@@ -33,6 +35,10 @@ const OTHER_FILES_MAX: u64 = 4096;
 const NODES_FILES_MIN: u64 = 512;
 /// How long a client may stall over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long a reader may stall while over half of the memory for answers is lent, and others get small chunks for it.
+const LONG_GRACE: Duration = Duration::from_secs(30);
+/// A chunk may take one in so many of the free bytes. Some forty readers then fill them.
+const CHUNK_SHARE: usize = 8;
 
 /// What memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +81,8 @@ struct Seat {
     last_active: u64,
     standing: Standing,
     reserved_for: Option<Purpose>,
+    /// When its client last made room for more of an answer.
+    read_at: Option<Instant>,
     hang_up: Arc<Notify>,
 }
 
@@ -146,7 +154,10 @@ impl Limiter {
         }
         let seat = ledger.next_number();
         let standing = Standing::Newcomer;
-        ledger.seats.insert(seat, Seat { last_active: seat, standing, reserved_for: None, hang_up: hang_up.clone() });
+        ledger.seats.insert(
+            seat,
+            Seat { last_active: seat, standing, reserved_for: None, read_at: None, hang_up: hang_up.clone() },
+        );
         let limiter = self.clone();
         async move {
             tokio::select! {
@@ -219,10 +230,26 @@ impl Ledger {
     }
 
     fn make_room(&mut self, purpose: Purpose, now: Instant) -> bool {
-        let is_overdue =
-            |debt: &Debt| debt.purpose == purpose && debt.bytes > 0 && debt.callable_at.is_some_and(|at| at <= now);
-        while self.lent[purpose as usize] > purpose.memory_max() {
-            let Some((&number, _)) = self.loans.iter().find(|(_, debt)| is_overdue(debt)) else { return false };
+        self.lend_no_more_than(purpose.memory_max(), purpose, Duration::ZERO, now)
+    }
+
+    fn room_for_a_chunk(&mut self, now: Instant) -> usize {
+        let (purpose, memory_max) = (Purpose::Reading, Purpose::Reading.memory_max());
+        self.lend_no_more_than(memory_max / 2, purpose, LONG_GRACE - GRACE, now);
+        self.make_room(purpose, now);
+        memory_max.saturating_sub(self.lent[purpose as usize]) / CHUNK_SHARE
+    }
+
+    /// Calls in loans that have been overdue for so long. Returns whether that was enough.
+    fn lend_no_more_than(&mut self, bytes: usize, purpose: Purpose, overdue_for: Duration, now: Instant) -> bool {
+        while self.lent[purpose as usize] > bytes {
+            let is_overdue = |debt: &Debt| {
+                let read_at = || self.seats.get(&debt.seat)?.read_at.filter(|_| purpose == Purpose::Reading);
+                debt.callable_at.is_some_and(|at| at + overdue_for <= now)
+                    && read_at().is_none_or(|at| at + GRACE + overdue_for <= now)
+            };
+            let mut loans = self.loans.iter().filter(|(_, debt)| debt.purpose == purpose && debt.bytes > 0);
+            let Some((&number, _)) = loans.find(|(_, debt)| is_overdue(debt)) else { return false };
             self.call_in(number);
         }
         true
@@ -243,6 +270,16 @@ impl Client {
     /// Whether there is memory for more work, if need be after hanging up on those who have been sitting on it.
     pub fn make_room(&self, purpose: Purpose) -> bool {
         self.limiter.lock().make_room(purpose, Instant::now())
+    }
+
+    /// The same for a chunk of an answer, whose size can be chosen. Returns how large it may be.
+    pub fn room_for_a_chunk(&self) -> usize {
+        self.limiter.lock().room_for_a_chunk(Instant::now())
+    }
+
+    /// The socket was full, and has taken more.
+    pub fn note_reading(&self) {
+        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| seat.read_at = Some(Instant::now()));
     }
 
     /// A request's head has come.

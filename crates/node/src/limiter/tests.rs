@@ -126,3 +126,18 @@ fn an_upload_that_trickles_gives_way_before_one_that_keeps_up() {
     assert!(steady.grow_at(half / 2, start + 5 * GRACE) && steady.grow_at(1, start + 11 * GRACE / 2));
     assert!(trickle.finish().is_none() && steady.finish().is_some());
 }
+
+#[test]
+fn thirty_slow_readers_share_the_memory_and_only_one_that_stalls_for_long_is_hung_up_on() {
+    let (limiter, start) = (Limiter::default(), Instant::now());
+    let readers: Vec<_> = (0..30).map(|_| connect(&limiter)).collect();
+    let _loans: Vec<_> = readers.iter().map(|(client, _)| client.lend(Reading, client.room_for_a_chunk())).collect();
+    assert!(limiter.lock().room_for_a_chunk(Instant::now() + 2 * GRACE) >= 16 << 10);
+
+    let later = Instant::now() + LONG_GRACE;
+    let mut ledger = limiter.lock();
+    ledger.seats.values_mut().skip(1).for_each(|seat| seat.read_at = Some(start + LONG_GRACE));
+    assert!(ledger.room_for_a_chunk(later) >= 128 << 10);
+    drop(ledger);
+    assert_eq!(hung_up_on(readers), [0]);
+}
